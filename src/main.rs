@@ -1,0 +1,3 @@
+//! The `meshdrive` command.
+
+fn main() {}
