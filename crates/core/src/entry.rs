@@ -1,0 +1,122 @@
+//! One version of one path.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode, encode};
+use crate::content::Content;
+use crate::encryption::{DecryptionError, SecretKey};
+use crate::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, TransactionId, Version};
+
+/// What a path is in one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// A file.
+    File,
+    /// A directory, whose ID is [`Entry::directory_id`].
+    Directory,
+    /// The path was deleted or moved away.
+    Tombstone,
+}
+
+/// One version of one path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Rises by 1 with each entry of the log.
+    pub version: Version,
+    /// What the path is.
+    pub kind: EntryKind,
+    /// The write that made this version.
+    pub request_id: RequestId,
+    /// The peer whose client saved this version.
+    pub author: PeerId,
+    /// The lease epoch under which it was saved.
+    pub lease_epoch: LeaseEpoch,
+    /// The directory that is at this path, or that was removed from it. Recreating that directory reuses the ID.
+    pub directory_id: Option<DirectoryId>,
+    /// The content of a file that is not empty.
+    pub content: Option<Content>,
+    /// The move or file set that this version is a part of.
+    pub transaction: Option<Transaction>,
+    /// The name, size and content key.
+    pub manifest: SealedManifest,
+}
+
+/// Links the parts of a move or a file set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Equal in all parts.
+    pub id: TransactionId,
+    /// The versions that the transaction adds to other logs. The gate exposes them together with this one.
+    pub other_parts: Vec<(FileKey, Version)>,
+}
+
+/// The confidential part of an entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The name as it was spelled.
+    pub name: String,
+    /// Plaintext length in bytes.
+    pub size: u64,
+    /// The key of the root object of [`Entry::content`]. Each index page holds the keys of its children.
+    pub content_key: Option<SecretKey>,
+    /// The author's wall clock at the save, in nanoseconds since 1970. It is only displayed.
+    pub saved_ns: i64,
+    /// Modification time in nanoseconds since 1970.
+    pub modified_ns: i64,
+    /// Unix permission bits.
+    pub mode: u32,
+    /// Whether the content is the target of a symbolic link.
+    pub is_symlink: bool,
+}
+
+/// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedManifest {
+    /// The drive key that opens it.
+    pub key_version: KeyVersion,
+    /// Random, so that each manifest has its own key and its own etag.
+    pub salt: [u8; 16],
+    /// The encrypted manifest.
+    pub ciphertext: Bytes,
+}
+
+impl Manifest {
+    /// Encrypts this manifest for `position` under `drive_key`, whose version is `key_version`. `salt` must be random.
+    pub fn seal(
+        &self,
+        drive_key: &SecretKey,
+        key_version: KeyVersion,
+        position: (FileKey, Version),
+        salt: [u8; 16],
+    ) -> SealedManifest {
+        let mut buffer = encode(self);
+        drive_key.derive_key("manifest", &salt).encrypt_once(&encode(&position), &mut buffer);
+        SealedManifest { key_version, salt, ciphertext: buffer.into() }
+    }
+}
+
+impl SealedManifest {
+    /// The inverse of [`Manifest::seal`].
+    pub fn open(&self, drive_key: &SecretKey, position: (FileKey, Version)) -> Result<Manifest, DecryptionError> {
+        let mut buffer = zeroize::Zeroizing::new(self.ciphertext.to_vec());
+        drive_key.derive_key("manifest", &self.salt).decrypt(&encode(&position), &mut buffer)?;
+        decode(&buffer).or(Err(DecryptionError))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn manifest_opens_only_with_its_key_and_position() {
+        let manifest = Manifest { name: "plan.dwg".into(), size: 3, ..Manifest::default() };
+        let (drive_key, file_key) = (SecretKey::generate(), FileKey::from_bytes([1; 32]));
+        let sealed = manifest.seal(&drive_key, 1, (file_key, 4), [9; 16]);
+        assert_eq!(sealed.open(&drive_key, (file_key, 4)), Ok(manifest));
+        assert!(sealed.open(&drive_key, (file_key, 5)).is_err());
+        assert!(sealed.open(&drive_key, (FileKey::from_bytes([2; 32]), 4)).is_err());
+        assert!(sealed.open(&SecretKey::generate(), (file_key, 4)).is_err());
+    }
+}

@@ -1,0 +1,128 @@
+//! Typed requests between peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::Environment;
+use crate::codec::{DecodeError, decode, encode};
+use crate::ids::PeerId;
+
+/// Selects the handler of a request. Each crate owns one range of 100 numbers, listed in docs/architecture.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Method(pub u16);
+
+/// The order in which messages use a busy link. A reply has its request's priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// Large transfers and background work.
+    Bulk,
+    /// Content that a client is waiting for.
+    Interactive,
+    /// Commits, renewals, gossip and liveness.
+    Control,
+}
+
+/// Why a request has no reply. In every case the request may still have been handled.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransportError {
+    /// There is no route, the connection failed, or the peer refused the message.
+    #[error("peer {peer} is unreachable: {reason}")]
+    Unreachable {
+        /// The destination.
+        peer: PeerId,
+        /// The cause.
+        reason: String,
+    },
+    /// No reply arrived within the caller's timeout.
+    #[error(transparent)]
+    Timeout(#[from] super::TimeoutError),
+    /// The reply is malformed.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+/// Computes the encoded reply to an encoded request from an authenticated peer. It runs to completion even if the
+/// caller stops waiting.
+pub type Handler = Arc<dyn Fn(PeerId, Bytes) -> BoxFuture<'static, Result<Bytes, DecodeError>> + Send + Sync>;
+
+/// Delivers messages to any peer of the drive, this one included, directly or through servers.
+///
+/// Messages may be lost, delayed, reordered and duplicated, so handlers are idempotent.
+pub trait Transport: Send + Sync {
+    /// Sends `payload` when the future is first polled, and waits for the reply without a timeout. Dropping the
+    /// future abandons the reply. It may cancel the request too, unless `priority` is [`Priority::Control`].
+    fn call(
+        &self,
+        peer: PeerId,
+        method: Method,
+        priority: Priority,
+        payload: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, TransportError>>;
+
+    /// Sends `payload` and expects no reply. The message is dropped if the queue to `peer` is full.
+    fn notify(&self, peer: PeerId, method: Method, priority: Priority, payload: Bytes);
+
+    /// Installs the handler of `method`.
+    fn register_handler(&self, method: Method, handler: Handler);
+
+    /// Returns the estimated round-trip time to `peer`, if one is known.
+    fn get_round_trip_time(&self, peer: PeerId) -> Option<Duration>;
+}
+
+/// A message type and the type of its reply.
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Unique among all request types.
+    const METHOD: Method;
+    /// The reply; `()` for notifications.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Returns the priority of this request and its reply.
+    fn get_priority(&self) -> Priority {
+        Priority::Control
+    }
+}
+
+impl Environment {
+    /// Sends `request` to `peer` and waits at most `timeout` for the reply.
+    pub fn call<R: Request>(
+        &self,
+        peer: PeerId,
+        request: &R,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<R::Reply, TransportError>> {
+        let reply = self.transport.call(peer, R::METHOD, request.get_priority(), encode(request).into());
+        let environment = self.clone();
+        async move { Ok(decode(&environment.run_with_timeout(timeout, reply).await??)?) }.boxed()
+    }
+
+    /// Sends `request` to each of `peers` and expects no reply.
+    pub fn notify<R: Request>(&self, peers: impl IntoIterator<Item = PeerId>, request: &R) {
+        let payload = Bytes::from(encode(request));
+        for peer in peers {
+            self.transport.notify(peer, R::METHOD, request.get_priority(), payload.clone());
+        }
+    }
+
+    /// Answers each request of type `R` with `handle_request(service, sender, request)`.
+    pub fn serve<S, R, F>(
+        &self,
+        service: &Arc<S>,
+        handle_request: impl Fn(Arc<S>, PeerId, R) -> F + Send + Sync + 'static,
+    ) where
+        S: Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let service = service.clone();
+        let handler = move |sender, payload: Bytes| {
+            let reply = decode(&payload).map(|request| handle_request(service.clone(), sender, request));
+            async move { Ok(Bytes::from(encode(&reply?.await))) }.boxed()
+        };
+        self.transport.register_handler(R::METHOD, Arc::new(handler));
+    }
+}

@@ -1,0 +1,246 @@
+//! The state of the roster: members, peers, sites and the shard table.
+//!
+//! Removed peers, earlier roles and earlier generations stay listed, so the newest roster verifies every older record.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{
+    BootId, DirectoryId, DriveId, Generation, KeyVersion, MemberId, PeerId, PublicKey, RosterVersion, ShardId, SiteId,
+};
+use crate::record::LogId;
+
+/// What a member may do. Each role includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Reads files.
+    Reader,
+    /// Also saves files.
+    Writer,
+    /// Also changes membership.
+    Admin,
+}
+
+/// Whether a peer counts toward quorums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum PeerKind {
+    /// Always on: stores replicas, votes and relays.
+    Server,
+    /// Comes and goes: reads, writes and caches.
+    Laptop,
+}
+
+/// A site's link to the backbone, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum LinkClass {
+    /// Fast in both directions.
+    #[default]
+    Fibre,
+    /// Low-orbit satellite.
+    Starlink,
+    /// Mobile network.
+    Lte,
+    /// Geostationary satellite.
+    Geo,
+}
+
+/// Peers that share a LAN and one link to the backbone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    /// Unique name.
+    pub name: String,
+    /// Guides placement.
+    pub link: LinkClass,
+    /// Whether peers at other sites can dial this site's peers.
+    pub inbound: bool,
+}
+
+impl Site {
+    /// Returns whether the site is preferred for acceptors, replicas and relays.
+    pub fn is_well_connected(&self) -> bool {
+        self.link == LinkClass::Fibre && self.inbound
+    }
+}
+
+/// A person or service account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Unique among the members that are not removed.
+    pub name: String,
+    /// Each role with the roster version that assigned it, oldest first. `None` is the member's removal.
+    pub roles: Vec<(RosterVersion, Option<Role>)>,
+}
+
+impl Member {
+    /// Returns the role in roster `version`, or `None` before the member joined and after its removal.
+    pub fn get_role_at(&self, version: RosterVersion) -> Option<Role> {
+        self.roles.iter().rfind(|(since, _)| *since <= version)?.1
+    }
+}
+
+/// One process with its own keys and data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    /// Index in [`Roster::peers`].
+    pub id: PeerId,
+    /// Unique among the peers that are not removed.
+    pub name: String,
+    /// The owner.
+    pub member: MemberId,
+    /// The home site.
+    pub site: SiteId,
+    /// Failure domain: peers with the same `host` may fail together.
+    pub host: String,
+    /// Server or laptop.
+    pub kind: PeerKind,
+    /// The `host:port` that other peers dial.
+    pub address: String,
+    /// Verifies the peer's signatures and connections.
+    pub public_key: PublicKey,
+    /// X25519 public key that receives HPKE grants.
+    pub grant_key: [u8; 32],
+    /// Whether the server is handing its shards and replicas to others, and takes no new ones.
+    pub is_draining: bool,
+    /// The roster version that removed the peer or its member.
+    pub removed_at: Option<RosterVersion>,
+}
+
+/// The acceptors of one generation of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptorSet {
+    /// Five servers, or all servers where there are fewer.
+    pub acceptors: Vec<PeerId>,
+    /// An acceptor that is still running under the boot ID named here skips its catch-up in this generation.
+    pub boot_ids: Vec<(PeerId, BootId)>,
+}
+
+impl AcceptorSet {
+    /// Returns the size of a majority.
+    pub fn get_quorum_size(&self) -> usize {
+        self.acceptors.len() / 2 + 1
+    }
+
+    /// Returns the index of `peer` in `acceptors`.
+    pub fn find_index(&self, peer: PeerId) -> Option<usize> {
+        self.acceptors.iter().position(|&acceptor| acceptor == peer)
+    }
+}
+
+/// One row of the shard table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Every generation so far, indexed by its number. It is never empty.
+    pub generations: Vec<AcceptorSet>,
+    /// The newest generation whose handover is complete: the last one, or the one before it.
+    pub complete_generation: Generation,
+}
+
+impl Shard {
+    /// Returns the number of the newest generation.
+    pub fn get_generation(&self) -> Generation {
+        (self.generations.len() - 1) as Generation
+    }
+
+    /// Returns the acceptors of the newest generation.
+    pub fn get_acceptor_set(&self) -> &AcceptorSet {
+        &self.generations[self.generations.len() - 1]
+    }
+}
+
+/// The result of applying the roster log up to `version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The drive.
+    pub drive_id: DriveId,
+    /// The drive's display name.
+    pub drive_name: String,
+    /// Slot of the last applied record.
+    pub version: RosterVersion,
+    /// The newest drive key.
+    pub key_version: KeyVersion,
+    /// The most plaintext bytes in one chunk.
+    pub chunk_size: u32,
+    /// How long a superseded version stays readable.
+    pub retention_seconds: u64,
+    /// How long a server may be unreachable before others take over its shards and replicas.
+    pub repair_delay_seconds: u64,
+    /// Indexed by [`MemberId`].
+    pub members: Vec<Member>,
+    /// Indexed by [`PeerId`].
+    pub peers: Vec<Peer>,
+    /// Indexed by [`SiteId`].
+    pub sites: Vec<Site>,
+    /// The shards of the file logs, indexed by [`ShardId`]. Their number never changes.
+    pub shards: Vec<Shard>,
+    /// The acceptors of the roster log.
+    pub roster_shard: Shard,
+}
+
+impl Roster {
+    /// Returns the peer with `id`, also if it was removed.
+    pub fn get_peer(&self, id: PeerId) -> Option<&Peer> {
+        self.peers.get(id.0 as usize)
+    }
+
+    /// Returns the peers that are not removed.
+    pub fn iterate_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.removed_at.is_none())
+    }
+
+    /// Returns the servers that are not removed.
+    pub fn iterate_servers(&self) -> impl Iterator<Item = &Peer> {
+        self.iterate_peers().filter(|peer| peer.kind == PeerKind::Server)
+    }
+
+    /// Returns the home site of `peer`.
+    pub fn get_site(&self, peer: &Peer) -> &Site {
+        &self.sites[usize::from(peer.site.0)]
+    }
+
+    /// Returns the owner of `peer`.
+    pub fn get_member(&self, peer: &Peer) -> &Member {
+        &self.members[peer.member.0 as usize]
+    }
+
+    /// Returns the role under which `peer` acts in roster `version`, or `None` if it is unknown or removed there.
+    pub fn get_role_at(&self, peer: PeerId, version: RosterVersion) -> Option<Role> {
+        let peer = self.get_peer(peer).filter(|peer| peer.removed_at.is_none_or(|removed_at| version < removed_at))?;
+        self.get_member(peer).get_role_at(version)
+    }
+
+    /// Returns the row of `shard`.
+    pub fn get_shard(&self, shard: ShardId) -> Option<&Shard> {
+        if shard == ShardId::ROSTER { Some(&self.roster_shard) } else { self.shards.get(usize::from(shard.0)) }
+    }
+
+    /// Returns the shards of the file logs.
+    pub fn iterate_file_shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        self.shards.iter().enumerate().map(|(index, shard)| (ShardId(index as u16), shard))
+    }
+
+    /// Returns the shards of the file logs, then the roster's own.
+    pub fn iterate_shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        self.iterate_file_shards().chain([(ShardId::ROSTER, &self.roster_shard)])
+    }
+
+    /// Returns the acceptors of `shard` in `generation`.
+    pub fn get_acceptor_set(&self, shard: ShardId, generation: Generation) -> Option<&AcceptorSet> {
+        self.get_shard(shard)?.generations.get(generation as usize)
+    }
+
+    /// Returns the shard that holds all entries of `directory`.
+    pub fn get_directory_shard(&self, directory: DirectoryId) -> ShardId {
+        ShardId(u16::from_le_bytes([directory.0[0], directory.0[1]]) % self.shards.len() as u16)
+    }
+
+    /// Returns the shard that decides `log`.
+    pub fn get_log_shard(&self, log: LogId) -> ShardId {
+        match log {
+            LogId::File(file_key) => self.get_directory_shard(file_key.directory),
+            LogId::Control(shard) => shard,
+            LogId::Roster => ShardId::ROSTER,
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Status and membership operations.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+pub use meshdrive_core::roster::{LinkClass, PeerKind, Role};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::DriveResult;
+
+/// The health and membership of a drive. Changes need the admin role.
+#[async_trait]
+pub trait Administration: Send + Sync {
+    /// Describes this peer and its view of the drive.
+    async fn get_status(&self) -> DriveResult<Status>;
+    /// Returns this peer's metrics in the Prometheus text format.
+    async fn render_metrics(&self) -> DriveResult<String>;
+    /// Returns the members that are not removed.
+    async fn list_members(&self) -> DriveResult<Vec<MemberInfo>>;
+    /// Returns the peers that are not removed.
+    async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>>;
+    /// Issues a ticket with which new peers join.
+    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation>;
+    /// Changes the role of `member`. Revoking write permission rotates the drive key.
+    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation>;
+    /// Removes members and peers in one key rotation, and returns when the cutover is complete.
+    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation>;
+    /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
+    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()>;
+}
+
+/// One peer's view of itself and of the drive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The drive's name.
+    pub drive: String,
+    /// This peer's name.
+    pub peer: String,
+    /// The member who owns this peer.
+    pub member: String,
+    /// This peer's site.
+    pub site: String,
+    /// Server or laptop.
+    pub kind: PeerKind,
+    /// Whether this peer has caught up and can read and save.
+    pub ready: bool,
+    /// The newest version of the drive key.
+    pub key_version: u32,
+    /// The newest roster version.
+    pub roster_version: u64,
+    /// Bytes of replicas, pins and cache on this peer.
+    pub stored_bytes: u64,
+    /// Every site.
+    pub sites: Vec<SiteStatus>,
+    /// Everything that needs attention.
+    pub problems: Vec<Problem>,
+}
+
+/// The health of one site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteStatus {
+    /// The site's name.
+    pub name: String,
+    /// Its link to the backbone.
+    pub link: LinkClass,
+    /// Enrolled servers.
+    pub server_count: usize,
+    /// Servers that this peer can reach.
+    pub live_server_count: usize,
+    /// Enrolled laptops.
+    pub laptop_count: usize,
+}
+
+/// A condition that needs attention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// Stable identifier, such as `no_quorum`.
+    pub code: String,
+    /// What is wrong.
+    pub detail: String,
+    /// What to do.
+    pub remedy: String,
+}
+
+/// One member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberInfo {
+    /// The member's name.
+    pub name: String,
+    /// What the member may do.
+    pub role: Role,
+    /// The names of the member's peers.
+    pub peers: Vec<String>,
+}
+
+/// One peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PeerInfo {
+    /// The peer's name.
+    pub name: String,
+    /// Its owner.
+    pub member: String,
+    /// Its home site.
+    pub site: String,
+    /// Its failure domain.
+    pub host: String,
+    /// Server or laptop.
+    pub kind: PeerKind,
+    /// The address that other peers dial.
+    pub address: String,
+    /// Whether this peer can reach the server; null for a laptop.
+    pub live: Option<bool>,
+    /// Whether the server is being drained.
+    pub draining: bool,
+    /// Shards of which it is an acceptor.
+    pub shard_count: usize,
+}
+
+/// The terms of a ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvitationRequest {
+    /// The member who will own the new peers. It is created at the first join if it does not exist.
+    pub member: String,
+    /// The role of a new member.
+    pub role: Role,
+    /// The kind of the new peers.
+    pub kind: PeerKind,
+    /// How many peers may join with the ticket.
+    pub max_uses: u32,
+    /// How long the ticket is valid.
+    pub ttl_seconds: u64,
+}
+
+/// A ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Invitation {
+    /// The secret argument of `meshdrive join`.
+    pub ticket: String,
+}
+
+/// Who loses access in one key rotation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RemovalRequest {
+    /// Members to remove with all their peers.
+    pub members: Vec<String>,
+    /// Single peers to remove.
+    pub peers: Vec<String>,
+    /// Declares that `peers` are gone for good, so that catch-up stops waiting for them.
+    pub lost: bool,
+}
+
+/// The result of a change of access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyRotation {
+    /// The version of the drive key after the change.
+    pub key_version: u32,
+}
