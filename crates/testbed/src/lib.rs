@@ -15,8 +15,12 @@
 //! # }
 //! ```
 
+pub mod check;
 pub mod client;
+pub mod content;
 pub mod fleet;
+pub mod record;
+pub mod statistics;
 mod wait;
 
 pub use client::{Client, ClientError, Consistency};

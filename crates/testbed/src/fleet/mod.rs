@@ -12,9 +12,11 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use meshdrive_wan::{Wan, WanConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
+use peer::Spawner;
 pub use peer::{Peer, ResourceUsage};
 use process_group::ProcessGroup;
 pub use spec::{ADMIN_MEMBER, FleetSpec, PeerKind, PeerSpec, SiteSpec};
@@ -27,12 +29,13 @@ const KEEP_VARIABLE: &str = "MESHDRIVE_TESTBED_KEEP";
 pub struct LaunchOptions {
     /// Where data directories and logs go. Default: a temporary directory that is deleted with the fleet.
     pub directory: Option<PathBuf>,
-    /// By peer name or site name, a command that `exec`s the binary, such as `nsenter --net=...` or `env NAME=VALUE`.
+    /// By peer name, a command that `exec`s the binary, such as `env NAME=VALUE`.
     pub wrappers: HashMap<String, Vec<OsString>>,
+    /// Runs the peers behind an emulated WAN with one link for each site. Needs root.
+    pub wan: Option<WanConfig>,
 }
 
 /// The peers of one drive. Dropping it kills them all, and so does the end of this process.
-#[derive(Debug)]
 pub struct Fleet {
     /// In the order of the [`FleetSpec`]: servers first.
     pub peers: Vec<Peer>,
@@ -40,6 +43,10 @@ pub struct Fleet {
     pub directory: PathBuf,
     /// The `meshdrive` binary.
     pub binary: PathBuf,
+    /// The emulated WAN, whose site indexes are those of [`Self::sites`].
+    pub wan: Option<Arc<Wan>>,
+    /// The sites of the fleet file.
+    pub sites: Vec<SiteSpec>,
     wrappers: HashMap<String, Vec<OsString>>,
     process_group: Arc<ProcessGroup>,
     /// Declared last, so that it is deleted after the peers have exited.
@@ -55,7 +62,7 @@ impl Fleet {
     }
 
     /// Writes the fleet file and runs `cluster init`. Starts no peer.
-    pub fn provision(binary: impl AsRef<Path>, spec: FleetSpec, options: LaunchOptions) -> Result<Self> {
+    pub fn provision(binary: impl AsRef<Path>, mut spec: FleetSpec, options: LaunchOptions) -> Result<Self> {
         // Clients of a large fleet need more than the usual soft limit of 1,024 descriptors.
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
@@ -68,11 +75,17 @@ impl Fleet {
                 (temporary.path().to_owned(), Some(temporary))
             }
         };
+        let wan = options.wan.map(Wan::start).transpose()?.map(Arc::new);
+        if let Some(wan) = &wan {
+            spec.attach_to_wan(wan)?;
+        }
         initialize_cluster(binary.as_ref(), &spec, &directory)?;
         let mut fleet = Self {
             peers: Vec::new(),
             directory,
             binary: binary.as_ref().to_owned(),
+            wan,
+            sites: spec.sites,
             wrappers: options.wrappers,
             process_group: Arc::new(ProcessGroup::new()?),
             _temporary_directory: temporary_directory,
@@ -88,10 +101,14 @@ impl Fleet {
 
     /// Returns a stopped handle for a peer that was provisioned in [`Self::get_data_directory`], as by `join`.
     pub fn adopt_peer(&self, spec: PeerSpec) -> Result<Peer> {
-        let wrappers = [&spec.site, &spec.name].into_iter().filter_map(|name| self.wrappers.get(name));
-        let command_prefix = wrappers.flatten().cloned().chain([self.binary.clone().into()]).collect();
+        let wrapper = self.wrappers.get(&spec.name).into_iter().flatten().cloned();
+        let spawner = Spawner {
+            command_prefix: wrapper.chain([self.binary.clone().into()]).collect(),
+            process_group: self.process_group.clone(),
+            wan_site: self.wan.clone().zip(self.sites.iter().position(|site| site.name == spec.site)),
+        };
         let data_directory = self.get_data_directory(&spec.name);
-        Peer::new(spec, data_directory, command_prefix, self.process_group.clone())
+        Peer::new(spec, data_directory, spawner)
     }
 
     /// Starts every peer and waits until all are ready. Laptops start once the servers are ready.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use meshdrive_wan::Wan;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -32,8 +33,32 @@ pub struct ResourceUsage {
     pub cpu_time: Duration,
 }
 
+/// How one peer's process is created.
+pub(super) struct Spawner {
+    /// The program and the arguments that precede the subcommand.
+    pub command_prefix: Vec<OsString>,
+    pub process_group: Arc<ProcessGroup>,
+    /// The emulated WAN and the index of the peer's site in it.
+    pub wan_site: Option<(Arc<Wan>, usize)>,
+}
+
+impl Spawner {
+    fn build_command(&self) -> Command {
+        let mut command = Command::new(&self.command_prefix[0]);
+        command.args(&self.command_prefix[1..]).env("NO_COLOR", "1").stdin(Stdio::null());
+        command
+    }
+
+    fn spawn(&self, command: &mut Command) -> Result<Child> {
+        let child = match &self.wan_site {
+            Some((wan, site)) => wan.run_in_site(*site, || self.process_group.spawn(command)),
+            None => self.process_group.spawn(command),
+        };
+        child.with_context(|| format!("cannot spawn {command:?}"))
+    }
+}
+
 /// A peer on this machine. Dropping it kills its process.
-#[derive(Debug)]
 pub struct Peer {
     /// The peer's table in the fleet file.
     pub spec: PeerSpec,
@@ -43,22 +68,15 @@ pub struct Peer {
     pub data_directory: PathBuf,
     /// The standard output and error of all its runs.
     pub log_path: PathBuf,
-    /// The program and the arguments that precede `serve`.
-    command_prefix: Vec<OsString>,
-    process_group: Arc<ProcessGroup>,
+    spawner: Spawner,
     process: Mutex<Option<Child>>,
 }
 
 impl Peer {
-    pub(super) fn new(
-        spec: PeerSpec,
-        data_directory: PathBuf,
-        command_prefix: Vec<OsString>,
-        process_group: Arc<ProcessGroup>,
-    ) -> Result<Self> {
+    pub(super) fn new(spec: PeerSpec, data_directory: PathBuf, spawner: Spawner) -> Result<Self> {
         let client = Client::from_socket(&data_directory.join("api.sock"))?;
         let log_path = data_directory.with_added_extension("log");
-        Ok(Self { spec, client, data_directory, log_path, command_prefix, process_group, process: Mutex::new(None) })
+        Ok(Self { spec, client, data_directory, log_path, spawner, process: Mutex::new(None) })
     }
 
     /// Spawns `meshdrive serve`, without waiting for readiness.
@@ -66,10 +84,9 @@ impl Peer {
         let mut process = self.process.lock();
         ensure!(process.is_none(), "{} is already started", self.spec.name);
         let log = File::options().create(true).append(true).open(&self.log_path)?;
-        let mut command = Command::new(&self.command_prefix[0]);
-        command.args(&self.command_prefix[1..]).args(["serve", "--data-dir"]).arg(&self.data_directory);
-        command.env("NO_COLOR", "1").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        *process = Some(self.process_group.spawn(&mut command).with_context(|| format!("cannot spawn {command:?}"))?);
+        let mut command = self.spawner.build_command();
+        command.args(["serve", "--data-dir"]).arg(&self.data_directory).stdout(log.try_clone()?).stderr(log);
+        *process = Some(self.spawner.spawn(&mut command)?);
         Ok(())
     }
 

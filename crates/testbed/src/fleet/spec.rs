@@ -1,9 +1,13 @@
 //! The fleet file that `meshdrive cluster init` reads.
 
+use anyhow::{Result, ensure};
+use meshdrive_wan::{LinkClass, Wan};
 use serde::{Deserialize, Serialize};
 
 /// The member of every server. The first peer's member is the drive's admin.
 pub const ADMIN_MEMBER: &str = "ops";
+/// The first peer's port on a host or emulated site that no other fleet uses.
+pub(crate) const FIRST_PORT: u16 = 7400;
 
 /// Whether a peer stores replicas and votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,8 +47,8 @@ pub struct PeerSpec {
 pub struct SiteSpec {
     /// The site's name.
     pub name: String,
-    /// `fibre`, `starlink`, `lte` or `geo`.
-    pub link: String,
+    /// The site's connection to the backbone.
+    pub link: LinkClass,
     /// Whether other sites can dial its peers.
     pub inbound: bool,
 }
@@ -75,7 +79,7 @@ impl FleetSpec {
     /// collide and no other socket takes a port while its peer restarts.
     pub fn new(site_count: usize, server_count: usize, laptop_count: usize) -> Self {
         let sites: Vec<_> = (0..site_count)
-            .map(|index| SiteSpec { name: format!("site-{index}"), link: "fibre".to_owned(), inbound: true })
+            .map(|index| SiteSpec { name: format!("site-{index}"), link: LinkClass::Fibre, inbound: true })
             .collect();
         let [b, c, d]: [u8; 3] = std::array::from_fn(|_| rand::random_range(1..255));
         let first_port: usize = rand::random_range(10_000..20_000);
@@ -97,6 +101,20 @@ impl FleetSpec {
     /// Sets the chunk size, so that small files have many chunks.
     pub fn with_chunk_size(self, chunk_size: u32) -> Self {
         Self { chunk_size: Some(chunk_size), ..self }
+    }
+
+    /// Gives each site its link in `wan`, and each peer an address at its site.
+    pub(super) fn attach_to_wan(&mut self, wan: &Wan) -> Result<()> {
+        let (site_count, link_count) = (self.sites.len(), wan.get_site_count());
+        ensure!(site_count == link_count, "the fleet has {site_count} sites, but the WAN has {link_count} links");
+        for (index, site) in self.sites.iter_mut().enumerate() {
+            let link = wan.get_link(index);
+            (site.link, site.inbound) = (link.class, link.accepts_inbound);
+            for (peer, port) in self.peers.iter_mut().filter(|peer| peer.site == site.name).zip(FIRST_PORT..) {
+                peer.listen = format!("{}:{port}", wan.get_address(index));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,52 @@
+//! P1: a saved write is on 3 peers besides the writer, and is never lost.
+
+use std::collections::BTreeSet;
+
+use super::index::{FileLog, FileState, Index, WriteLog};
+use super::{Requirements, Rule, Violations};
+use crate::record::{ReadPart, Reply, Request};
+
+const REPLICA_COUNT: usize = 3;
+
+pub(super) fn check_durability(index: &Index<'_>, requirements: Requirements, violations: &mut Violations) {
+    for log in index.writes.values() {
+        check_replicas(log, violations);
+    }
+    if index.audit_start.is_some() {
+        for (path, file) in &index.files {
+            check_audit_coverage(index, path, file, violations);
+        }
+    } else if requirements.needs_audit {
+        violations.add(Rule::Durability, "the record has no final audit".to_owned(), []);
+    }
+}
+
+/// Checks the first attempt only: a retry may just repeat the result, through a peer that is one of the replicas.
+fn check_replicas(log: &WriteLog<'_>, violations: &mut Violations) {
+    let call = log.attempts[0];
+    let Reply::Versions(versions) = &call.reply else { return };
+    for version in versions.iter().filter(|version| !version.deleted) {
+        let replicas: BTreeSet<_> = version.replicas.iter().filter(|name| **name != call.peer).collect();
+        if replicas.len() < REPLICA_COUNT {
+            let message = format!("{}: the replicas besides the writer are {replicas:?}", version.path);
+            violations.add(Rule::Replication, message, [call]);
+        }
+    }
+}
+
+fn check_audit_coverage(index: &Index<'_>, path: &str, file: &FileLog<'_>, violations: &mut Violations) {
+    for (number, version) in &file.versions {
+        let calls = version.observations.iter().map(|observation| observation.call);
+        let requests: Vec<_> = calls.clone().filter(|call| index.is_audit(call)).map(|call| &call.request).collect();
+        let is_listed = requests.iter().any(|request| matches!(request, Request::History { .. }));
+        let is_read = version.state == Some(FileState::Absent)
+            || requests.iter().any(|request| matches!(request, Request::Read { part: ReadPart::Whole, .. }));
+        if !(is_listed && is_read) {
+            let problem = if is_listed { "could not be read" } else { "was not in the history" };
+            let last_failure =
+                file.calls.iter().copied().rfind(|call| index.is_audit(call) && !call.reply.is_success());
+            let message = format!("{path}: version {number} {problem} in the final audit");
+            violations.add(Rule::Durability, message, calls.take(1).chain(last_failure));
+        }
+    }
+}

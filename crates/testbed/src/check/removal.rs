@@ -1,0 +1,49 @@
+//! P5, as far as the API shows it: after a removal returns, nothing new uses an older key or reaches the member.
+
+use super::index::{FileLog, Index};
+use super::{Rule, Violations};
+use crate::record::{Call, ReadMode, Reply, Request};
+
+struct Removal<'a> {
+    call: &'a Call,
+    peers: &'a [String],
+    key_version: u64,
+}
+
+pub(super) fn check_removals(index: &Index<'_>, violations: &mut Violations) {
+    for &call in &index.calls {
+        if let (Request::RemoveMember { peers, .. }, &Reply::Rotation { key_version }) = (&call.request, &call.reply) {
+            for (path, file) in &index.files {
+                check_file(&Removal { call, peers, key_version }, path, file, violations);
+            }
+        }
+    }
+}
+
+fn check_file(removal: &Removal<'_>, path: &str, file: &FileLog<'_>, violations: &mut Violations) {
+    // A version above one that a linearizable read returned after the removal was decided after the removal.
+    let first_head = file.iter_observations().find(|seen| {
+        seen.call.start > removal.call.end && matches!(seen.call.request, Request::Read { mode: ReadMode::Latest, .. })
+    });
+    let mut is_after_removal = false;
+    for (&number, version) in &file.versions {
+        let write = version.get_write().map(|(log, _)| log);
+        is_after_removal |= first_head.is_some_and(|head| head.version < number)
+            || write.is_some_and(|log| log.get_start() > removal.call.end);
+        let Some((key_version, key_call)) = version.find_field(|seen| seen.key_version) else { continue };
+        let mut add_violation = |problem: &str, call| {
+            let message = format!("{path}: version {number}, under key {key_version}, {problem}");
+            violations.add(Rule::Revocation, message, [removal.call, call]);
+        };
+        if key_version < removal.key_version {
+            if is_after_removal {
+                add_violation("was saved after that key was retired", key_call);
+            }
+            continue;
+        }
+        let mut calls = version.observations.iter().map(|seen| seen.call).chain(write.map(|log| log.attempts[0]));
+        if let Some(call) = calls.find(|call| removal.peers.contains(&call.peer)) {
+            add_violation("was read or written by the removed member", call);
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The record of a run: one JSON line for each call, with its request and reply, and for each injected fault.
+
+use std::fmt;
+use std::fs::File;
+use std::io::BufReader;
+use std::ops::Range;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::client::{DirectoryEntry, Lease, Version};
+use crate::content::{Content, WriteId};
+
+/// Microseconds since the Unix epoch. Within a record they come from one monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+impl std::ops::Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration.as_micros() as u64)
+    }
+}
+
+impl std::ops::Sub for Timestamp {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl fmt::Display for Timestamp {
+    /// Uses the format of the peers' logs.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(self.0)).fmt(formatter)
+    }
+}
+
+/// One line of a record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// A request and its reply.
+    Call(Call),
+    /// An injected fault.
+    Fault(Fault),
+    /// The load has stopped and all faults are healed. Later calls belong to the final audit.
+    AuditStart(Timestamp),
+}
+
+/// A fault, from its injection until the affected peers were ready again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// When it was injected.
+    pub start: Timestamp,
+    /// When the peers had recovered.
+    pub end: Timestamp,
+    /// What was done.
+    pub kind: String,
+    /// The names of the affected peers.
+    pub peers: Vec<String>,
+}
+
+/// One HTTP call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// Taken before the request was sent.
+    pub start: Timestamp,
+    /// Taken after the reply was received and verified.
+    pub end: Timestamp,
+    /// The name of the peer that was called.
+    pub peer: String,
+    /// What was asked.
+    pub request: Request,
+    /// What came back.
+    pub reply: Reply,
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let request = serde_json::to_string(&self.request).map_err(|_| fmt::Error)?;
+        let reply = serde_json::to_string(&self.reply).map_err(|_| fmt::Error)?;
+        write!(formatter, "{} +{:?} {} {request:.600} -> {reply:.900}", self.start, self.end - self.start, self.peer)
+    }
+}
+
+/// A request of the HTTP API.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the variants and fields have the names of the API's calls and parameters")]
+pub enum Request {
+    Write(Write),
+    Read { path: String, mode: ReadMode, part: ReadPart },
+    List { directory: String },
+    History { path: String, is_latest: bool },
+    AcquireLease { path: String, ttl_ms: u64 },
+    RenewLease { path: String, lease_epoch: u64 },
+    ReleaseLease { path: String, lease_epoch: u64 },
+    RemoveMember { member: String, peers: Vec<String> },
+    ReceiveEvent,
+}
+
+/// Which version a read asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadMode {
+    /// `consistency=local`.
+    Local,
+    /// `consistency=latest`.
+    Latest,
+    /// `min_version=N`.
+    MinVersion(u64),
+    /// `version=N`.
+    Version(u64),
+}
+
+/// Which bytes a read asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadPart {
+    /// None: a `HEAD` request.
+    Metadata,
+    /// All.
+    Whole,
+    /// A `Range`, in cells.
+    Cells(Range<u32>),
+}
+
+/// An atomic write. Each retry repeats it with the same idempotency key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// Unique within the record.
+    pub id: WriteId,
+    /// One for each file that it changes.
+    pub parts: Vec<WritePart>,
+    /// The lease that it is sent under.
+    pub lease_epoch: Option<u64>,
+}
+
+/// A write's effect on one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WritePart {
+    /// The file.
+    pub path: String,
+    /// The version named in `If-Match`.
+    pub base: Option<Base>,
+    /// The change.
+    pub change: Change,
+}
+
+/// The version that a conditional write replaces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    /// Its number.
+    pub version: u64,
+    /// Its entity tag.
+    pub etag: String,
+}
+
+/// A change to a file's content.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Create or overwrite.
+    Put(Content),
+    /// Append, creating the file if needed.
+    Append(Content),
+    /// Overwrite from a cell offset.
+    Patch(u32, Content),
+    /// Delete; also the source of a move.
+    Delete,
+    /// The target of a move, with the content that the source had.
+    Move(Content),
+}
+
+/// The outcome of a call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the fields have the names of the API's fields and headers")]
+pub enum Reply {
+    /// The version objects of a write, a history or an event.
+    Versions(Vec<Version>),
+    /// A successful read. `content` is empty for `HEAD`.
+    File { version: u64, etag: String, key_version: u64, content: Content },
+    /// All pages of a listing.
+    Listing(Vec<DirectoryEntry>),
+    /// A granted lease.
+    Lease(Lease),
+    /// A completed removal.
+    Rotation { key_version: u64 },
+    /// A success without a result.
+    Done,
+    /// An error status.
+    Problem { status: u16, code: String, version: Option<u64>, detail: String },
+    /// The request never reached the peer.
+    NotSent(String),
+    /// The connection failed, or the client stopped waiting.
+    Interrupted(String),
+    /// The reply has the wrong format, or bytes that no write produced.
+    Malformed(String),
+}
+
+impl Reply {
+    /// Returns the error code, a similar label for a failure without one, or `ok`.
+    pub fn get_code(&self) -> &str {
+        match self {
+            // The reply to a HEAD request has no body to carry the code.
+            Self::Problem { status: 404, .. } => "not_found",
+            Self::Problem { code, .. } if code.is_empty() => "error_without_code",
+            Self::Problem { code, .. } => code,
+            Self::NotSent(_) => "not_sent",
+            Self::Interrupted(_) => "interrupted",
+            Self::Malformed(_) => "malformed",
+            _ => "ok",
+        }
+    }
+
+    /// Returns whether the status was 2xx.
+    pub fn is_success(&self) -> bool {
+        self.get_code() == "ok"
+    }
+
+    /// Returns whether a read with this reply learned the file's state, which may be that it does not exist.
+    pub fn is_answer(&self) -> bool {
+        matches!(self.get_code(), "ok" | "not_found")
+    }
+
+    /// Returns whether a write with this reply may or may not have been applied.
+    pub fn is_indeterminate(&self) -> bool {
+        matches!(self.get_code(), "outcome_unknown" | "interrupted" | "malformed")
+    }
+
+    /// Returns whether a write was refused because of another client's write or lease.
+    pub fn is_conflict(&self) -> bool {
+        matches!(self.get_code(), "stale_version" | "stale_lease" | "lease_held" | "precondition_required")
+    }
+}
+
+/// Reads the record at `path`.
+pub fn read_record(path: &Path) -> Result<Vec<Entry>> {
+    let file = File::open(path).with_context(|| format!("cannot open the record {}", path.display()))?;
+    let entries = serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter();
+    entries.collect::<Result<_, _>>().with_context(|| format!("cannot parse the record {}", path.display()))
+}
