@@ -1,0 +1,29 @@
+//! The roster log: a signed hash chain of a drive's members, peers, key grants and acceptors.
+//!
+//! [`create_genesis`] makes the first record. Every later record holds one [`RosterChange`] and is decided by the
+//! commit protocol. Each peer keeps the log in a [`RosterStore`], which also unwraps the peer's drive keys.
+
+mod acceptors;
+mod change;
+mod error;
+mod genesis;
+mod keys;
+mod lost;
+mod names;
+mod rules;
+mod spec;
+mod state;
+mod store;
+pub mod testing;
+mod ticket;
+
+pub use acceptors::{ACCEPTOR_COUNT, list_served_shards, select_acceptors};
+pub use change::{Enrolment, Removal, RosterChange};
+pub use error::RosterError;
+pub use genesis::{Genesis, create_genesis};
+pub use keys::{Grant, Rotation, derive_grant_key};
+pub use names::{find_member, find_peer, find_site, is_same_name, validate_name};
+pub use rules::{check_admin, check_draining, check_removal, check_role_change};
+pub use spec::{DriveSpec, PeerSpec, validate_address};
+pub use store::RosterStore;
+pub use ticket::{JoinRequest, SignedTerms, TicketTerms};

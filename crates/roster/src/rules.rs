@@ -1,0 +1,214 @@
+//! Who may make which change. The rules read no clock, so every acceptor reaches the same verdict.
+
+use std::collections::BTreeSet;
+
+use meshdrive_core::ids::{MemberId, PeerId, ShardId, Signature};
+use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Role, Roster, Shard};
+use meshdrive_core::signing::Signer;
+
+use crate::acceptors::{ACCEPTOR_COUNT, iterate_candidates, list_served_shards};
+use crate::change::{Removal, RosterChange};
+use crate::error::{RosterError, require};
+use crate::keys::Rotation;
+use crate::state::LogState;
+use crate::ticket::JoinRequest;
+
+/// Checks that `writer` may append `change` to the log.
+pub(crate) fn check_change(
+    state: &LogState,
+    writer: PeerId,
+    change: &RosterChange,
+    verifier: &dyn Signer,
+) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    match change {
+        RosterChange::Enrol(enrolment) => check_enrolment(state, &enrolment.request, verifier),
+        RosterChange::Remove(removal, rotation) => {
+            check_removal(roster, writer, removal)?;
+            for server in roster.iterate_servers().filter(|server| removal.includes_peer(server)) {
+                let shard_count = list_served_shards(roster, server.id).len();
+                require!(
+                    shard_count == 0,
+                    Invalid,
+                    "server {:?} is still an acceptor of {shard_count} shards",
+                    server.name
+                );
+            }
+            check_grants(roster, removal, rotation)
+        }
+        RosterChange::SetRole(member, role, rotation) => {
+            let needs_rotation = check_role_change(roster, writer, *member, *role)?;
+            require!(
+                rotation.is_some() == needs_rotation,
+                Invalid,
+                "a role change rotates the key exactly if it revokes write permission"
+            );
+            rotation.iter().try_for_each(|rotation| check_grants(roster, &Removal::default(), rotation))
+        }
+        RosterChange::SetDraining(servers, is_draining) => check_draining(roster, writer, servers, *is_draining),
+        RosterChange::BeginGenerations(generations) => {
+            check_shard_changes(roster, writer, generations, |id, shard, acceptor_set| {
+                require!(
+                    shard.complete_generation == shard.get_generation(),
+                    Invalid,
+                    "the last handover of shard {id} is incomplete"
+                );
+                check_acceptor_set(roster, acceptor_set)
+            })
+        }
+        RosterChange::CompleteGenerations(generations) => {
+            check_shard_changes(roster, writer, generations, |id, shard, generation| {
+                require!(
+                    *generation == shard.get_generation(),
+                    Invalid,
+                    "generation {generation} is not the newest of shard {id}"
+                );
+                Ok(())
+            })
+        }
+    }
+}
+
+/// Returns the peer `id`, unless it is unknown or removed.
+pub(crate) fn get_current_peer(roster: &Roster, id: PeerId) -> Option<&Peer> {
+    roster.get_peer(id).filter(|peer| peer.removed_at.is_none())
+}
+
+fn get_current_role(roster: &Roster, member: MemberId) -> Result<Role, RosterError> {
+    let role = roster.members.get(member.0 as usize).and_then(|member| member.get_role_at(roster.version));
+    role.ok_or_else(|| RosterError::Invalid(format!("member {member} is unknown or removed")))
+}
+
+fn is_admin(roster: &Roster, peer: PeerId) -> bool {
+    roster.get_role_at(peer, roster.version) == Some(Role::Admin)
+}
+
+fn is_server(roster: &Roster, peer: PeerId) -> bool {
+    get_current_peer(roster, peer).is_some_and(|peer| peer.kind == PeerKind::Server)
+}
+
+fn are_distinct<T: Ord>(values: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    values.into_iter().all(|value| seen.insert(value))
+}
+
+/// Returns whether `issuer` belongs to a current admin and made `signature` for `digest`.
+pub(crate) fn is_signed_by_admin(
+    roster: &Roster,
+    verifier: &dyn Signer,
+    issuer: PeerId,
+    digest: &[u8; 32],
+    signature: &Signature,
+) -> bool {
+    is_admin(roster, issuer)
+        && roster.get_peer(issuer).is_some_and(|peer| verifier.verify(&peer.public_key, digest, signature))
+}
+
+/// Checks that `peer` belongs to an admin.
+pub fn check_admin(roster: &Roster, peer: PeerId) -> Result<(), RosterError> {
+    require!(is_admin(roster, peer), Forbidden, "this operation needs a peer whose member has the admin role");
+    Ok(())
+}
+
+fn check_enrolment(state: &LogState, request: &JoinRequest, verifier: &dyn Signer) -> Result<(), RosterError> {
+    request.authorize(&state.roster, verifier)?;
+    let terms = &request.ticket.terms;
+    let use_count = state.ticket_uses.get(&terms.ticket_key).copied().unwrap_or(0);
+    require!(
+        use_count < terms.max_uses,
+        Forbidden,
+        "the ticket has reached its limit of {} uses; ask an admin for a new one",
+        terms.max_uses
+    );
+    request.peer.validate(&state.roster)
+}
+
+/// Checks that `writer` may commit `removal` once the removed servers are no longer acceptors.
+pub fn check_removal(roster: &Roster, writer: PeerId, removal: &Removal) -> Result<(), RosterError> {
+    check_admin(roster, writer)?;
+    require!(*removal != Removal::default(), Invalid, "a removal must name at least one member or peer");
+    require!(
+        are_distinct(&removal.members) && are_distinct(&removal.peers),
+        Invalid,
+        "a removal must not repeat a member or peer"
+    );
+    removal.members.iter().try_for_each(|&member| get_current_role(roster, member).map(drop))?;
+    for &peer in &removal.peers {
+        require!(get_current_peer(roster, peer).is_some(), Invalid, "peer {peer} is unknown or removed");
+    }
+    let iterate_remaining = || removal.iterate_remaining_peers(roster);
+    require!(iterate_remaining().any(|peer| is_admin(roster, peer.id)), Invalid, "the last admin cannot be removed");
+    // The writer draws the new key, so a writer that removed itself would still know it.
+    require!(
+        iterate_remaining().any(|peer| peer.id == writer),
+        Invalid,
+        "a peer cannot remove itself or its own member; use another admin peer"
+    );
+    let has_server = iterate_candidates(roster).any(|server| !removal.includes_peer(server));
+    require!(has_server, Invalid, "the last server that is not draining cannot be removed");
+    Ok(())
+}
+
+/// Checks that `writer` may give `role` to `member`, and returns whether that needs a key rotation.
+pub fn check_role_change(roster: &Roster, writer: PeerId, member: MemberId, role: Role) -> Result<bool, RosterError> {
+    check_admin(roster, writer)?;
+    let current_role = get_current_role(roster, member)?;
+    let has_other_admin = roster.iterate_peers().any(|peer| peer.member != member && is_admin(roster, peer.id));
+    require!(role == Role::Admin || has_other_admin, Invalid, "the last admin cannot give up the admin role");
+    Ok(current_role >= Role::Writer && role < Role::Writer)
+}
+
+/// Checks that `writer` may start or cancel the draining of `servers`.
+pub fn check_draining(
+    roster: &Roster,
+    writer: PeerId,
+    servers: &[PeerId],
+    is_draining: bool,
+) -> Result<(), RosterError> {
+    check_admin(roster, writer)?;
+    require!(servers.iter().all(|&server| is_server(roster, server)), Invalid, "only servers can be drained");
+    let has_other_server = iterate_candidates(roster).any(|server| !servers.contains(&server.id));
+    require!(!is_draining || has_other_server, Invalid, "the last server cannot be drained");
+    Ok(())
+}
+
+fn check_grants(roster: &Roster, removal: &Removal, rotation: &Rotation) -> Result<(), RosterError> {
+    let recipients = rotation.grants.iter().map(|(peer, _)| *peer);
+    let is_exact = removal.iterate_remaining_peers(roster).map(|peer| peer.id).eq(recipients);
+    require!(is_exact, Invalid, "a rotation must grant the new key to exactly the remaining peers");
+    Ok(())
+}
+
+fn check_shard_changes<T>(
+    roster: &Roster,
+    writer: PeerId,
+    changes: &[(ShardId, T)],
+    check_shard: impl Fn(ShardId, &Shard, &T) -> Result<(), RosterError>,
+) -> Result<(), RosterError> {
+    require!(
+        is_server(roster, writer) || is_admin(roster, writer),
+        Forbidden,
+        "only servers and admins change the shard table"
+    );
+    require!(are_distinct(changes.iter().map(|(id, _)| id)), Invalid, "a record must not change a shard twice");
+    changes.iter().try_for_each(|(id, change)| {
+        let shard = roster.get_shard(*id).ok_or_else(|| RosterError::Invalid(format!("shard {id} does not exist")))?;
+        check_shard(*id, shard, change)
+    })
+}
+
+fn check_acceptor_set(roster: &Roster, AcceptorSet { acceptors, boot_ids }: &AcceptorSet) -> Result<(), RosterError> {
+    let is_candidate = |&peer: &PeerId| {
+        get_current_peer(roster, peer).is_some_and(|peer| peer.kind == PeerKind::Server && !peer.is_draining)
+    };
+    require!((1..=ACCEPTOR_COUNT).contains(&acceptors.len()), Invalid, "a shard has 1 to {ACCEPTOR_COUNT} acceptors");
+    require!(
+        are_distinct(acceptors) && acceptors.iter().all(is_candidate),
+        Invalid,
+        "acceptors must be distinct servers that are not draining"
+    );
+    let named_peers = boot_ids.iter().map(|(peer, _)| peer);
+    let are_acceptors = named_peers.clone().all(|peer| acceptors.contains(peer));
+    require!(are_acceptors && are_distinct(named_peers), Invalid, "boot_ids must name distinct acceptors");
+    Ok(())
+}
