@@ -39,13 +39,22 @@ pub struct ReadOptions {
     pub version: Option<u64>,
     /// Waits for this version or a later one.
     pub min_version: u64,
+    /// On a pinned path, describes a file's last downloaded version until the next one is complete. A listing with
+    /// this option never obliges a laptop that then goes offline to serve a version that it does not have.
+    pub prefer_pinned: bool,
     /// The longest wait without progress.
     pub timeout: Duration,
 }
 
 impl Default for ReadOptions {
     fn default() -> Self {
-        Self { consistency: Consistency::Local, version: None, min_version: 0, timeout: DEFAULT_TIMEOUT }
+        Self {
+            consistency: Consistency::Local,
+            version: None,
+            min_version: 0,
+            prefer_pinned: false,
+            timeout: DEFAULT_TIMEOUT,
+        }
     }
 }
 
