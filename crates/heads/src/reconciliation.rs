@@ -1,0 +1,189 @@
+//! One-way reconciliation: descends into the ranges whose fingerprints differ, then fetches the newer heads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::environment::{Method, Priority, Request};
+use meshdrive_core::ids::{PeerId, ShardId, Slot};
+use meshdrive_core::record::LogId;
+use serde::{Deserialize, Serialize};
+
+use crate::index::{self, Fingerprint, LogRange};
+use crate::{HeadError, HeadStore};
+
+/// Most ranges or logs in one request. One request compares all shards of a default drive.
+const MAX_REQUEST_LENGTH: usize = 256;
+/// A range with at most this many heads is listed, which costs about as much as its children's fingerprints.
+const MAX_LISTED_HEADS: u64 = 64;
+/// Requests of one pull in flight. Each runs in its own task, so certificates are verified in parallel.
+const MAX_CONCURRENT_STEPS: usize = 4;
+
+/// Asks how the source's heads differ in each range from the requester's fingerprint.
+#[derive(Serialize, Deserialize)]
+struct CompareRanges(Vec<(LogRange, Fingerprint)>);
+
+#[derive(Serialize, Deserialize)]
+enum RangeSummary {
+    Equal,
+    Slots(Vec<(LogId, Slot)>),
+    Children(Vec<Fingerprint>),
+}
+
+impl Request for CompareRanges {
+    const METHOD: Method = Method(200);
+    /// One summary for each range, or `None` if the request is invalid.
+    type Reply = Option<Vec<RangeSummary>>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct FetchHeads(Vec<LogId>);
+
+impl Request for FetchHeads {
+    const METHOD: Method = Method(201);
+    /// The heads of a prefix of the logs.
+    type Reply = Vec<Option<Arc<CertifiedRecord>>>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
+/// What a pull still has to do.
+#[derive(Default)]
+struct PendingWork {
+    /// Ranges that may differ, with the local fingerprint.
+    ranges: Vec<(LogRange, Fingerprint)>,
+    /// Logs whose slot at the source is higher than the local one.
+    logs: Vec<(LogId, Slot)>,
+}
+
+fn pop_batch<T>(stack: &mut Vec<T>) -> Option<Vec<T>> {
+    (!stack.is_empty()).then(|| stack.split_off(stack.len().saturating_sub(MAX_REQUEST_LENGTH)))
+}
+
+impl HeadStore {
+    pub(crate) fn serve_pulls(self: &Arc<Self>) {
+        self.environment.serve(self, |store, _, CompareRanges(ranges)| async move {
+            let is_valid = ranges.len() <= MAX_REQUEST_LENGTH && ranges.iter().all(|(range, _)| range.is_valid());
+            is_valid.then(|| ranges.into_iter().map(|(range, remote)| store.summarize_range(range, remote)).collect())
+        });
+        self.environment.serve(self, |store, _, FetchHeads(logs)| async move { store.get_head_batch(logs) });
+    }
+
+    fn summarize_range(&self, range: LogRange, remote: Fingerprint) -> RangeSummary {
+        let database = &*self.environment.database;
+        if range.depth == 0 && self.get_shard_fingerprint(range.shard) == remote {
+            return RangeSummary::Equal;
+        }
+        if range.depth < LogRange::MAX_DEPTH {
+            let children = index::read_child_fingerprints(database, range);
+            if children.iter().copied().sum::<Fingerprint>().head_count > MAX_LISTED_HEADS {
+                return RangeSummary::Children(children);
+            }
+        }
+        let mut slots = Vec::new();
+        index::scan_slots(database, range, |log, slot| slots.push((log, slot)));
+        RangeSummary::Slots(slots)
+    }
+
+    /// Advances each head of `shards` to at least what `source` had at this call.
+    ///
+    /// It takes one round trip if the heads are equal. `timeout` applies to each request.
+    pub async fn pull_shards(
+        self: &Arc<Self>,
+        source: PeerId,
+        shards: &[ShardId],
+        timeout: Duration,
+    ) -> Result<(), HeadError> {
+        if source == self.environment.peer_id {
+            return Ok(());
+        }
+        let ranges = shards.iter().map(|&shard| (LogRange::from_shard(shard), self.get_shard_fingerprint(shard)));
+        let mut pending = PendingWork { ranges: ranges.collect(), logs: Vec::new() };
+        let mut steps = FuturesUnordered::new();
+        loop {
+            // Fetching first and descending depth-first keeps `pending` small whatever the number of heads.
+            while steps.len() < MAX_CONCURRENT_STEPS {
+                let step = if let Some(logs) = pop_batch(&mut pending.logs) {
+                    self.clone().fetch_heads(source, logs, timeout).boxed()
+                } else if let Some(ranges) = pop_batch(&mut pending.ranges) {
+                    self.clone().compare_ranges(source, CompareRanges(ranges), timeout).boxed()
+                } else {
+                    break;
+                };
+                let (task, handle) = step.remote_handle();
+                self.environment.spawn(task);
+                steps.push(handle);
+            }
+            let Some(result) = steps.next().await else { return Ok(()) };
+            let PendingWork { ranges, logs } = result?;
+            pending.ranges.extend(ranges);
+            pending.logs.extend(logs);
+        }
+    }
+
+    async fn compare_ranges(
+        self: Arc<Self>,
+        source: PeerId,
+        request: CompareRanges,
+        timeout: Duration,
+    ) -> Result<PendingWork, HeadError> {
+        let reply = self.environment.call(source, &request, timeout).await?;
+        let summaries = reply.filter(|reply| reply.len() == request.0.len()).ok_or(HeadError::InvalidReply(source))?;
+        let mut pending = PendingWork::default();
+        for ((range, _), summary) in request.0.into_iter().zip(summaries) {
+            match summary {
+                RangeSummary::Equal => {}
+                RangeSummary::Slots(slots) => {
+                    pending.logs.extend(slots.into_iter().filter(|&(log, slot)| slot > self.get_slot(log)));
+                }
+                RangeSummary::Children(remote_children) => {
+                    if range.depth == LogRange::MAX_DEPTH || remote_children.len() != LogRange::CHILD_COUNT {
+                        return Err(HeadError::InvalidReply(source));
+                    }
+                    let local_children = index::read_child_fingerprints(&*self.environment.database, range);
+                    for (index, (local, remote)) in local_children.into_iter().zip(remote_children).enumerate() {
+                        if remote.head_count > 0 && remote != local {
+                            pending.ranges.push((range.get_child(index), local));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(pending)
+    }
+
+    async fn fetch_heads(
+        self: Arc<Self>,
+        source: PeerId,
+        mut logs: Vec<(LogId, Slot)>,
+        timeout: Duration,
+    ) -> Result<PendingWork, HeadError> {
+        // A push or a concurrent pull may have delivered some of them since the comparison.
+        logs.retain(|&(log, slot)| slot > self.get_slot(log));
+        if logs.is_empty() {
+            return Ok(PendingWork::default());
+        }
+        let request = FetchHeads(logs.iter().map(|&(log, _)| log).collect());
+        let heads = self.environment.call(source, &request, timeout).await?;
+        if !(1..=logs.len()).contains(&heads.len()) {
+            return Err(HeadError::InvalidReply(source));
+        }
+        let remaining_logs = logs.split_off(heads.len());
+        for ((log, slot), head) in logs.into_iter().zip(heads) {
+            let head = head.filter(|head| head.log == log && head.slot >= slot);
+            let head = head.ok_or(HeadError::InvalidReply(source))?;
+            if self.verify_new_record(&head, source).await? {
+                self.adopt_head(&head, true);
+            }
+        }
+        Ok(PendingWork { ranges: Vec::new(), logs: remaining_logs })
+    }
+}
