@@ -97,6 +97,25 @@ impl dyn Database {
         rows.into_iter().map(|(key, value)| (key, self.decode_value(&value))).collect()
     }
 
+    /// Returns every decoded row whose key starts with `prefix`. It reads page by page, so rows may change meanwhile.
+    pub fn iterate_prefix<T: DeserializeOwned>(
+        &self,
+        table: Table,
+        prefix: Vec<u8>,
+    ) -> impl Iterator<Item = (Vec<u8>, T)> {
+        const PAGE_LENGTH: usize = 256;
+        let mut cursor: Option<Vec<u8>> = None;
+        let mut page = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            page.next().or_else(|| {
+                let rows = self.scan_prefix(table, &prefix, cursor.as_deref(), PAGE_LENGTH);
+                cursor = Some(rows.last()?.0.clone());
+                page = rows.into_iter();
+                page.next()
+            })
+        })
+    }
+
     /// Decodes a value that was read from this database.
     pub fn decode_value<T: DeserializeOwned>(&self, value: &[u8]) -> T {
         decode(value).unwrap_or_else(|error| self.report_corruption(&error.to_string()))
