@@ -15,11 +15,17 @@
 //! # }
 //! ```
 
+pub mod bench;
 pub mod check;
 pub mod client;
 pub mod content;
+mod deployment;
+pub mod faults;
 pub mod fleet;
+pub mod inventory;
+mod load;
 pub mod record;
+pub mod scenarios;
 pub mod statistics;
 mod wait;
 

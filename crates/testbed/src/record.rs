@@ -5,7 +5,8 @@ use std::fs::File;
 use std::io::BufReader;
 use std::ops::Range;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,20 @@ use crate::content::{Content, WriteId};
 /// Microseconds since the Unix epoch. Within a record they come from one monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Reads the monotonic clock, which is aligned with the wall clock at the first call.
+    pub fn now() -> Self {
+        static ORIGIN: LazyLock<(Duration, Instant)> =
+            LazyLock::new(|| (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()));
+        Self(0) + (ORIGIN.0 + ORIGIN.1.elapsed())
+    }
+
+    /// Returns the milliseconds from `earlier` to this time, or 0 if `earlier` is later.
+    pub fn count_ms_since(self, earlier: Self) -> f64 {
+        (self - earlier).as_secs_f64() * 1e3
+    }
+}
 
 impl std::ops::Add<Duration> for Timestamp {
     type Output = Self;
@@ -245,4 +260,9 @@ pub fn read_record(path: &Path) -> Result<Vec<Entry>> {
     let file = File::open(path).with_context(|| format!("cannot open the record {}", path.display()))?;
     let entries = serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter();
     entries.collect::<Result<_, _>>().with_context(|| format!("cannot parse the record {}", path.display()))
+}
+
+/// Returns the parent directory and the name of `path`.
+pub(crate) fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::index::{FileLog, FileState, Index, Observation};
 use super::{Rule, Violations};
 use crate::content::WriteId;
-use crate::record::{Call, ReadMode, Reply, Request, Timestamp};
+use crate::record::{Call, ReadMode, Reply, Request, Timestamp, split_path};
 
 /// The highest version seen, as a function of time.
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub(super) fn check_freshness(index: &Index<'_>, violations: &mut Violations) {
     }
     let mut implied = infer_atomic_observations(index);
     for (path, file) in &index.files {
-        let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
+        let directory = split_path(path).0;
         let listings = listings.get(directory).map_or(&[][..], Vec::as_slice);
         let mut observations = implied.remove(path.as_str()).unwrap_or_default();
         observations.extend(file.iter_observations());
@@ -73,7 +73,7 @@ fn get_presented_version(path: &str, file: &FileLog<'_>, call: &Call) -> Option<
     };
     match (&call.request, &call.reply) {
         (Request::List { .. }, Reply::Listing(entries)) => {
-            let entry = entries.iter().find(|entry| Some(entry.name.as_str()) == path.rsplit('/').next());
+            let entry = entries.iter().find(|entry| entry.name == split_path(path).1);
             entry.map_or_else(find_newest_tombstone, |entry| entry.version)
         }
         (Request::List { .. }, Reply::Problem { status: 404, .. }) => find_newest_tombstone(),

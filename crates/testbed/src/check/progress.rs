@@ -13,6 +13,8 @@ use crate::statistics::Percentiles;
 const MIN_SUCCESS_RATIO: f64 = 0.5;
 /// P4's bound on the 99th percentile. A peer also gets this long after a fault before it counts as connected.
 const VISIBILITY_BOUND: Duration = Duration::from_secs(5);
+/// A request sent later than this after the success says little about when the version became visible.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// A smaller sample has no 99th percentile.
 const MIN_VISIBILITY_SAMPLES: usize = 100;
 
@@ -78,11 +80,14 @@ fn measure_probe_ms(index: &Index<'_>, call: &Call) -> Option<f64> {
         return None;
     };
     let save = index.files[path].versions.get(version)?.get_write()?.0.find_success()?;
+    if call.start > save.end + MAX_PROBE_DELAY {
+        return None;
+    }
     let is_disconnected = index.faults.iter().any(|fault| {
         fault.start < call.start + VISIBILITY_BOUND
             && save.start < fault.end + VISIBILITY_BOUND
             && (fault.peers.contains(&call.peer) || fault.peers.contains(&save.peer))
     });
-    let delay_ms = if call.reply.is_answer() { (call.end - save.end).as_secs_f64() * 1e3 } else { f64::INFINITY };
+    let delay_ms = if call.reply.is_answer() { call.end.count_ms_since(save.end) } else { f64::INFINITY };
     (!is_disconnected).then_some(delay_ms)
 }

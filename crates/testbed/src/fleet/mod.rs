@@ -19,6 +19,7 @@ use tempfile::TempDir;
 use peer::Spawner;
 pub use peer::{Peer, ResourceUsage};
 use process_group::ProcessGroup;
+pub(crate) use spec::FIRST_PORT;
 pub use spec::{ADMIN_MEMBER, FleetSpec, PeerKind, PeerSpec, SiteSpec};
 
 /// If this environment variable is set, a fleet's temporary directory, with its logs, is not deleted.
@@ -63,10 +64,7 @@ impl Fleet {
 
     /// Writes the fleet file and runs `cluster init`. Starts no peer.
     pub fn provision(binary: impl AsRef<Path>, mut spec: FleetSpec, options: LaunchOptions) -> Result<Self> {
-        // Clients of a large fleet need more than the usual soft limit of 1,024 descriptors.
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-
+        raise_descriptor_limit()?;
         let (directory, temporary_directory) = match options.directory {
             Some(directory) => (directory, None),
             None => {
@@ -162,4 +160,10 @@ pub(crate) fn get_peers_directory(fleet_directory: &Path) -> PathBuf {
 pub(crate) fn read_token(data_directory: &Path) -> Result<String> {
     let path = data_directory.join("api-token");
     Ok(fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?.trim().to_owned())
+}
+
+/// The clients of a large fleet need more than the usual soft limit of 1,024 descriptors.
+pub(crate) fn raise_descriptor_limit() -> Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
 }

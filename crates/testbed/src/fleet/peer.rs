@@ -121,6 +121,11 @@ impl Peer {
         self.process.lock().as_ref().map(Pid::from_child).with_context(|| format!("{} is not started", self.spec.name))
     }
 
+    /// Returns the emulated WAN, if there is one, and the index of the peer's site in it.
+    pub fn get_wan_site(&self) -> Option<(&Wan, usize)> {
+        self.spawner.wan_site.as_ref().map(|(wan, site)| (&**wan, *site))
+    }
+
     /// Returns the `state/` directory, which holds everything learned since provisioning.
     pub fn get_state_directory(&self) -> PathBuf {
         self.data_directory.join("state")

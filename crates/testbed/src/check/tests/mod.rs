@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Requirements, Rule, check_record};
 use crate::client::Version;
-use crate::record::{Change, Entry, Fault, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart};
+use crate::record::{Call, Change, Entry, Fault, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart};
 use builder::*;
 
 const LEASE_TTL: Duration = Duration::from_secs(1);
@@ -229,11 +229,10 @@ fn a_read_that_ignores_its_mode_is_detected() {
 #[test]
 fn slow_visibility_is_a_violation_only_on_connected_peers() {
     let mut record = RecordBuilder::new();
-    record.advance_time(Duration::from_secs(6));
-    for _ in 0..100 {
-        let probe = Request::Read { path: PATH.to_owned(), mode: ReadMode::MinVersion(2), part: ReadPart::Metadata };
-        record.add_call("other", probe, build_file(2, &[]));
-    }
+    let (start, end) = (record.now, record.advance_time(Duration::from_secs(6)).now);
+    let request = Request::Read { path: PATH.to_owned(), mode: ReadMode::MinVersion(2), part: ReadPart::Metadata };
+    let probe = Call { start, end, peer: "other".to_owned(), request, reply: build_file(2, &[]) };
+    record.entries.extend(vec![Entry::Call(probe); 100]);
     record.assert_violations(&[Rule::Visibility]);
     let fault =
         Fault { start: Timestamp(0), end: record.now, kind: "pause".to_owned(), peers: vec!["other".to_owned()] };

@@ -1,0 +1,150 @@
+//! The save-to-read benchmark: from the scheduled start of a save until a reader at another site holds verified bytes.
+
+mod report;
+mod resources;
+mod site_shares;
+mod watchers;
+mod workload;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde::Serialize;
+
+use crate::check::Requirements;
+use crate::deployment::{Deployment, DeploymentOptions};
+use crate::fleet::Peer;
+use crate::load::{Recorder, run_open_loop};
+use crate::record::{Entry, Fault, Timestamp};
+use report::BenchReport;
+use resources::ResourceSnapshot;
+use watchers::Watchers;
+use workload::{Workload, WorkloadKind};
+
+/// What happens to the victims during the middle third of the run.
+#[derive(Clone, Copy, Debug, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+enum BenchFault {
+    /// SIGKILL, then a restart.
+    Kill,
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+}
+
+/// The arguments of `bench`.
+#[derive(Clone, Debug, Serialize, clap::Args)]
+pub struct BenchOptions {
+    #[command(flatten)]
+    #[serde(flatten)]
+    deployment: DeploymentOptions,
+    /// Saves a second.
+    #[arg(long, default_value_t = 50.0)]
+    rate: f64,
+    /// How long to measure.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How long the load runs before the measurement.
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    warmup: Duration,
+    /// Which files the saves change.
+    #[arg(long, value_enum, default_value_t = WorkloadKind::Mixed)]
+    workload: WorkloadKind,
+    /// The number of files that exist before the load starts.
+    #[arg(long, default_value = "1000")]
+    files: NonZeroUsize,
+    /// The size of every save. Default: log-normal with a median of 10 KB and a mean of 200 KB.
+    #[arg(long)]
+    size: Option<ByteSize>,
+    /// The cap on log-normal sizes.
+    #[arg(long, default_value = "64MiB")]
+    max_size: ByteSize,
+    /// The percentage of saves that are followed by their two reads.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100))]
+    read_percent: u32,
+    /// Kill or pause --victims during the middle third of the run.
+    #[arg(long, value_enum, conflicts_with = "inventory")]
+    fault: Option<BenchFault>,
+    /// The peers that --fault hits. They get no client requests.
+    #[arg(long, value_delimiter = ',', default_value = "server-0,server-1")]
+    victims: Vec<String>,
+    /// Subscribe this many peers to the hottest directory's events, and time each success until all have it.
+    #[arg(long, default_value_t = 0)]
+    watchers: usize,
+    /// Also write the report to this file as JSON.
+    #[arg(long)]
+    json: Option<PathBuf>,
+}
+
+/// Runs the benchmark and prints its report. Fails if any answer was wrong.
+pub async fn run_bench(options: &BenchOptions) -> Result<()> {
+    options
+        .deployment
+        .run_with_deployment(async |deployment| {
+            let report = measure_deployment(options, deployment).await?;
+            println!("{report}");
+            if let Some(path) = &options.json {
+                std::fs::write(path, serde_json::to_vec_pretty(&report)?)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            ensure!(report.check.is_clean(), "the checker found violations");
+            Ok(())
+        })
+        .await
+}
+
+async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>) -> Result<BenchReport> {
+    let workload = Arc::new(Workload::new(options.clone(), deployment.clone())?);
+    workload.create_initial_files().await?;
+    let watchers =
+        Watchers::start(workload.iter_healthy_endpoints().take(options.watchers), &workload.format_directory(0))
+            .await?;
+
+    let start = Timestamp::now() + options.warmup;
+    let load = run_open_loop(options.rate, options.warmup + options.duration, options.deployment.seed, {
+        let workload = workload.clone();
+        move |scheduled_start, rng| workload.clone().run_trial(scheduled_start, rng)
+    });
+    let measure_resources = async {
+        tokio::time::sleep(options.warmup).await;
+        let before = ResourceSnapshot::take(&deployment).await;
+        tokio::time::sleep(start + options.duration - Timestamp::now()).await;
+        ResourceSnapshot::take(&deployment).await.summarize_since(&before, &deployment)
+    };
+    let (trials, resources, fault) =
+        tokio::join!(load, measure_resources, inject_fault(options, &deployment, &workload.recorder, start));
+    let mut trials = trials?;
+    trials.retain(|trial| trial.scheduled_start >= start);
+
+    let watcher_delay_ms = watchers.measure_delays(&trials).await;
+    let check = workload.recorder.check_record(Requirements { needs_audit: false })?;
+    let groups = report::group_trials(&trials, fault?.as_ref(), start);
+    Ok(BenchReport { options: options.clone(), start, groups, watcher_delay_ms, resources, check })
+}
+
+async fn inject_fault(
+    options: &BenchOptions,
+    deployment: &Deployment,
+    recorder: &Recorder,
+    start: Timestamp,
+) -> Result<Option<Fault>> {
+    let Some(kind) = options.fault else { return Ok(None) };
+    let victims: Vec<_> =
+        deployment.get_fleet()?.peers.iter().filter(|peer| options.victims.contains(&peer.spec.name)).collect();
+    let [inject, recover]: [fn(&Peer) -> Result<()>; 2] = match kind {
+        BenchFault::Kill => [Peer::kill, Peer::start],
+        BenchFault::Pause => [Peer::pause, Peer::resume],
+    };
+    tokio::time::sleep(start + options.duration / 3 - Timestamp::now()).await;
+    let fault_start = Timestamp::now();
+    victims.iter().copied().try_for_each(inject)?;
+    tokio::time::sleep(options.duration / 3).await;
+    victims.iter().copied().try_for_each(recover)?;
+    let fault =
+        Fault { start: fault_start, end: Timestamp::now(), kind: format!("{kind:?}"), peers: options.victims.clone() };
+    recorder.append_entry(&Entry::Fault(fault.clone()));
+    Ok(Some(fault))
+}

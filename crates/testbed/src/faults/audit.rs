@@ -1,0 +1,146 @@
+//! The final audit. It only makes and records calls; the checker judges them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::StreamExt;
+use futures::future::join_all;
+use meshdrive_wan::LinkClass;
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::injector::Injector;
+use super::workload::{RETRY_INTERVAL, Workload};
+use crate::deployment::Endpoint;
+use crate::load::{Recorder, WriteKind};
+use crate::record::{Entry, ReadMode, ReadPart, Reply, Request, Timestamp, split_path};
+use crate::retry_until_ok;
+
+/// How long peers get to become ready after the load, which includes a restart from outside.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The audit stops retrying once no call has succeeded for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_ATTEMPTS: usize = 60;
+const CONCURRENCY: usize = 96;
+/// Each peer lists at most this many directories, drawn at random.
+const LISTINGS_PER_PEER: usize = 100;
+
+struct Auditor<'a> {
+    recorder: &'a Recorder,
+    endpoints: Vec<&'a Endpoint>,
+    last_success: Mutex<Timestamp>,
+}
+
+/// Appends to every file, has every peer list directories, destroys two servers, and reads every version of every file.
+pub(super) async fn run_audit(workload: &Workload, injector: &Injector<'_>, max_lost_peers: usize) -> Result<()> {
+    let endpoints = find_ready_endpoints(workload.list_member_endpoints(), max_lost_peers).await?;
+    let start = Timestamp::now();
+    eprintln!("{start} final audit");
+    workload.recorder.append_entry(&Entry::AuditStart(start));
+    let mut auditor = Auditor { recorder: &workload.recorder, endpoints, last_success: Mutex::new(start) };
+    auditor.append_to_every_file().await;
+    auditor.list_until_converged().await;
+    let destroyed = injector.destroy_servers()?;
+    eprintln!("{} reading every version, without {destroyed:?}", Timestamp::now());
+    auditor.endpoints.retain(|endpoint| !destroyed.contains(&endpoint.name.as_str()));
+    // Reading the whole history over slow links would take longer than the load did.
+    let best_link = auditor.endpoints.iter().map(|endpoint| endpoint.link).min().unwrap_or(LinkClass::Fibre);
+    auditor.endpoints.retain(|endpoint| endpoint.link == best_link);
+    auditor.read_every_version().await;
+    Ok(())
+}
+
+async fn find_ready_endpoints(endpoints: Vec<&Endpoint>, max_lost_peers: usize) -> Result<Vec<&Endpoint>> {
+    let wait_until_ready = async |endpoint: &Endpoint| {
+        let poll = retry_until_ok(RECOVERY_TIMEOUT, async || {
+            ensure!(endpoint.client.get_status().await?.ready, "not ready");
+            Ok(())
+        });
+        matches!(tokio::time::timeout(RECOVERY_TIMEOUT, poll).await, Ok(Ok(())))
+    };
+    let results = join_all(endpoints.iter().map(|endpoint| wait_until_ready(endpoint))).await;
+    let (ready, lost): (Vec<_>, Vec<_>) = endpoints.into_iter().zip(results).partition(|(_, is_ready)| *is_ready);
+    let lost: Vec<_> = lost.iter().map(|(endpoint, _)| &endpoint.name).collect();
+    ensure!(lost.len() <= max_lost_peers && !ready.is_empty(), "not ready after {RECOVERY_TIMEOUT:?}: {lost:?}");
+    Ok(ready.into_iter().map(|(endpoint, _)| endpoint).collect())
+}
+
+async fn run_concurrently<F: Future>(futures: impl Iterator<Item = F>) -> Vec<F::Output> {
+    futures::stream::iter(futures).buffer_unordered(CONCURRENCY).collect().await
+}
+
+impl Auditor<'_> {
+    /// Sends `request` to random `endpoints` until `is_expected` accepts a reply, and returns that reply.
+    async fn send_until(
+        &self,
+        endpoints: &[&Endpoint],
+        request: Request,
+        is_expected: impl Fn(&Reply) -> bool,
+    ) -> Option<Reply> {
+        for _ in 0..MAX_ATTEMPTS {
+            if Timestamp::now() > *self.last_success.lock() + PROGRESS_TIMEOUT {
+                break;
+            }
+            let endpoint = endpoints.choose(&mut rand::rng())?;
+            let reply = self.recorder.send_call(endpoint, request.clone()).await;
+            if is_expected(&reply) {
+                self.restart_progress_timeout();
+                return Some(reply);
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        None
+    }
+
+    fn restart_progress_timeout(&self) {
+        *self.last_success.lock() = Timestamp::now();
+    }
+
+    /// Shows that no file is blocked, and decides every write that was still indeterminate.
+    async fn append_to_every_file(&self) {
+        let appends = self.recorder.list_known_files().into_keys().map(|path| {
+            let write = self.recorder.build_write(path, WriteKind::Append, 0);
+            self.send_until(&self.endpoints, Request::Write(write), Reply::is_success)
+        });
+        run_concurrently(appends).await;
+    }
+
+    async fn list_until_converged(&self) {
+        self.restart_progress_timeout();
+        let files = self.recorder.list_known_files();
+        let mut directories: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for (path, file) in files.iter().filter(|(_, file)| file.etag.is_some()) {
+            let (directory, name) = split_path(path);
+            directories.entry(directory).or_default().insert(name, Some(file.version));
+        }
+        let listings = self.endpoints.chunks(1).flat_map(|endpoint| {
+            directories.iter().sample(&mut rand::rng(), LISTINGS_PER_PEER).into_iter().map(|(&directory, expected)| {
+                self.send_until(endpoint, Request::List { directory: directory.to_owned() }, move |reply| {
+                    let Reply::Listing(entries) = reply else { return false };
+                    *expected == entries.iter().map(|entry| (entry.name.as_str(), entry.version)).collect()
+                })
+            })
+        });
+        run_concurrently(listings).await;
+    }
+
+    async fn read_every_version(&self) {
+        self.restart_progress_timeout();
+        let histories =
+            self.recorder.list_known_files().into_keys().map(|path| {
+                self.send_until(&self.endpoints, Request::History { path, is_latest: true }, Reply::is_answer)
+            });
+        let versions = run_concurrently(histories).await.into_iter().flat_map(|reply| match reply {
+            Some(Reply::Versions(versions)) => versions,
+            _ => Vec::new(),
+        });
+        let reads = versions.filter(|version| !version.deleted).map(|version| {
+            let request =
+                Request::Read { path: version.path, mode: ReadMode::Version(version.version), part: ReadPart::Whole };
+            self.send_until(&self.endpoints, request, Reply::is_success)
+        });
+        self.restart_progress_timeout();
+        run_concurrently(reads).await;
+    }
+}

@@ -1,0 +1,153 @@
+//! Injects the planned faults into a local fleet, and records them.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use futures::future::{join_all, try_join_all};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::FaultOptions;
+use super::plan::{FaultKind, PlannedFault, Planner};
+use super::removal::remove_two_members;
+use super::workload::Workload;
+use crate::fleet::{Fleet, Peer};
+use crate::record::{Entry, Fault, Timestamp};
+
+const CRASH_LOOP_RESTART_COUNT: u32 = 4;
+const CRASH_LOOP_MAX_UPTIME: Duration = Duration::from_millis(600);
+/// Each kind of fault on one peer is drawn this many times for each fault of the whole drive.
+const PEER_FAULT_WEIGHT: usize = 3;
+
+pub(super) struct Injector<'a> {
+    workload: &'a Workload,
+    planner: Planner,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(options: &FaultOptions, workload: &'a Workload) -> Self {
+        let deployment = &workload.deployment;
+        let has_wan = deployment.fleet.as_ref().is_some_and(|fleet| fleet.wan.is_some());
+        let kinds = if options.only.is_empty() { FaultKind::value_variants() } else { &options.only };
+        let kinds = kinds.iter().filter(|kind| has_wan || !kind.needs_wan()).flat_map(|&kind| {
+            let is_drive_wide = matches!(kind, FaultKind::RestartAll | FaultKind::RemoveMembers);
+            std::iter::repeat_n(kind, if is_drive_wide { 1 } else { PEER_FAULT_WEIGHT })
+        });
+        let peer_kinds = deployment.endpoints.iter().map(|endpoint| endpoint.kind).collect();
+        let planner = Planner::new(options.deployment.seed, kinds.collect(), peer_kinds, options.max_fault_duration);
+        Self { workload, planner }
+    }
+
+    /// Runs rounds of faults until `end`. Each round ends when its peers are ready again.
+    pub async fn inject_until(&mut self, end: Timestamp) -> Result<()> {
+        let Some(fleet) = &self.workload.deployment.fleet else {
+            // Faults come from outside at unknown times, so no peer counts as connected.
+            let peers = self.workload.deployment.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
+            let fault = Fault { start: Timestamp::now(), end, kind: "External".to_owned(), peers };
+            self.workload.recorder.append_entry(&Entry::Fault(fault));
+            return Ok(());
+        };
+        while Timestamp::now() < end {
+            let candidates = (0..fleet.peers.len()).filter(|&index| !self.is_removed(&fleet.peers[index]));
+            let round = self.planner.draw_round(candidates.collect());
+            ensure!(!round.is_empty(), "no fault in --only applies to this profile");
+            // Every fault runs to its recovery, even if another one fails.
+            join_all(round.iter().map(|fault| self.run_fault(fleet, fault)))
+                .await
+                .into_iter()
+                .collect::<Result<()>>()?;
+            fleet.peers.iter().try_for_each(Peer::ensure_not_crashed)?;
+        }
+        Ok(())
+    }
+
+    /// Kills and wipes two servers for good, and returns their names.
+    pub fn destroy_servers(&self) -> Result<Vec<&'a str>> {
+        let Some(fleet) = &self.workload.deployment.fleet else { return Ok(Vec::new()) };
+        let victims = self.planner.state_loss_servers.iter().map(|&index| &fleet.peers[index]);
+        victims.map(|peer| peer.wipe_disk().map(|()| peer.spec.name.as_str())).collect()
+    }
+
+    fn is_removed(&self, peer: &Peer) -> bool {
+        self.workload.removed_members.lock().contains(&peer.spec.member)
+    }
+
+    async fn run_fault(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {
+        sleep(fault.delay).await;
+        let target = &fleet.peers[fault.target];
+        let affected: Vec<_> = match fault.kind {
+            FaultKind::RestartAll => fleet.peers.iter().collect(),
+            FaultKind::RemoveMembers => Vec::new(),
+            kind if kind.needs_wan() => fleet.peers.iter().filter(|peer| peer.spec.site == target.spec.site).collect(),
+            _ => vec![target],
+        };
+        let peers: Vec<_> = affected.iter().map(|peer| peer.spec.name.clone()).collect();
+        let (start, kind) = (Timestamp::now(), format!("{:?}", fault.kind));
+        eprintln!("{start} {kind} for {:.1?}: {:.100}", fault.duration, peers.join(" "));
+        let result = async {
+            affected.iter().try_for_each(|peer| peer.ensure_not_crashed())?;
+            self.inject_and_undo(fleet, fault).await?;
+            try_join_all(affected.iter().map(|peer| self.wait_until_ready_or_removed(peer))).await
+        };
+        let result = result.await;
+        self.workload.recorder.append_entry(&Entry::Fault(Fault { start, end: Timestamp::now(), kind, peers }));
+        result.map(drop)
+    }
+
+    async fn wait_until_ready_or_removed(&self, peer: &Peer) -> Result<()> {
+        let wait_until_removed = async {
+            while !self.is_removed(peer) {
+                sleep(crate::wait::POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            result = peer.wait_until_ready() => result,
+            () = wait_until_removed => Ok(()),
+        }
+    }
+
+    async fn inject_and_undo(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {
+        let peer = &fleet.peers[fault.target];
+        let mut rng = SmallRng::seed_from_u64(fault.seed);
+        let hold = async |inject: &dyn Fn() -> Result<()>, undo: &dyn Fn() -> Result<()>| {
+            block_in_place(inject)?;
+            sleep(fault.duration).await;
+            block_in_place(undo)
+        };
+        match fault.kind {
+            FaultKind::Kill => hold(&|| peer.kill(), &|| peer.start()).await,
+            FaultKind::Pause => hold(&|| peer.pause(), &|| peer.resume()).await,
+            FaultKind::Wipe => hold(&|| peer.wipe_disk(), &|| peer.start()).await,
+            FaultKind::OldDisk => {
+                let start = |()| peer.start();
+                hold(&|| peer.snapshot_disk().and_then(start), &|| peer.restore_disk().and_then(start)).await
+            }
+            FaultKind::CrashLoop => {
+                for _ in 0..CRASH_LOOP_RESTART_COUNT {
+                    peer.ensure_not_crashed()?;
+                    peer.restart()?;
+                    sleep(CRASH_LOOP_MAX_UPTIME.mul_f64(rng.random())).await;
+                }
+                Ok(())
+            }
+            FaultKind::RestartAll => {
+                block_in_place(|| fleet.kill_all().and_then(|()| fleet.peers.iter().try_for_each(Peer::start)))
+            }
+            FaultKind::IsolateSite | FaultKind::OneWayPartition => {
+                let (wan, site) = peer.get_wan_site().expect("network faults are planned only with a WAN");
+                if fault.kind == FaultKind::IsolateSite {
+                    wan.isolate_site(site);
+                } else {
+                    (0..wan.get_site_count()).for_each(|destination| wan.set_blocked(site, destination, rng.random()));
+                }
+                sleep(fault.duration).await;
+                wan.heal_partitions();
+                Ok(())
+            }
+            FaultKind::RemoveMembers => remove_two_members(self.workload, &mut rng).await,
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The fault test: a recorded load under random faults, a final audit, and the check of the record.
+
+mod audit;
+mod injector;
+mod plan;
+mod removal;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::check::Requirements;
+use crate::deployment::{Deployment, DeploymentOptions};
+use crate::load::run_open_loop;
+use crate::record::Timestamp;
+use injector::Injector;
+use plan::FaultKind;
+use workload::Workload;
+
+/// Makes most of the load's small files span several chunks.
+const CHUNK_SIZE_SETTING: &str = "chunk_size=4096";
+
+/// The arguments of `faults`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct FaultOptions {
+    #[command(flatten)]
+    deployment: DeploymentOptions,
+    /// Write operations a second. Each is accompanied by about four reads.
+    #[arg(long, default_value_t = 50.0)]
+    rate: f64,
+    /// How long the load runs.
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The longest that one fault lasts.
+    #[arg(long, default_value = "25s", value_parser = humantime::parse_duration)]
+    max_fault_duration: Duration,
+    /// Inject only these faults. Default: all that the profile supports.
+    #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "inventory")]
+    only: Vec<FaultKind>,
+    /// With --inventory: how many peers may stay down for good without failing the run.
+    #[arg(long, default_value_t = 0, requires = "inventory")]
+    max_lost_peers: usize,
+}
+
+/// Runs the fault test and prints the checker's report. Fails on any violation.
+pub async fn run_faults(options: &FaultOptions) -> Result<()> {
+    let mut deployment = options.deployment.clone();
+    deployment.fleet.settings.insert(0, CHUNK_SIZE_SETTING.to_owned());
+    deployment.run_with_deployment(async |deployment| test_deployment(options, deployment).await).await
+}
+
+async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) -> Result<()> {
+    let workload = Arc::new(Workload::new(deployment)?);
+    let mut watchers = workload.spawn_watchers();
+    let load = run_open_loop(options.rate, options.duration, options.deployment.seed, {
+        let workload = workload.clone();
+        move |_, rng| workload.clone().run_operation(rng)
+    });
+    let mut injector = Injector::new(options, &workload);
+    let inject_faults = async {
+        let result = injector.inject_until(Timestamp::now() + options.duration).await;
+        result.inspect_err(|error| eprintln!("fault injection stopped: {error:#}"))
+    };
+    let (load_result, injection_result) = tokio::join!(load, inject_faults);
+    load_result?;
+    watchers.shutdown().await;
+
+    // The record is checked even if the fleet did not recover, since its violations often show why.
+    let audit_result = match injection_result {
+        Ok(()) => audit::run_audit(&workload, &injector, options.max_lost_peers).await,
+        Err(error) => Err(error),
+    };
+    let report = workload.recorder.check_record(Requirements { needs_audit: true })?;
+    println!("{report}");
+    audit_result?;
+    ensure!(report.is_clean(), "the checker found violations");
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Draws rounds of concurrent faults from a seed, within the fault bound.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::fleet::PeerKind;
+
+/// The fault bound: at most this many servers may have lost state that the drive has not yet restored.
+const MAX_STATE_LOSSES: usize = 2;
+/// Three stopped acceptors leave a shard without a quorum, which must cost only time.
+const MAX_CONCURRENT_FAULTS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum FaultKind {
+    /// SIGKILL, then a restart.
+    Kill,
+    /// Several restarts in quick succession, which interrupt the catch-up.
+    CrashLoop,
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// A restart with an empty disk.
+    Wipe,
+    /// A restart with an earlier copy of the disk.
+    OldDisk,
+    /// SIGKILL of every peer, then a restart.
+    RestartAll,
+    /// A site loses its link. Needs an emulated WAN.
+    IsolateSite,
+    /// Packets from one site to about half of the others are lost. Needs an emulated WAN.
+    OneWayPartition,
+    /// Two members are removed, one right after the other.
+    RemoveMembers,
+}
+
+impl FaultKind {
+    pub fn needs_wan(self) -> bool {
+        matches!(self, Self::IsolateSite | Self::OneWayPartition)
+    }
+
+    fn loses_state(self) -> bool {
+        matches!(self, Self::Wipe | Self::OldDisk)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct PlannedFault {
+    pub kind: FaultKind,
+    /// The index of the peer, which for a network fault selects the site.
+    pub target: usize,
+    /// From the start of the round.
+    pub delay: Duration,
+    pub duration: Duration,
+    /// Seeds the fault's remaining choices.
+    pub seed: u64,
+}
+
+pub(super) struct Planner {
+    rng: SmallRng,
+    kinds: Vec<FaultKind>,
+    /// Kinds are drawn without replacement, so that even a short run has each.
+    undrawn_kinds: Vec<FaultKind>,
+    peer_kinds: Vec<PeerKind>,
+    max_duration: Duration,
+    /// The only servers that may lose state until [`Self::redraw_state_loss_servers`].
+    pub state_loss_servers: Vec<usize>,
+}
+
+impl Planner {
+    pub fn new(seed: u64, kinds: Vec<FaultKind>, peer_kinds: Vec<PeerKind>, max_duration: Duration) -> Self {
+        let rng = SmallRng::seed_from_u64(seed);
+        let mut planner =
+            Self { rng, kinds, undrawn_kinds: Vec::new(), peer_kinds, max_duration, state_loss_servers: Vec::new() };
+        planner.redraw_state_loss_servers();
+        planner
+    }
+
+    /// Call only when every chunk has all of its replicas.
+    pub fn redraw_state_loss_servers(&mut self) {
+        let servers = (0..self.peer_kinds.len()).filter(|&index| self.peer_kinds[index] == PeerKind::Server);
+        self.state_loss_servers = servers.sample(&mut self.rng, MAX_STATE_LOSSES);
+    }
+
+    /// Draws faults on distinct peers among `candidates`. A restart of all peers is a round by itself.
+    pub fn draw_round(&mut self, mut candidates: Vec<usize>) -> Vec<PlannedFault> {
+        let mut round: Vec<PlannedFault> = Vec::new();
+        for _ in 0..self.rng.random_range(1..=MAX_CONCURRENT_FAULTS) {
+            if self.undrawn_kinds.is_empty() {
+                self.undrawn_kinds.clone_from(&self.kinds);
+                self.undrawn_kinds.shuffle(&mut self.rng);
+            }
+            let is_compatible = |kind: &mut FaultKind| {
+                !round.iter().any(|other| {
+                    [*kind, other.kind].contains(&FaultKind::RestartAll) || (kind.needs_wan() && other.kind.needs_wan())
+                })
+            };
+            let Some(kind) = self.undrawn_kinds.pop_if(is_compatible) else { break };
+            let get_weight = |index: &usize| match self.peer_kinds[*index] {
+                PeerKind::Laptop => 1,
+                PeerKind::Server if !kind.loses_state() => 6,
+                PeerKind::Server => candidates.len() * usize::from(self.state_loss_servers.contains(index)),
+            };
+            let Ok(&target) = candidates.choose_weighted(&mut self.rng, get_weight) else { break };
+            candidates.retain(|&index| index != target);
+            // Squaring favours short faults, which leaves time for more of them.
+            let [delay, duration] =
+                [0.2, 1.0].map(|scale| self.max_duration.mul_f64(scale * self.rng.random::<f64>().powi(2)));
+            round.push(PlannedFault { kind, target, delay, duration, seed: self.rng.random() });
+        }
+        round
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use clap::ValueEnum;
+
+    use super::*;
+
+    fn draw_rounds(seed: u64) -> Vec<Vec<PlannedFault>> {
+        let peer_kinds = [[PeerKind::Server; 6], [PeerKind::Laptop; 6]].concat();
+        let mut planner = Planner::new(seed, FaultKind::value_variants().to_vec(), peer_kinds, Duration::from_secs(9));
+        (0..500).map(|_| planner.draw_round((0..12).collect())).collect()
+    }
+
+    #[test]
+    fn a_seed_determines_the_plan() {
+        assert_eq!(draw_rounds(1), draw_rounds(1));
+        assert_ne!(draw_rounds(1), draw_rounds(2));
+    }
+
+    #[test]
+    fn only_two_servers_lose_state_and_no_peer_gets_two_faults_at_once() {
+        let rounds = draw_rounds(1);
+        let losses = rounds.iter().flatten().filter(|fault| fault.kind.loses_state() && fault.target < 6);
+        assert_eq!(losses.map(|fault| fault.target).collect::<HashSet<_>>().len(), MAX_STATE_LOSSES);
+        for round in &rounds {
+            assert_eq!(round.iter().map(|fault| fault.target).collect::<HashSet<_>>().len(), round.len());
+        }
+    }
+}

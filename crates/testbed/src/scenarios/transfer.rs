@@ -1,0 +1,82 @@
+//! Scenarios that move a directory tree or a large file between sites.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+
+use crate::client::{Body, Client};
+use crate::fleet::{Fleet, Peer, run_command};
+
+const MAX_PEAK_RSS: ByteSize = ByteSize::mb(256);
+const STREAM_BLOCK_BYTES: u64 = 256 << 10;
+
+pub(super) fn check_peak_memory(fleet: &Fleet) -> Result<()> {
+    let usages = fleet.peers.iter().map(|peer| Ok((ByteSize(peer.measure_usage()?.peak_rss_bytes), &peer.spec.name)));
+    let (peak, name) = usages.collect::<Result<Vec<_>>>()?.into_iter().max().context("the fleet has no peers")?;
+    println!("highest peak RSS: {} on {name}", peak.display().si());
+    ensure!(peak <= MAX_PEAK_RSS, "{name} exceeded {} of memory", MAX_PEAK_RSS.display().si());
+    Ok(())
+}
+
+/// Returns the hash of each regular file under `root`, by relative path.
+fn hash_tree(root: &Path) -> Result<BTreeMap<PathBuf, blake3::Hash>> {
+    let mut hashes = BTreeMap::new();
+    for entry in walkdir::WalkDir::new(root) {
+        let entry = entry?;
+        if entry.file_type().is_file() {
+            let hash = blake3::Hasher::new().update_reader(std::fs::File::open(entry.path())?)?.finalize();
+            hashes.insert(entry.path().strip_prefix(root)?.to_owned(), hash);
+        }
+    }
+    Ok(hashes)
+}
+
+pub(super) fn copy_tree(fleet: &Fleet, writer: &Peer, reader: &Peer, source: &Path) -> Result<()> {
+    let expected = hash_tree(source)?;
+    ensure!(!expected.is_empty(), "{} has no files", source.display());
+    let destination = fleet.directory.join("tree");
+    let run_transfer = |peer: &Peer, subcommand: &str, from: &Path, to: &Path| {
+        let start = Instant::now();
+        let mut command = Command::new(&fleet.binary);
+        run_command(command.args([subcommand, "--recursive", "--data-dir"]).args([&peer.data_directory, from, to]))?;
+        println!("{subcommand} of {} files on {}: {:.1?}", expected.len(), peer.spec.name, start.elapsed());
+        anyhow::Ok(())
+    };
+    run_transfer(writer, "put", source, Path::new("tree"))?;
+    run_transfer(reader, "get", Path::new("tree"), &destination)?;
+    let actual = hash_tree(&destination)?;
+    let difference = expected.keys().chain(actual.keys()).find(|path| expected.get(*path) != actual.get(*path));
+    ensure!(difference.is_none(), "the copy of {} differs at {difference:?}", source.display());
+    Ok(())
+}
+
+pub(super) async fn copy_large_file(writer: &Client, reader: &Client, size: ByteSize) -> Result<()> {
+    let mut expected_stream = blake3::Hasher::new_keyed(&rand::random()).finalize_xof();
+    let mut source_stream = expected_stream.clone();
+    let blocks = (0..size.0).step_by(STREAM_BLOCK_BYTES as usize).map(move |offset| {
+        let mut block = vec![0; STREAM_BLOCK_BYTES.min(size.0 - offset) as usize];
+        source_stream.fill(&mut block);
+        std::io::Result::Ok(block)
+    });
+    let start = Instant::now();
+    let body = Body::wrap_stream(futures::stream::iter(blocks));
+    let saved = writer.create("large.bin", body).with_header("content-length", size.0).await?;
+    println!("saved {} in {:.1?}", size.display().si(), start.elapsed());
+
+    let start = Instant::now();
+    let mut response = reader.read("large.bin").with_min_version(saved.version).open_stream().await?;
+    let (mut offset, mut expected) = (0, Vec::new());
+    while let Some(block) = response.chunk().await? {
+        expected.resize(block.len(), 0);
+        expected_stream.fill(&mut expected);
+        ensure!(block == expected, "the {} bytes at offset {offset} differ", block.len());
+        offset += block.len() as u64;
+    }
+    ensure!(offset == size.0, "read {offset} bytes, expected {}", size.0);
+    println!("read and compared in {:.1?}", start.elapsed());
+    Ok(())
+}
