@@ -123,8 +123,8 @@ pub struct PeerInfo {
 pub struct InvitationRequest {
     /// The member who will own the new peers. It is created at the first join if it does not exist.
     pub member: String,
-    /// The role of a new member.
-    pub role: Role,
+    /// The role of a new member, by default writer. For an existing member it must be null or the current role.
+    pub role: Option<Role>,
     /// The kind of the new peers.
     pub kind: PeerKind,
     /// How many peers may join with the ticket.
@@ -148,7 +148,7 @@ pub struct RemovalRequest {
     pub members: Vec<String>,
     /// Single peers to remove.
     pub peers: Vec<String>,
-    /// Declares that `peers` are gone for good, so that catch-up stops waiting for them.
+    /// Declares that the removed servers are gone for good, so that catch-up and the removal stop waiting for them.
     pub lost: bool,
 }
 

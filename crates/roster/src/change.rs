@@ -1,5 +1,7 @@
 //! The changes that roster records hold, and their effect on the roster.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::ids::{Generation, MemberId, PeerId, ShardId};
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::RosterError;
 use crate::keys::{Grant, Rotation};
+use crate::rules::{get_current_peer, get_current_role};
 use crate::ticket::JoinRequest;
 
 /// The body of a roster record after the first.
@@ -16,7 +19,9 @@ use crate::ticket::JoinRequest;
 pub enum RosterChange {
     /// Adds a peer. Its ticket is the authorisation, so any peer may write it.
     Enrol(Box<Enrolment>),
-    /// Removes members and peers, and rotates the drive key. Admins only.
+    /// Adds to the pending removal, whose servers must first be drained. Admins only.
+    BeginRemoval(Removal),
+    /// Removes members and peers, and rotates the drive key. Admins only, but a server may finish the pending removal.
     Remove(Removal, Rotation),
     /// Changes a role, with a key rotation if that revokes write permission. Admins only.
     SetRole(MemberId, Role, Option<Rotation>),
@@ -50,6 +55,30 @@ impl Removal {
     /// Returns whether `peer` loses access.
     pub fn includes_peer(&self, peer: &Peer) -> bool {
         self.members.contains(&peer.member) || self.peers.contains(&peer.id)
+    }
+
+    /// Returns whether nobody loses access.
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.peers.is_empty()
+    }
+
+    /// Returns the union with `other`, sorted and without duplicates.
+    pub fn merge(&self, other: &Self) -> Self {
+        fn unite<T: Copy + Ord>(left: &[T], right: &[T]) -> Vec<T> {
+            left.iter().chain(right).copied().collect::<BTreeSet<T>>().into_iter().collect()
+        }
+        Self { members: unite(&self.members, &other.members), peers: unite(&self.peers, &other.peers) }
+    }
+
+    /// Drops the members and peers that `roster` does not have or has removed.
+    pub fn retain_current(&mut self, roster: &Roster) {
+        self.members.retain(|&member| get_current_role(roster, member).is_some());
+        self.peers.retain(|&peer| get_current_peer(roster, peer).is_some());
+    }
+
+    /// Returns the servers of `roster` that lose access.
+    pub fn list_servers(&self, roster: &Roster) -> Vec<PeerId> {
+        roster.iterate_servers().filter(|server| self.includes_peer(server)).map(|server| server.id).collect()
     }
 
     /// Returns the peers of `roster` that keep access.
@@ -87,6 +116,7 @@ impl RosterChange {
         roster.key_version += u32::from(self.get_rotation().is_some());
         match self {
             Self::Enrol(enrolment) => enrolment.request.peer.add_to(roster, enrolment.request.ticket.terms.role),
+            Self::BeginRemoval(removal) => Self::SetDraining(removal.list_servers(roster), true).apply_to(roster),
             Self::Remove(removal, _) => {
                 for member in &removal.members {
                     roster.members[member.0 as usize].roles.push((version, None));

@@ -23,7 +23,7 @@ pub use error::RosterError;
 pub use genesis::{Genesis, create_genesis};
 pub use keys::{Grant, Rotation, derive_grant_key};
 pub use names::{find_member, find_peer, find_site, is_same_name, validate_name};
-pub use rules::{check_admin, check_draining, check_removal, check_role_change};
+pub use rules::{check_admin, get_current_role, revokes_writing};
 pub use spec::{DriveSpec, PeerSpec, validate_address};
 pub use store::RosterStore;
 pub use ticket::{JoinRequest, SignedTerms, TicketTerms};

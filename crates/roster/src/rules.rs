@@ -10,6 +10,7 @@ use crate::acceptors::{ACCEPTOR_COUNT, iterate_candidates, list_served_shards};
 use crate::change::{Removal, RosterChange};
 use crate::error::{RosterError, require};
 use crate::keys::Rotation;
+use crate::names::find_member;
 use crate::state::LogState;
 use crate::ticket::JoinRequest;
 
@@ -23,29 +24,28 @@ pub(crate) fn check_change(
     let roster = &*state.roster;
     match change {
         RosterChange::Enrol(enrolment) => check_enrolment(state, &enrolment.request, verifier),
+        RosterChange::BeginRemoval(removal) => {
+            check_remaining_admin(state, writer)?;
+            check_removal(state, writer, removal)
+        }
         RosterChange::Remove(removal, rotation) => {
-            check_removal(roster, writer, removal)?;
-            for server in roster.iterate_servers().filter(|server| removal.includes_peer(server)) {
-                let shard_count = list_served_shards(roster, server.id).len();
-                require!(
-                    shard_count == 0,
-                    Invalid,
-                    "server {:?} is still an acceptor of {shard_count} shards",
-                    server.name
-                );
+            if *removal != state.pending_removal || !is_server(roster, writer) {
+                check_remaining_admin(state, writer)?;
             }
+            check_removal(state, writer, removal)?;
+            let is_drained =
+                removal.list_servers(roster).iter().all(|&server| list_served_shards(roster, server).is_empty());
+            require!(is_drained, Invalid, "a server cannot be removed while it is an acceptor");
             check_grants(roster, removal, rotation)
         }
         RosterChange::SetRole(member, role, rotation) => {
-            let needs_rotation = check_role_change(roster, writer, *member, *role)?;
-            require!(
-                rotation.is_some() == needs_rotation,
-                Invalid,
-                "a role change rotates the key exactly if it revokes write permission"
-            );
-            rotation.iter().try_for_each(|rotation| check_grants(roster, &Removal::default(), rotation))
+            check_remaining_admin(state, writer)?;
+            check_role_change(state, *member, *role, rotation.as_ref())
         }
-        RosterChange::SetDraining(servers, is_draining) => check_draining(roster, writer, servers, *is_draining),
+        RosterChange::SetDraining(servers, is_draining) => {
+            check_remaining_admin(state, writer)?;
+            check_draining(state, servers, *is_draining)
+        }
         RosterChange::BeginGenerations(generations) => {
             check_shard_changes(roster, writer, generations, |id, shard, acceptor_set| {
                 require!(
@@ -74,9 +74,14 @@ pub(crate) fn get_current_peer(roster: &Roster, id: PeerId) -> Option<&Peer> {
     roster.get_peer(id).filter(|peer| peer.removed_at.is_none())
 }
 
-fn get_current_role(roster: &Roster, member: MemberId) -> Result<Role, RosterError> {
-    let role = roster.members.get(member.0 as usize).and_then(|member| member.get_role_at(roster.version));
-    role.ok_or_else(|| RosterError::Invalid(format!("member {member} is unknown or removed")))
+/// Returns the role of `member`, unless it is unknown or removed.
+pub fn get_current_role(roster: &Roster, member: MemberId) -> Option<Role> {
+    roster.members.get(member.0 as usize)?.get_role_at(roster.version)
+}
+
+/// Returns whether giving `role` to `member` revokes write permission, which needs a key rotation.
+pub fn revokes_writing(roster: &Roster, member: MemberId, role: Role) -> bool {
+    get_current_role(roster, member) >= Some(Role::Writer) && role < Role::Writer
 }
 
 fn is_admin(roster: &Roster, peer: PeerId) -> bool {
@@ -113,6 +118,10 @@ pub fn check_admin(roster: &Roster, peer: PeerId) -> Result<(), RosterError> {
 fn check_enrolment(state: &LogState, request: &JoinRequest, verifier: &dyn Signer) -> Result<(), RosterError> {
     request.authorize(&state.roster, verifier)?;
     let terms = &request.ticket.terms;
+    check_remaining_admin(state, terms.issuer)?;
+    let is_leaving =
+        find_member(&state.roster, &terms.member).is_some_and(|member| state.pending_removal.members.contains(&member));
+    require!(!is_leaving, Forbidden, "member {:?} is being removed", terms.member);
     let use_count = state.ticket_uses.get(&terms.ticket_key).copied().unwrap_or(0);
     require!(
         use_count < terms.max_uses,
@@ -123,20 +132,21 @@ fn check_enrolment(state: &LogState, request: &JoinRequest, verifier: &dyn Signe
     request.peer.validate(&state.roster)
 }
 
-/// Checks that `writer` may commit `removal` once the removed servers are no longer acceptors.
-pub fn check_removal(roster: &Roster, writer: PeerId, removal: &Removal) -> Result<(), RosterError> {
-    check_admin(roster, writer)?;
-    require!(*removal != Removal::default(), Invalid, "a removal must name at least one member or peer");
-    require!(
-        are_distinct(&removal.members) && are_distinct(&removal.peers),
-        Invalid,
-        "a removal must not repeat a member or peer"
-    );
-    removal.members.iter().try_for_each(|&member| get_current_role(roster, member).map(drop))?;
-    for &peer in &removal.peers {
-        require!(get_current_peer(roster, peer).is_some(), Invalid, "peer {peer} is unknown or removed");
-    }
-    let iterate_remaining = || removal.iterate_remaining_peers(roster);
+/// Checks that `peer` belongs to an admin and is not being removed, so that nobody can resist their own removal.
+fn check_remaining_admin(state: &LogState, peer: PeerId) -> Result<(), RosterError> {
+    let is_leaving = state.roster.get_peer(peer).is_some_and(|peer| state.pending_removal.includes_peer(peer));
+    require!(!is_leaving, Forbidden, "a peer that is being removed cannot change the membership");
+    check_admin(&state.roster, peer)
+}
+
+fn check_removal(state: &LogState, writer: PeerId, removal: &Removal) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    require!(!removal.is_empty(), Invalid, "a removal must name at least one member or peer");
+    let mut current = removal.clone();
+    current.retain_current(roster);
+    require!(current == *removal, Invalid, "a removal must not name an unknown or removed member or peer");
+    let total = removal.merge(&state.pending_removal);
+    let iterate_remaining = || total.iterate_remaining_peers(roster);
     require!(iterate_remaining().any(|peer| is_admin(roster, peer.id)), Invalid, "the last admin cannot be removed");
     // The writer draws the new key, so a writer that removed itself would still know it.
     require!(
@@ -144,31 +154,34 @@ pub fn check_removal(roster: &Roster, writer: PeerId, removal: &Removal) -> Resu
         Invalid,
         "a peer cannot remove itself or its own member; use another admin peer"
     );
-    let has_server = iterate_candidates(roster).any(|server| !removal.includes_peer(server));
+    let has_server = iterate_candidates(roster).any(|server| !total.includes_peer(server));
     require!(has_server, Invalid, "the last server that is not draining cannot be removed");
     Ok(())
 }
 
-/// Checks that `writer` may give `role` to `member`, and returns whether that needs a key rotation.
-pub fn check_role_change(roster: &Roster, writer: PeerId, member: MemberId, role: Role) -> Result<bool, RosterError> {
-    check_admin(roster, writer)?;
-    let current_role = get_current_role(roster, member)?;
-    let has_other_admin = roster.iterate_peers().any(|peer| peer.member != member && is_admin(roster, peer.id));
+fn check_role_change(
+    state: &LogState,
+    member: MemberId,
+    role: Role,
+    rotation: Option<&Rotation>,
+) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    require!(get_current_role(roster, member).is_some(), Invalid, "member {member} is unknown or removed");
+    let mut remaining_peers = state.pending_removal.iterate_remaining_peers(roster);
+    let has_other_admin = remaining_peers.any(|peer| peer.member != member && is_admin(roster, peer.id));
     require!(role == Role::Admin || has_other_admin, Invalid, "the last admin cannot give up the admin role");
-    Ok(current_role >= Role::Writer && role < Role::Writer)
+    let is_consistent = rotation.is_some() == revokes_writing(roster, member, role);
+    require!(is_consistent, Invalid, "a role change rotates the key exactly if it revokes write permission");
+    rotation.map_or(Ok(()), |rotation| check_grants(roster, &Removal::default(), rotation))
 }
 
-/// Checks that `writer` may start or cancel the draining of `servers`.
-pub fn check_draining(
-    roster: &Roster,
-    writer: PeerId,
-    servers: &[PeerId],
-    is_draining: bool,
-) -> Result<(), RosterError> {
-    check_admin(roster, writer)?;
+fn check_draining(state: &LogState, servers: &[PeerId], is_draining: bool) -> Result<(), RosterError> {
+    let roster = &*state.roster;
     require!(servers.iter().all(|&server| is_server(roster, server)), Invalid, "only servers can be drained");
     let has_other_server = iterate_candidates(roster).any(|server| !servers.contains(&server.id));
     require!(!is_draining || has_other_server, Invalid, "the last server cannot be drained");
+    let is_leaving = state.pending_removal.list_servers(roster).iter().any(|server| servers.contains(server));
+    require!(is_draining || !is_leaving, Invalid, "a server that is being removed cannot stop draining");
     Ok(())
 }
 

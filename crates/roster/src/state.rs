@@ -9,7 +9,7 @@ use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::Roster;
 use meshdrive_core::signing::Signer;
 
-use crate::change::RosterChange;
+use crate::change::{Removal, RosterChange};
 use crate::error::{RosterError, require};
 use crate::rules::{check_change, get_current_peer};
 
@@ -21,12 +21,20 @@ pub(crate) struct LogState {
     head_hash: RecordHash,
     /// The enrolments of each ticket of the current key version.
     pub ticket_uses: BTreeMap<PublicKey, u32>,
+    /// Who will be removed once their servers are drained.
+    pub pending_removal: Removal,
 }
 
 impl LogState {
     pub fn new(roster: Roster, first_record: Arc<CertifiedRecord>) -> Self {
         let head_hash = first_record.compute_hash();
-        Self { roster: Arc::new(roster), head: first_record, head_hash, ticket_uses: BTreeMap::new() }
+        Self {
+            roster: Arc::new(roster),
+            head: first_record,
+            head_hash,
+            ticket_uses: BTreeMap::new(),
+            pending_removal: Removal::default(),
+        }
     }
 
     /// Checks that `record` is an authorised successor of the head.
@@ -81,7 +89,10 @@ impl LogState {
             change.apply_to(roster);
             if let RosterChange::Enrol(enrolment) = change {
                 *self.ticket_uses.entry(enrolment.request.ticket.terms.ticket_key).or_default() += 1;
+            } else if let RosterChange::BeginRemoval(removal) = change {
+                self.pending_removal = self.pending_removal.merge(removal);
             } else if change.get_rotation().is_some() {
+                self.pending_removal.retain_current(roster);
                 self.ticket_uses.clear();
             }
         }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex as AsyncMutex;
 
 use super::RosterStore;
+use super::guests::UnknownSender;
 use super::routing::{list_dependents, select_partner, select_relays, select_site_servers};
 use crate::error::{RosterError, require};
 use crate::lost::LostStatement;
@@ -46,21 +47,21 @@ pub(super) struct Exchange {
 
 /// Asks for what the sender lacks.
 #[derive(Serialize, Deserialize)]
-struct PullRequest {
-    version: RosterVersion,
+pub(super) struct PullRequest {
+    pub version: RosterVersion,
     lost_peers: Vec<PeerId>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct PullReply {
-    version: RosterVersion,
-    records: Vec<Arc<CertifiedRecord>>,
-    lost_statements: Vec<LostStatement>,
+pub(super) struct PullReply {
+    pub version: RosterVersion,
+    pub records: Vec<Arc<CertifiedRecord>>,
+    pub lost_statements: Vec<LostStatement>,
 }
 
 impl Request for PullRequest {
     const METHOD: Method = Method(100);
-    type Reply = PullReply;
+    type Reply = Result<PullReply, UnknownSender>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,6 +126,10 @@ impl RosterStore {
         let request = PullRequest { version: self.get_roster().version, lost_peers };
         let reply = self.environment.call(source, &request, timeout).await;
         let reply = reply.map_err(|error| RosterError::Unavailable(format!("cannot fetch the roster: {error}")))?;
+        let reply = reply.map_err(|UnknownSender { version }| {
+            self.offer_records(source, version);
+            RosterError::Unavailable(format!("roster version {version} of peer {source} does not list this peer"))
+        })?;
         self.append_records(&reply.records)?;
         self.add_lost_statements(reply.lost_statements);
         let has_progressed = reply.version <= request.version || self.get_roster().version > request.version;
@@ -132,7 +137,7 @@ impl RosterStore {
         Ok(reply.version)
     }
 
-    async fn handle_pull(self: Arc<Self>, sender: PeerId, request: PullRequest) -> PullReply {
+    async fn handle_pull(self: Arc<Self>, sender: PeerId, request: PullRequest) -> Result<PullReply, UnknownSender> {
         let roster = self.get_roster();
         if request.version > roster.version {
             self.environment.spawn(self.clone().handle_notification(sender, Notification::Version(request.version)));
@@ -141,7 +146,7 @@ impl RosterStore {
             !request.lost_peers.contains(&statement.peer) && get_current_peer(&roster, statement.peer).is_some()
         };
         let lost_statements = self.lost_peers.lock().values().filter(is_missing).cloned().collect();
-        PullReply { version: roster.version, records: self.list_records_after(request.version), lost_statements }
+        Ok(PullReply { version: roster.version, records: self.list_records_after(request.version), lost_statements })
     }
 
     async fn handle_notification(self: Arc<Self>, sender: PeerId, notification: Notification) {

@@ -1,6 +1,7 @@
 //! One peer's copy of the roster log.
 
 mod exchange;
+mod guests;
 mod routing;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use meshdrive_core::roster::Roster;
 use parking_lot::{Mutex, RwLock};
 
 use self::exchange::Exchange;
-use crate::change::RosterChange;
+use crate::change::{Removal, RosterChange};
 use crate::error::{RosterError, require};
 use crate::genesis::{FirstRecord, Genesis, LogPrefix};
 use crate::keys::KeyRing;
@@ -30,8 +31,8 @@ const RECORDS: Table = Table(10);
 const REQUESTS: Table = Table(11);
 /// Big-endian peer ID to [`LostStatement`].
 const LOST_PEERS: Table = Table(12);
-/// A page of records ends once it has this many bytes: about 3 seconds on the slowest uplink.
-const PAGE_BYTES: usize = 1 << 20;
+/// The most bytes in a page of several records: under 3 seconds on the slowest uplink, and within a guest's limit.
+const PAGE_BYTES: usize = 1_000_000;
 
 /// Stores the roster log, exchanges it with other peers, and unwraps this peer's drive keys.
 pub struct RosterStore {
@@ -93,6 +94,11 @@ impl RosterStore {
         self.log.lock().head.clone()
     }
 
+    /// Returns who will be removed once their servers are drained.
+    pub fn get_pending_removal(&self) -> Removal {
+        self.log.lock().pending_removal.clone()
+    }
+
     /// Returns the record that produced roster `version`.
     pub fn get_record(&self, version: RosterVersion) -> Option<Arc<CertifiedRecord>> {
         match version {
@@ -107,11 +113,11 @@ impl RosterStore {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for slot in version.saturating_add(1)..=self.get_roster().version {
             let Some(value) = database.get(RECORDS, &slot.to_be_bytes()) else { break };
-            records.push(database.decode_value(&value));
             byte_count += value.len();
-            if byte_count >= PAGE_BYTES {
+            if byte_count > PAGE_BYTES && !records.is_empty() {
                 break;
             }
+            records.push(database.decode_value(&value));
         }
         records
     }
