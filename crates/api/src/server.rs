@@ -1,0 +1,111 @@
+//! The listeners and their accept loops.
+
+use std::convert::Infallible;
+use std::fs::{self, Permissions};
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::serve::{Listener, ListenerExt};
+use axum::{Router, middleware};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, UnixListener, UnixSocket};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::SocketPath;
+use crate::authorization::{ApiToken, authorize_request};
+use crate::limits::{MAX_CONCURRENT_REQUESTS, discard_unread_body, limit_concurrency};
+
+/// Above [`MAX_CONCURRENT_REQUESTS`], so that an overloaded peer still accepts connections in order to refuse them.
+const MAX_CONNECTIONS: usize = 2 * MAX_CONCURRENT_REQUESTS;
+/// Closes a TCP connection that sends no request. It exceeds the 90 s for which common clients reuse a connection.
+const TCP_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The bound listeners of one peer. Dropping it removes the Unix socket.
+pub struct ApiServer {
+    unix_listener: UnixListener,
+    tcp_listener: Option<TcpListener>,
+    token: ApiToken,
+    _socket_file: SocketFile,
+}
+
+struct SocketFile(SocketPath);
+
+impl Drop for SocketFile {
+    fn drop(&mut self) {
+        // A leftover socket is harmless: the next start replaces it.
+        let _ = fs::remove_file(self.0.as_path());
+    }
+}
+
+impl ApiServer {
+    /// Binds `api.sock` in `data_directory`, and `tcp_address` for clients that present `token`.
+    ///
+    /// The caller must hold the data directory's lock, because an existing socket is replaced.
+    pub async fn bind(data_directory: &Path, tcp_address: Option<SocketAddr>, token: &str) -> io::Result<Self> {
+        let tcp_listener = match tcp_address {
+            Some(address) => Some(TcpListener::bind(address).await.map_err(|error| add_address(error, address))?),
+            None => None,
+        };
+        let socket_path = SocketPath::resolve(data_directory)?;
+        let unix_listener = bind_private_socket(socket_path.as_path())
+            .map_err(|error| add_address(error, format_args!("api.sock in {}", data_directory.display())))?;
+        Ok(Self { unix_listener, tcp_listener, token: ApiToken::new(token), _socket_file: SocketFile(socket_path) })
+    }
+
+    /// Serves `router` until the returned future is dropped, which also closes every connection.
+    pub async fn serve(self, router: Router) -> Infallible {
+        let request_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        let router = router.layer(middleware::from_fn_with_state(request_slots, limit_concurrency));
+        let tcp_router = router.clone().layer(middleware::from_fn_with_state(self.token, authorize_request));
+        let serve_unix = accept_connections(self.unix_listener, router, None);
+        let Some(tcp_listener) = self.tcp_listener else { return serve_unix.await };
+        // Setting the option fails only on a connection that is already closed.
+        let tcp_listener = tcp_listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        tokio::select! {
+            never = serve_unix => never,
+            never = accept_connections(tcp_listener, tcp_router, Some(TCP_IDLE_TIMEOUT)) => never,
+        }
+    }
+}
+
+fn add_address(error: io::Error, address: impl std::fmt::Display) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+}
+
+fn bind_private_socket(path: &Path) -> io::Result<UnixListener> {
+    if fs::exists(path)? {
+        fs::remove_file(path)?;
+    }
+    let socket = UnixSocket::new_stream()?;
+    socket.bind(path)?;
+    // Connections are refused until `listen`, so no other user can connect before the mode is set.
+    fs::set_permissions(path, Permissions::from_mode(0o600))?;
+    socket.listen(MAX_CONCURRENT_REQUESTS as u32)
+}
+
+async fn accept_connections(mut listener: impl Listener, router: Router, idle_timeout: Option<Duration>) -> Infallible {
+    // `with_state` builds each route's service once, instead of for each request.
+    let service = TowerToHyperService::new(router.layer(middleware::from_fn(discard_unread_body)).with_state::<()>(()));
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout);
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            (stream, _) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
+                connections.spawn(builder.serve_connection(TokioIo::new(stream), service.clone()));
+            }
+            Some(result) = connections.join_next() => {
+                if let Ok(Err(error)) = result {
+                    tracing::debug!(%error, "API connection failed");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Reading one version of a file with range requests.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use meshdrive_drive::{
+    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, DriveStream, FileReader, ReadOptions, VersionInfo,
+};
+use reqwest::{Method, Response, header};
+
+use crate::HttpDrive;
+use crate::call::{Call, convert_error, create_lost_reply_error};
+
+/// Names its version and etag in every request, so two ranges never come from different versions.
+pub struct HttpFileReader {
+    pub peer: HttpDrive,
+    pub info: VersionInfo,
+    pub is_offline: bool,
+}
+
+#[async_trait]
+impl FileReader for HttpFileReader {
+    fn get_info(&self) -> &VersionInfo {
+        &self.info
+    }
+
+    async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
+        let VersionInfo { path, version, etag, size, .. } = &self.info;
+        let range = range.start..range.end.min(*size);
+        if range.is_empty() {
+            return Ok(stream::empty().boxed());
+        }
+        let consistency = if self.is_offline { Consistency::Offline } else { Consistency::Local };
+        let call = Call::for_path(&self.peer, Method::GET, "files", path)
+            .with_read_options(ReadOptions { consistency, version: Some(*version), timeout, ..ReadOptions::default() })
+            .with_header(header::IF_MATCH, etag.clone())
+            .with_header(header::RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+        match call.receive_response().await {
+            Ok(response) => Ok(stream_content(self.peer.clone(), response, timeout.max(DEFAULT_TIMEOUT))),
+            Err(DriveError::StaleVersion(_)) => {
+                let detail = format!("version {version} of {path} is gone: a directory above it was moved");
+                Err(DriveError::NotFound { detail, version: None })
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn stream_content(peer: HttpDrive, response: Response, timeout: Duration) -> DriveStream<Bytes> {
+    stream::try_unfold((peer, response), move |(peer, mut response)| async move {
+        match tokio::time::timeout(timeout, response.chunk()).await {
+            Ok(Ok(bytes)) => Ok(bytes.map(|bytes| (bytes, (peer, response)))),
+            Ok(Err(error)) => Err(convert_error(&peer, false, &error)),
+            Err(_) => Err(create_lost_reply_error(&peer, false, &format!("no byte arrived for {timeout:?}"))),
+        }
+    })
+    .boxed()
+}
