@@ -1,0 +1,244 @@
+//! Congestion control for connections that are mostly idle and share slow, lossy links.
+//!
+//! The window starts at the path's nominal bandwidth-delay product, so a message on an idle connection needs no slow
+//! start. It shrinks when a queue persists for a whole round trip or loss is heavy, so bulk transfers keep the site's
+//! queue short for other connections' control messages. Light loss is ignored, since radio links lose packets at random.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use quinn::congestion::{BbrConfig, Controller, ControllerFactory, CubicConfig};
+use quinn_proto::RttEstimator;
+
+/// quinn paces at 1.25 windows per round trip, so this share of the bandwidth-delay product paces at the bandwidth.
+const NOMINAL_WINDOW_SHARE: f64 = 0.8;
+/// Shorter round trips count as this long, because on a LAN the window has to cover scheduling delays.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// The tolerated queueing delay is an eighth of the base round trip, and at least this.
+const MIN_TARGET_DELAY: Duration = Duration::from_millis(12);
+/// The base round trip is the minimum over two such periods, so it follows a route change.
+const BASE_ROUND_TRIP_PERIOD: Duration = Duration::from_secs(10);
+/// A backoff aims this far below the measured bandwidth-delay product, so that the queue drains completely.
+const DRAIN_FACTOR: f64 = 0.92;
+/// The backoff after heavy loss, as in Cubic.
+const LOSS_FACTOR: f64 = 0.7;
+/// Loss is heavy above this share of a round's bytes: several times the random loss of a satellite link.
+const HEAVY_LOSS_SHARE: f64 = 0.08;
+/// An unused window doubles in this many round trips, until it is back at the nominal window.
+const RECOVERY_ROUND_COUNT: f64 = 4.0;
+/// After this many rounds without a queue, the increase doubles in each round.
+const ACCELERATION_ROUND_COUNT: i32 = 3;
+const MIN_WINDOW_PACKETS: f64 = 4.0;
+/// The nominal window while the path is unknown (RFC 9002, section 7.2).
+const INITIAL_WINDOW_PACKETS: f64 = 10.0;
+
+/// The congestion control algorithm. journal/congestion-control.md compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CongestionControl {
+    /// Starts at the nominal bandwidth of the sites' links, and keeps queues short.
+    #[default]
+    DelayBased,
+    /// quinn's BBR. It takes a larger share of a link that other programs saturate, so it suits only that case. It is
+    /// off because it fills the link's queue and needs several round trips for a message on an idle connection.
+    Bbr,
+    /// quinn's Cubic. It shares a link evenly with TCP, so it suits loss-free links that other programs saturate. It
+    /// is off because random loss reduces it to a fraction of the bandwidth.
+    Cubic,
+}
+
+impl CongestionControl {
+    pub(crate) fn build_factory(self, bandwidth: &NominalBandwidth) -> Arc<dyn ControllerFactory + Send + Sync> {
+        match self {
+            Self::DelayBased => Arc::new(bandwidth.clone()),
+            Self::Bbr => Arc::new(BbrConfig::default()),
+            Self::Cubic => Arc::new(CubicConfig::default()),
+        }
+    }
+}
+
+/// The expected bandwidth of one connection. It is zero until the remote peer, and with it its site, is known.
+#[derive(Clone, Default)]
+pub(crate) struct NominalBandwidth(Arc<AtomicU64>);
+
+impl NominalBandwidth {
+    pub(crate) fn set_bytes_per_second(&self, bytes_per_second: u64) {
+        self.0.store(bytes_per_second, Ordering::Relaxed);
+    }
+}
+
+impl ControllerFactory for NominalBandwidth {
+    fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
+        Box::new(DelayController::new(Self::clone(&self), now, current_mtu))
+    }
+}
+
+/// The fate of the packets that were in flight at `start`.
+#[derive(Clone)]
+struct Round {
+    start: Instant,
+    acked_bytes: f64,
+    lost_bytes: f64,
+    /// Jitter and short bursts do not raise the minimum; a standing queue does.
+    min_round_trip: Duration,
+}
+
+impl Round {
+    fn new(start: Instant) -> Self {
+        Self { start, acked_bytes: 0.0, lost_bytes: 0.0, min_round_trip: Duration::MAX }
+    }
+}
+
+#[derive(Clone)]
+struct DelayController {
+    bandwidth: NominalBandwidth,
+    mtu: f64,
+    /// The window as a multiple of the nominal window.
+    gain: f64,
+    round: Round,
+    /// The smallest round trips of the current and the previous period.
+    period_minima: [Option<Duration>; 2],
+    period_start: Instant,
+    queue_free_round_count: i32,
+    /// The current round's packets were sent before the last backoff, so they do not show its effect.
+    is_draining: bool,
+    idle_since: Option<Instant>,
+}
+
+impl DelayController {
+    fn new(bandwidth: NominalBandwidth, now: Instant, mtu: u16) -> Self {
+        Self {
+            bandwidth,
+            mtu: mtu.into(),
+            gain: 1.0,
+            round: Round::new(now),
+            period_minima: [None; 2],
+            period_start: now,
+            queue_free_round_count: 0,
+            is_draining: false,
+            idle_since: None,
+        }
+    }
+
+    fn get_base_round_trip(&self) -> Duration {
+        self.period_minima.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    fn get_round_seconds(&self) -> f64 {
+        self.get_base_round_trip().max(MIN_ROUND_TRIP).as_secs_f64()
+    }
+
+    fn get_nominal_window(&self) -> f64 {
+        let bytes_per_second = self.bandwidth.0.load(Ordering::Relaxed) as f64;
+        (NOMINAL_WINDOW_SHARE * bytes_per_second * self.get_round_seconds()).max(INITIAL_WINDOW_PACKETS * self.mtu)
+    }
+
+    fn get_window(&self) -> f64 {
+        (self.gain * self.get_nominal_window()).max(MIN_WINDOW_PACKETS * self.mtu)
+    }
+
+    fn set_window(&mut self, window: f64) {
+        self.gain = window.max(MIN_WINDOW_PACKETS * self.mtu) / self.get_nominal_window();
+    }
+
+    fn record_ack(&mut self, now: Instant, sent: Instant, byte_count: u64) {
+        if sent >= self.round.start {
+            self.finish_round(now);
+        }
+        let round_trip = now - sent;
+        if now - self.period_start > BASE_ROUND_TRIP_PERIOD {
+            self.period_minima = [None, self.period_minima[0]];
+            self.period_start = now;
+        }
+        self.period_minima[0] = Some(self.period_minima[0].map_or(round_trip, |minimum| minimum.min(round_trip)));
+        self.round.min_round_trip = self.round.min_round_trip.min(round_trip);
+        self.round.acked_bytes += byte_count as f64;
+    }
+
+    fn finish_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        if round.acked_bytes == 0.0 || std::mem::take(&mut self.is_draining) {
+            return;
+        }
+        let (window, base_round_trip) = (self.get_window(), self.get_base_round_trip());
+        let flight_bytes = round.acked_bytes + round.lost_bytes;
+        let queue_delay = round.min_round_trip.saturating_sub(base_round_trip);
+        let target_delay = MIN_TARGET_DELAY.max(base_round_trip / 8);
+        let round_seconds = self.get_round_seconds();
+        let unqueued_bytes = round.acked_bytes * round_seconds / (round_seconds + queue_delay.as_secs_f64());
+        if round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu) {
+            self.reduce_window(LOSS_FACTOR * unqueued_bytes);
+        } else if queue_delay > target_delay && flight_bytes > MIN_WINDOW_PACKETS * self.mtu {
+            // The lower bound keeps one scheduling delay from collapsing the window of a lightly used connection.
+            self.reduce_window((DRAIN_FACTOR * unqueued_bytes).max(window / 4.0));
+        } else if flight_bytes < window / 2.0 {
+            self.recover_window(now - round.start);
+        } else if queue_delay <= target_delay {
+            self.increase_window(queue_delay < target_delay / 4);
+        }
+    }
+
+    fn reduce_window(&mut self, window: f64) {
+        self.set_window(window.min(self.get_window()));
+        self.queue_free_round_count = 0;
+        self.is_draining = true;
+    }
+
+    /// An increase by the square root favours small windows, so connections on one link converge to equal shares.
+    fn increase_window(&mut self, is_queue_free: bool) {
+        self.queue_free_round_count = if is_queue_free { self.queue_free_round_count.saturating_add(1) } else { 0 };
+        let acceleration = 2f64.powi((self.queue_free_round_count - ACCELERATION_ROUND_COUNT).max(0));
+        let window = self.get_window();
+        self.set_window(window + (acceleration * (window * self.mtu).sqrt() / 3.0).min(window / 2.0));
+    }
+
+    fn recover_window(&mut self, unused_time: Duration) {
+        if self.gain < 1.0 {
+            let doubling_count = unused_time.as_secs_f64() / (RECOVERY_ROUND_COUNT * self.get_round_seconds());
+            self.gain = (self.gain * doubling_count.exp2()).min(1.0);
+        }
+    }
+}
+
+impl Controller for DelayController {
+    fn on_sent(&mut self, now: Instant, _bytes: u64, _last_packet_number: u64) {
+        if let Some(idle_since) = self.idle_since.take() {
+            self.finish_round(idle_since);
+            self.recover_window(now - idle_since);
+            self.is_draining = false;
+        }
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _rtt: &RttEstimator) {
+        self.record_ack(now, sent, bytes);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _largest_acked: Option<u64>) {
+        self.idle_since = (in_flight == 0 && app_limited).then_some(now);
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, lost_bytes: u64) {
+        self.round.lost_bytes += lost_bytes as f64;
+    }
+
+    fn on_mtu_update(&mut self, new_mtu: u16) {
+        self.mtu = new_mtu.into();
+    }
+
+    fn window(&self) -> u64 {
+        self.get_window() as u64
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.get_nominal_window() as u64
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

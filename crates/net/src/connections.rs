@@ -1,0 +1,222 @@
+//! The life cycle of connections: dialing, accepting, keep-alives and closing.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::environment::wait_until;
+use meshdrive_core::ids::PeerId;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::endpoint::race_dials;
+use crate::guest::{GUEST_CONNECTION_TIMEOUT, is_guest_call};
+use crate::link::Link;
+use crate::network::Network;
+use crate::topology::Topology;
+use crate::wire::CloseCode;
+
+/// Two periods fit in the 30 s after which some carrier NATs forget a flow.
+const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(10);
+/// Allows for two lost packets on a path with a round trip of 1.4 s. A longer dial would retransmit too rarely.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+/// Above this many handshakes a dialer must first prove its address. That discards stale and spoofed dials cheaply.
+const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 128;
+/// After a stall this long a new connection is dialed, because QUIC's retransmissions back off exponentially.
+const REDIAL_STALL_TIME: Duration = Duration::from_secs(1);
+/// A laptop adds remote gateways until this many respond, so two failures leave it a warm connection.
+const MIN_GATEWAY_COUNT: usize = 3;
+/// How often missing connections are reviewed, and how long a laptop waits for a gateway before it adds another.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+const MEMBER_SERVER_NAME: &str = "peer";
+
+impl Network {
+    pub(crate) async fn accept_connections(self: Arc<Self>) {
+        let handshake_slots = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+        while let Some(incoming) = self.endpoint.quic.accept().await {
+            let handshake_count = MAX_HANDSHAKE_COUNT - handshake_slots.available_permits();
+            if handshake_count >= MAX_UNVALIDATED_HANDSHAKE_COUNT && incoming.may_retry() {
+                _ = incoming.retry();
+                continue;
+            }
+            // Dropping `incoming` refuses it.
+            let Ok(slot) = handshake_slots.clone().try_acquire_owned() else { continue };
+            let network = self.clone();
+            self.spawn_task(async move {
+                let address = incoming.remote_address();
+                let result = timeout(ACCEPT_TIMEOUT, network.endpoint.accept_connection(incoming)).await;
+                match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                    Ok(link) => network.start_link(link),
+                    Err(error) => tracing::debug!(%address, %error, "an inbound handshake failed"),
+                }
+                drop(slot);
+            });
+        }
+    }
+
+    /// Keeps a server connected to every server that it can dial, and a laptop to its gateways.
+    pub(crate) async fn maintain_connections(self: Arc<Self>) {
+        loop {
+            let link_change = self.link_changes.listen();
+            let topology = self.get_topology();
+            let peers = if topology.is_local_server() {
+                topology.list_dialable_servers()
+            } else {
+                self.choose_gateways(&topology)
+            };
+            *self.maintained_peers.lock() = HashSet::from_iter(peers.iter().copied());
+            let mut is_complete = true;
+            for peer in peers.into_iter().filter(|peer| !self.has_usable_link(*peer, REDIAL_STALL_TIME)) {
+                self.start_dial(peer, false);
+                is_complete = false;
+            }
+            if is_complete && !self.has_stalled_link() {
+                link_change.await;
+            } else {
+                _ = timeout(REVIEW_INTERVAL, link_change).await;
+            }
+        }
+    }
+
+    fn choose_gateways(&self, topology: &Topology) -> Vec<PeerId> {
+        let is_responsive = |gateway: &PeerId| self.has_usable_link(*gateway, REVIEW_INTERVAL);
+        let is_starting = self.start_time.elapsed() < REVIEW_INTERVAL;
+        let mut gateways = topology.list_home_gateways(self.local_id);
+        for remote_gateway in topology.list_remote_gateways(self.local_id) {
+            if gateways.iter().filter(|gateway| is_starting || is_responsive(gateway)).count() < MIN_GATEWAY_COUNT {
+                gateways.push(remote_gateway);
+            }
+        }
+        if gateways.is_empty() || !(is_starting || gateways.iter().any(is_responsive)) {
+            // The roster may be so old that all its gateways are gone. Any other server can supply a newer one.
+            let servers = topology.list_dialable_servers();
+            let index = self.start_time.elapsed().as_secs() as usize % servers.len().max(1);
+            gateways.extend(servers.iter().copied().find(is_responsive).or(servers.get(index).copied()));
+        }
+        gateways
+    }
+
+    fn has_usable_link(&self, peer: PeerId, stall_tolerance: Duration) -> bool {
+        self.lock_neighbor(peer).get_usable_link(stall_tolerance).is_some()
+    }
+
+    fn has_stalled_link(&self) -> bool {
+        self.maintained_peers.lock().iter().any(|peer| !self.has_usable_link(*peer, Duration::ZERO))
+    }
+
+    /// Dials `peer` once in the background, after its backoff, unless a dial is in progress.
+    pub(crate) fn start_dial(self: &Arc<Self>, peer: PeerId, is_on_demand: bool) {
+        let Some(dial_time) = self.lock_neighbor(peer).begin_dial(is_on_demand) else { return };
+        let network = self.clone();
+        self.spawn_task(async move {
+            let is_connected = || network.has_usable_link(peer, Duration::ZERO).then_some(());
+            tokio::select! {
+                biased;
+                () = wait_until(&network.link_changes, is_connected) => {}
+                // A dial that has begun is completed, since the remote peer may already be using the connection.
+                () = async { if Instant::now() < dial_time { sleep_until(dial_time).await } } => {
+                    network.dial_peer(peer).await;
+                }
+            }
+            network.lock_neighbor(peer).finish_dial();
+            network.link_changes.notify(usize::MAX);
+        });
+    }
+
+    async fn dial_peer(self: &Arc<Self>, id: PeerId) {
+        let Some(peer) = self.get_topology().roster.get_peer(id).cloned() else { return };
+        self.metrics.dials.inc();
+        let observed_address = self.lock_neighbor(id).observed_address;
+        let dial_address = |address| self.endpoint.dial_address(address, peer.public_key, MEMBER_SERVER_NAME);
+        match race_dials(&peer.address, observed_address, DIAL_TIMEOUT, dial_address).await {
+            Ok(link) => self.start_link(link),
+            Err(error) => {
+                tracing::debug!(peer = peer.name, address = peer.address, %error, "a dial failed");
+                self.lock_neighbor(id).record_dial_error(format!("cannot dial {}: {error}", peer.address));
+            }
+        }
+    }
+
+    /// Serves a new connection until it ends. It is a route from the moment that the roster lists its key.
+    fn start_link(self: &Arc<Self>, link: Link) {
+        let (network, link) = (self.clone(), Arc::new(link));
+        let is_guest_call = is_guest_call(&link);
+        let mut peer = if is_guest_call { None } else { self.register_link(&self.get_topology(), &link) };
+        self.spawn_task(async move {
+            let supervision = async {
+                if peer.is_none() {
+                    peer = network.wait_for_enrolment(&link, is_guest_call).await;
+                }
+                link.close(match peer {
+                    Some(peer) => network.monitor_link(peer, &link).await,
+                    None => CloseCode::GuestLimit,
+                });
+                link.connection.closed().await
+            };
+            let error = tokio::select! {
+                error = supervision => error,
+                error = network.serve_streams(&link, is_guest_call) => error,
+            };
+            if let Some(peer) = peer {
+                tracing::debug!(%peer, %error, "a connection ended");
+                network.lock_neighbor(peer).remove_link(&link, &error);
+                network.metrics.connections.dec();
+                network.link_changes.notify(usize::MAX);
+            }
+        });
+    }
+
+    fn register_link(&self, topology: &Topology, link: &Arc<Link>) -> Option<PeerId> {
+        let peer = topology.find_peer(&link.remote_key)?;
+        link.apply_member_limits(topology.get_nominal_bandwidth(peer));
+        self.lock_neighbor(peer.id).add_link(link.clone());
+        self.metrics.connections.inc();
+        self.link_changes.notify(usize::MAX);
+        Some(peer.id)
+    }
+
+    /// Registers a guest's link once the roster lists its key. Returns `None` when a limit for guests is reached.
+    async fn wait_for_enrolment(&self, link: &Arc<Link>, is_guest_call: bool) -> Option<PeerId> {
+        let _slot = self.guest_connection_slots.try_acquire().ok()?;
+        let enrolment =
+            self.wait_for_topology(|topology| if is_guest_call { None } else { self.register_link(topology, link) });
+        timeout(GUEST_CONNECTION_TIMEOUT, enrolment).await.ok()
+    }
+
+    /// Probes `link` on request and keeps it alive. Returns when it should be closed.
+    async fn monitor_link(&self, peer: PeerId, link: &Arc<Link>) -> CloseCode {
+        let probing = async {
+            loop {
+                link.probe_requested.notified().await;
+                link.probe_until_acknowledged(&self.link_changes).await;
+            }
+        };
+        tokio::select! {
+            _ = self.wait_for_topology(|topology| topology.roster.get_peer(peer)?.removed_at) => CloseCode::Removed,
+            () = self.keep_link_alive(peer, link) => CloseCode::Redundant,
+            code = probing => code,
+        }
+    }
+
+    /// Returns when another link has replaced `link`. A link that neither end maintains ends by QUIC's idle timeout.
+    async fn keep_link_alive(&self, peer: PeerId, link: &Arc<Link>) {
+        let count_received_messages = || {
+            let frames = link.connection.stats().frame_rx;
+            frames.stream + frames.datagram
+        };
+        loop {
+            let received_count = count_received_messages();
+            sleep(KEEP_ALIVE_PERIOD).await;
+            let is_best = self.lock_neighbor(peer).get_best_link().is_some_and(|best| Arc::ptr_eq(best, link));
+            if !is_best && !link.is_in_use() {
+                return;
+            }
+            let is_needed = link.is_in_use() || self.maintained_peers.lock().contains(&peer);
+            if is_needed && count_received_messages() == received_count {
+                link.probe_requested.notify_one();
+            }
+        }
+    }
+}

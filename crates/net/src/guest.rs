@@ -1,0 +1,135 @@
+//! Requests from keys that are not in the roster, such as that of a peer that is joining.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use meshdrive_core::environment::{Method, Priority};
+use meshdrive_core::ids::{DriveId, PublicKey};
+use meshdrive_core::signing::Identity;
+use quinn::RecvStream;
+use quinn::crypto::rustls::HandshakeData;
+use tokio::time::timeout;
+
+use crate::congestion::CongestionControl;
+use crate::endpoint::{Endpoint, race_dials};
+use crate::link::Link;
+use crate::metrics::Metrics;
+use crate::network::Network;
+use crate::payload::{Payload, PayloadIo};
+use crate::wire::{Failure, RequestHeader, check_length, encode_header, read_reply_header};
+
+/// The largest payload of a guest's request.
+pub const MAX_GUEST_REQUEST_BYTES: usize = 1 << 20;
+/// Requests of all guests together that are read or handled at once.
+pub(crate) const MAX_GUEST_REQUEST_COUNT: usize = 32;
+pub(crate) const MAX_GUEST_CONNECTION_COUNT: usize = 128;
+/// A guest's connection is closed after this time, which allows for a roster commit and a long reply on a slow link.
+pub(crate) const GUEST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// The TLS server name of [`call_as_guest`]. Such a connection never becomes a route, even if its key is enrolled.
+const GUEST_SERVER_NAME: &str = "guest";
+const GUEST_DIAL_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Computes the reply to a request from the owner of a key that need not be in the roster.
+pub type GuestHandler = Arc<dyn Fn(PublicKey, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+/// Why [`call_as_guest`] has no reply.
+#[derive(Debug, thiserror::Error)]
+pub enum GuestCallError {
+    /// The request was not sent.
+    #[error("cannot connect to {address}: {reason}")]
+    Connect {
+        /// The server's `host:port`.
+        address: String,
+        /// The cause.
+        reason: String,
+    },
+    /// The request was refused or interrupted, and may have been handled.
+    #[error("the request to {address} failed: {reason}")]
+    Request {
+        /// The server's `host:port`.
+        address: String,
+        /// The cause.
+        reason: String,
+    },
+}
+
+/// Sends one request to a guest handler of the server at `address`, which must own `server_key`.
+pub async fn call_as_guest(
+    identity: &Identity,
+    drive_id: DriveId,
+    address: &str,
+    server_key: PublicKey,
+    method: Method,
+    payload: Bytes,
+) -> Result<Bytes, GuestCallError> {
+    let dial_address = |remote: SocketAddr| async move {
+        let local_ip: IpAddr =
+            if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let endpoint = Endpoint::bind((local_ip, 0).into(), identity, drive_id, CongestionControl::default())?;
+        let link = endpoint.dial_address(remote, server_key, GUEST_SERVER_NAME).await?;
+        io::Result::Ok((endpoint, link))
+    };
+    let (endpoint, link) = race_dials(address, None, GUEST_DIAL_TIMEOUT, dial_address)
+        .await
+        .map_err(|error| GuestCallError::Connect { address: address.to_owned(), reason: error.to_string() })?;
+    let result = timeout(GUEST_CONNECTION_TIMEOUT, send_guest_request(&link, method, payload)).await;
+    endpoint.close().await;
+    result
+        .unwrap_or_else(|_| Err(Failure::Route(format!("no reply within {GUEST_CONNECTION_TIMEOUT:?}"))))
+        .map_err(|failure| GuestCallError::Request { address: address.to_owned(), reason: failure.to_string() })
+}
+
+async fn send_guest_request(link: &Link, method: Method, payload: Bytes) -> Result<Bytes, Failure> {
+    let (priority, length) = (Priority::Interactive, payload.len());
+    let header = encode_header(&RequestHeader { method, priority, length, expects_reply: true, envelope: None });
+    let payload_io = PayloadIo::new(None, None, Metrics::default());
+    let reply = async {
+        let (mut request_stream, mut stream) = link.connection.open_bi().await.map_err(Failure::from_route_error)?;
+        // A server that refuses the request stops the write, and its response gives the reason.
+        _ = payload_io.write_message(&mut request_stream, priority, header, Payload::Complete(payload)).await;
+        let reply_header = read_reply_header(&mut stream).await?;
+        payload_io.read_payload(&mut stream, priority, reply_header.length).await
+    };
+    reply.await.map_err(|failure| link.connection.close_reason().map_or(failure, Failure::from_route_error))
+}
+
+/// Returns whether [`call_as_guest`] opened `link`.
+pub(crate) fn is_guest_call(link: &Link) -> bool {
+    let handshake = link.connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+    handshake.is_some_and(|handshake| handshake.server_name.as_deref() == Some(GUEST_SERVER_NAME))
+}
+
+impl Network {
+    /// Returns the guest handler that answers a request, or `None` if the request needs a sender in the roster.
+    pub(crate) fn find_guest_handler(
+        &self,
+        link: &Link,
+        is_guest_call: bool,
+        header: &RequestHeader,
+    ) -> Result<Option<GuestHandler>, Failure> {
+        if !is_guest_call && (header.envelope.is_some() || self.get_topology().find_peer(&link.remote_key).is_some()) {
+            return Ok(None);
+        }
+        match self.guest_handlers.read().get(&header.method) {
+            None if is_guest_call => Err(Failure::Refused(format!("method {} is not open to guests", header.method.0))),
+            handler => Ok(handler.cloned()),
+        }
+    }
+
+    pub(crate) async fn serve_guest(
+        &self,
+        link: &Link,
+        handler: GuestHandler,
+        header: &RequestHeader,
+        request_stream: &mut RecvStream,
+    ) -> Result<Bytes, Failure> {
+        check_length(header.length, MAX_GUEST_REQUEST_BYTES)?;
+        let _slot = self.guest_request_slots.acquire().await;
+        let payload = self.payload_io.read_payload(request_stream, header.priority, header.length).await?;
+        Ok(handler(link.remote_key, payload).await)
+    }
+}

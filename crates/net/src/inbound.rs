@@ -1,0 +1,225 @@
+//! Receives requests: authorizes each against the roster, then runs its handler or relays it.
+
+use std::future::{pending, ready};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::roster::{Peer, PeerKind};
+use quinn::{ConnectionError, RecvStream, SendStream};
+use scopeguard::ScopeGuard;
+use tokio::time::{Instant, timeout};
+
+use crate::link::{INITIAL_STREAM_LIMIT, Link};
+use crate::network::Network;
+use crate::outbound::{Message, Reply, reset_on_drop};
+use crate::payload::Payload;
+use crate::routing::BULK_STALL_TOLERANCE;
+use crate::topology::Topology;
+use crate::wire::{
+    Envelope, Failure, MAX_MESSAGE_BYTES, ReplyHeader, RequestHeader, ResponseHeader, check_length, encode_header,
+    read_header,
+};
+
+/// How long a request that names an unknown peer waits for the roster record that enrols it.
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Streams that arrive within this time may all be in flight at once on the slowest link.
+const STREAM_COUNT_PERIOD: Duration = Duration::from_secs(1);
+
+enum Response {
+    Local(Bytes),
+    Relayed(Reply),
+}
+
+impl Network {
+    /// Serves the streams that the remote end of `link` opens, and returns why the connection ended.
+    pub(crate) async fn serve_streams(self: &Arc<Self>, link: &Arc<Link>, is_guest_call: bool) -> ConnectionError {
+        // Each stream's task holds a clone, so the reference count is the number of streams in progress.
+        let stream_tracker = Arc::new(());
+        let (mut period_start, mut period_stream_count, mut has_raised_limits) = (Instant::now(), 0, false);
+        loop {
+            let streams = tokio::select! {
+                streams = link.connection.accept_bi() => streams.map(|(response, request)| (request, Some(response))),
+                stream = link.connection.accept_uni() => stream.map(|request| (request, None)),
+                Ok(_probe) = link.connection.read_datagram() => continue,
+            };
+            let (request_stream, response_stream) = match streams {
+                Ok(streams) => streams,
+                Err(error) => return error,
+            };
+
+            if period_start.elapsed() > STREAM_COUNT_PERIOD {
+                (period_start, period_stream_count) = (Instant::now(), Arc::strong_count(&stream_tracker));
+            }
+            period_stream_count += 1;
+            let is_busy = period_stream_count > INITIAL_STREAM_LIMIT as usize / 2;
+            if is_busy && !has_raised_limits && self.get_topology().find_peer(&link.remote_key).is_some() {
+                link.raise_stream_limits();
+                has_raised_limits = true;
+            }
+            let (network, link, stream_tracker) = (self.clone(), link.clone(), stream_tracker.clone());
+            self.spawn_task(async move {
+                network.serve_stream(&link, is_guest_call, request_stream, response_stream).await;
+                drop(stream_tracker);
+            });
+        }
+    }
+
+    async fn serve_stream(
+        self: &Arc<Self>,
+        link: &Link,
+        is_guest_call: bool,
+        mut request_stream: RecvStream,
+        response_stream: Option<SendStream>,
+    ) {
+        let mut priority = Priority::Control;
+        let response = async {
+            let header: RequestHeader = read_header(&mut request_stream).await?;
+            priority = header.priority;
+            match self.find_guest_handler(link, is_guest_call, &header)? {
+                Some(handler) => {
+                    self.serve_guest(link, handler, &header, &mut request_stream).await.map(Response::Local)
+                }
+                None => self.serve_member(link, &header, &mut request_stream, response_stream.as_ref()).await,
+            }
+        };
+        let response = response.await;
+        drop(request_stream);
+        let result = match response_stream {
+            Some(stream) => self.send_response(link, stream, priority, response).await,
+            None => response.map(drop),
+        };
+        if let Err(failure) = result {
+            tracing::debug!(address = %link.connection.remote_address(), %failure, "a request was not answered");
+        }
+    }
+
+    async fn serve_member(
+        self: &Arc<Self>,
+        link: &Link,
+        header: &RequestHeader,
+        request_stream: &mut RecvStream,
+        response_stream: Option<&SendStream>,
+    ) -> Result<Response, Failure> {
+        let RequestHeader { method, priority, length, expects_reply, envelope } = *header;
+        check_length(length, MAX_MESSAGE_BYTES)?;
+        let sender = self.authorize_request(link, envelope).await?;
+        let _reservation = link.reserve_inbound(length)?;
+        let envelope = envelope.unwrap_or(Envelope { origin: sender, destination: self.local_id, relay_limit: 0 });
+        if envelope.origin != sender {
+            self.lock_neighbor(envelope.origin).record_working_relay(sender);
+        }
+        if envelope.destination == self.local_id {
+            let payload = self.payload_io.read_payload(request_stream, priority, length).await?;
+            return self.run_handler(envelope.origin, method, payload).await.map(Response::Local);
+        }
+
+        self.metrics.relayed_requests.inc();
+        let (payload, reader) = self.payload_io.stream_payload(request_stream, priority, length);
+        let message = Message { envelope, previous_hop: Some(sender), method, priority, expects_reply, payload };
+        let cancellation = async {
+            match response_stream.filter(|_| expects_reply) {
+                Some(stream) => _ = stream.stopped().await,
+                None => pending().await,
+            }
+        };
+        // Boxed, so that requests that are not relayed do not allocate its state.
+        let delivery = Box::pin(self.deliver_message(&message, |reply| ready(Ok(Response::Relayed(reply)))));
+        tokio::select! {
+            biased;
+            Err(failure) = reader => Err(failure),
+            response = delivery => response,
+            () = cancellation => Err(Failure::from_route_error("the previous hop cancelled the request")),
+        }
+    }
+
+    /// Returns the peer at the other end of `link` if it may send a request with `envelope`.
+    async fn authorize_request(&self, link: &Link, envelope: Option<Envelope>) -> Result<PeerId, Failure> {
+        let check_roster =
+            |topology: &Topology| check_sender(topology, topology.find_peer(&link.remote_key)?, envelope);
+        match check_roster(&self.get_topology()) {
+            Some(result) => result,
+            None => timeout(ROSTER_TIMEOUT, self.wait_for_topology(check_roster)).await.unwrap_or_else(|_| {
+                let (peer, version) = (self.local_id, self.get_topology().roster.version);
+                Err(Failure::Route(format!(
+                    "the sender or destination is not in roster version {version} of peer {peer}"
+                )))
+            }),
+        }
+    }
+
+    async fn send_response(
+        &self,
+        link: &Link,
+        stream: SendStream,
+        priority: Priority,
+        response: Result<Response, Failure>,
+    ) -> Result<(), Failure> {
+        let mut stream = reset_on_drop(stream);
+        let admitted_response = response.and_then(|response| {
+            let header = match &response {
+                Response::Local(payload) => ReplyHeader { length: payload.len(), ..ReplyHeader::default() },
+                Response::Relayed(reply) => reply.header,
+            };
+            check_length(header.length, MAX_MESSAGE_BYTES)?;
+            Ok((ResponseHeader::Ok(header), response, Some(link.reserve_inbound(header.length)?)))
+        });
+        let (header, response, _reservation) =
+            admitted_response.unwrap_or_else(|failure| (Err(failure), Response::Local(Bytes::new()), None));
+        let header = encode_header(&header);
+        match response {
+            Response::Local(payload) => {
+                self.payload_io.write_message(&mut stream, priority, header, Payload::Complete(payload)).await?;
+            }
+            Response::Relayed(reply) => Box::pin(self.relay_reply(&mut stream, priority, header, reply)).await?,
+        }
+        // The reply occupies memory until it is acknowledged, and is discarded if the caller cancels before that.
+        if stream.stopped().await == Ok(None) {
+            ScopeGuard::into_inner(stream);
+        }
+        Ok(())
+    }
+
+    async fn relay_reply(
+        &self,
+        stream: &mut SendStream,
+        priority: Priority,
+        header: Bytes,
+        mut reply: Reply,
+    ) -> Result<(), Failure> {
+        let Some(reply_stream) = &mut reply.stream else {
+            return self.payload_io.write_message(stream, priority, header, Payload::Complete(Bytes::new())).await;
+        };
+        let (payload, reader) = self.payload_io.stream_payload(reply_stream, priority, reply.header.length);
+        // Part of the reply has left, so only the origin can start over. The reset of `stream` tells it to.
+        let monitored_reader = async {
+            tokio::select! {
+                biased;
+                result = reader => result,
+                () = reply.link.wait_until_stalled(BULK_STALL_TOLERANCE) => {
+                    Err(Failure::from_route_error("the next hop stalled during its reply"))
+                }
+            }
+        };
+        tokio::try_join!(monitored_reader, self.payload_io.write_message(stream, priority, header, payload)).map(drop)
+    }
+}
+
+/// Decides whether `sender` may send a request with `envelope`. Returns `None` if the roster lacks a peer that it names.
+fn check_sender(topology: &Topology, sender: &Peer, envelope: Option<Envelope>) -> Option<Result<PeerId, Failure>> {
+    let origin = match envelope {
+        Some(envelope) => {
+            topology.roster.get_peer(envelope.destination).and(topology.roster.get_peer(envelope.origin))?
+        }
+        None => sender,
+    };
+    Some(if let Some(removed_peer) = [sender, origin].into_iter().find(|peer| peer.removed_at.is_some()) {
+        Err(Failure::Route(format!("peer {} was removed from the drive", removed_peer.id)))
+    } else if origin.id != sender.id && sender.kind != PeerKind::Server {
+        Err(Failure::Refused(format!("peer {} is not a server, so it cannot relay for peer {}", sender.id, origin.id)))
+    } else {
+        Ok(sender.id)
+    })
+}

@@ -1,0 +1,31 @@
+//! The QUIC transport between the peers of a drive. docs/network.md describes its behaviour.
+//!
+//! [`Network`] implements [`meshdrive_core::environment::Transport`]. A request passes through these modules:
+//!
+//! 1. `network` accepts it from the caller.
+//! 2. `routing` chooses the next hop from the candidates that `topology` derives from the roster.
+//! 3. `outbound` sends it on one QUIC stream, and again on another route if `link` reports a stall.
+//! 4. `inbound` authorizes it at the next hop, and either runs its handler or relays it from step 2.
+
+mod ack_counter;
+mod congestion;
+mod connections;
+mod endpoint;
+mod guest;
+mod inbound;
+mod link;
+mod metrics;
+mod neighbor;
+mod network;
+mod outbound;
+mod payload;
+mod rate_limit;
+mod routing;
+mod tls;
+mod topology;
+mod wire;
+
+pub use congestion::CongestionControl;
+pub use guest::{GuestCallError, GuestHandler, MAX_GUEST_REQUEST_BYTES, call_as_guest};
+pub use network::{Network, NetworkOptions};
+pub use wire::MAX_MESSAGE_BYTES;

@@ -1,0 +1,168 @@
+//! One QUIC connection, its memory budgets, and the detection of a stalled remote peer.
+//!
+//! QUIC runs in the remote process, so its acknowledgements stop when that process is killed, paused or cut off. A
+//! link is *stalled* once a request and then a probe have both gone unacknowledged, until the next acknowledgement.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use event_listener::Event;
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::PublicKey;
+use quinn::Connection;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::ack_counter::AckCounter;
+use crate::congestion::NominalBandwidth;
+use crate::tls::get_remote_key;
+use crate::wire::{CloseCode, Failure};
+
+/// The remote peer acknowledges within this time. QUIC's default of 25 ms would dominate stall detection on a LAN.
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(4);
+/// Allows for timer granularity and scheduling at both ends.
+const ACK_TIMEOUT_MARGIN: Duration = Duration::from_millis(5);
+/// A round trip that exceeds the minimum by more than this is attributed to a pause, not to a queue.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+
+/// Bytes of unanswered requests of each priority. Separate budgets keep bulk requests from blocking control requests.
+const OUTBOUND_BUDGET_BYTES: usize = 32 << 20;
+/// Bytes of received requests in progress and of their unacknowledged replies.
+const INBOUND_BUDGET_BYTES: usize = 256 << 20;
+/// A message counts as at least this long, so a budget also bounds the number of messages.
+const MIN_MESSAGE_COST: usize = 32 << 10;
+/// Connection-level flow control ignores priorities, so a member's window exceeds the budgets and never binds.
+pub(crate) const MEMBER_WINDOW: u32 = 2 * INBOUND_BUDGET_BYTES as u32;
+/// What a key that is not in the roster can make this peer buffer.
+pub(crate) const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
+/// quinn allocates state for every permitted stream, so only a busy connection gets `MAX_STREAM_LIMIT`.
+pub(crate) const INITIAL_STREAM_LIMIT: u32 = 100;
+/// More streams than the three outbound budgets admit.
+const MAX_STREAM_LIMIT: u32 = (4 * OUTBOUND_BUDGET_BYTES / MIN_MESSAGE_COST) as u32;
+
+/// The state that a link shares with its congestion controller.
+#[derive(Default)]
+pub(crate) struct ControllerHandles {
+    pub(crate) bandwidth: NominalBandwidth,
+    pub(crate) acks: Arc<AckCounter>,
+}
+
+pub(crate) struct Link {
+    pub(crate) connection: Connection,
+    pub(crate) remote_key: PublicKey,
+    pub(crate) probe_requested: Notify,
+    controller: ControllerHandles,
+    /// Indexed by [`Priority`].
+    outbound_budgets: [Arc<Semaphore>; 3],
+    inbound_budget: Semaphore,
+    stalled_since: watch::Sender<Option<Instant>>,
+}
+
+impl Link {
+    pub(crate) fn new(connection: Connection, controller: ControllerHandles) -> Self {
+        Self {
+            remote_key: get_remote_key(&connection),
+            connection,
+            probe_requested: Notify::new(),
+            controller,
+            outbound_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(OUTBOUND_BUDGET_BYTES))),
+            inbound_budget: Semaphore::new(INBOUND_BUDGET_BYTES),
+            stalled_since: watch::Sender::new(None),
+        }
+    }
+
+    /// Replaces the limits for a guest with those for a peer in the roster.
+    pub(crate) fn apply_member_limits(&self, nominal_bytes_per_second: u64) {
+        self.controller.bandwidth.set_bytes_per_second(nominal_bytes_per_second);
+        self.connection.set_receive_window(MEMBER_WINDOW.into());
+    }
+
+    pub(crate) fn raise_stream_limits(&self) {
+        self.connection.set_max_concurrent_bi_streams(MAX_STREAM_LIMIT.into());
+        self.connection.set_max_concurrent_uni_streams(MAX_STREAM_LIMIT.into());
+    }
+
+    pub(crate) fn close(&self, code: CloseCode) {
+        self.connection.close(code.into(), code.get_reason());
+    }
+
+    pub(crate) async fn reserve_outbound(&self, priority: Priority, length: usize) -> OwnedSemaphorePermit {
+        let budget = self.outbound_budgets[priority as usize].clone();
+        budget.acquire_many_owned(length.max(MIN_MESSAGE_COST) as u32).await.expect("a budget is never closed")
+    }
+
+    pub(crate) fn reserve_inbound(&self, length: usize) -> Result<SemaphorePermit<'_>, Failure> {
+        self.inbound_budget.try_acquire_many(length.max(MIN_MESSAGE_COST) as u32).map_err(|_| {
+            Failure::Refused(format!("the connection has over {INBOUND_BUDGET_BYTES} bytes of requests in progress"))
+        })
+    }
+
+    /// Returns whether a request is in progress in either direction.
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.inbound_budget.available_permits() < INBOUND_BUDGET_BYTES
+            || self.outbound_budgets.iter().any(|budget| budget.available_permits() < OUTBOUND_BUDGET_BYTES)
+    }
+
+    pub(crate) fn get_stall_start(&self) -> Option<Instant> {
+        *self.stalled_since.borrow()
+    }
+
+    /// Returns whether the link has been stalled for at least `tolerance`.
+    pub(crate) fn is_stalled(&self, tolerance: Duration) -> bool {
+        self.get_stall_start().is_some_and(|start| start.elapsed() >= tolerance)
+    }
+
+    /// Completes when `is_stalled(tolerance)` holds. The caller has a request in progress on this link.
+    pub(crate) async fn wait_until_stalled(&self, tolerance: Duration) {
+        let request_start = Instant::now();
+        let mut stalled_since = self.stalled_since.subscribe();
+        loop {
+            let stall_start = *stalled_since.borrow_and_update();
+            let ack_count = self.controller.acks.get_count();
+            // A request whose handler takes long causes ever fewer probes.
+            let check_time = Instant::now() + self.get_ack_timeout().max(request_start.elapsed() / 4);
+            tokio::select! {
+                biased;
+                _ = stalled_since.changed() => {}
+                () = sleep_until(stall_start.map_or(check_time, |start| start + tolerance)) => {
+                    if stall_start.is_some() {
+                        return;
+                    } else if self.controller.acks.get_count() == ack_count {
+                        self.probe_requested.notify_one();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sends probes until an acknowledgement arrives. Notifies `link_changes` when a stall begins and when it ends.
+    pub(crate) async fn probe_until_acknowledged(&self, link_changes: &Event) {
+        let ack_count = self.controller.acks.get_count();
+        if self.send_probe(ack_count, Duration::ZERO).await {
+            return;
+        }
+        let stall_start = Instant::now();
+        self.stalled_since.send_replace(Some(stall_start));
+        link_changes.notify(usize::MAX);
+        while !self.send_probe(ack_count, stall_start.elapsed() / 4).await {}
+        self.stalled_since.send_replace(None);
+        link_changes.notify(usize::MAX);
+    }
+
+    /// Returns whether the acknowledgement count exceeded `ack_count` within the ack timeout plus `backoff`.
+    async fn send_probe(&self, ack_count: u64, backoff: Duration) -> bool {
+        // This fails only on a closed connection, whose task then stops probing.
+        _ = self.connection.send_datagram(Bytes::from_static(&[0]));
+        timeout(self.get_ack_timeout() + backoff, self.controller.acks.wait_until_above(ack_count)).await.is_ok()
+    }
+
+    /// Returns the smoothed round trip, without the samples of many seconds that follow a pause of either peer.
+    pub(crate) fn get_round_trip(&self) -> Duration {
+        self.connection.rtt().min(self.connection.min_rtt() + MAX_QUEUE_DELAY)
+    }
+
+    fn get_ack_timeout(&self) -> Duration {
+        self.get_round_trip() * 5 / 4 + MAX_ACK_DELAY + ACK_TIMEOUT_MARGIN
+    }
+}

@@ -1,0 +1,306 @@
+//! The transport's public interface and shared state.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use event_listener::Event;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use meshdrive_core::environment::{Handler, Method, Priority, Transport, TransportError, wait_until};
+use meshdrive_core::ids::{PeerId, SiteId};
+use meshdrive_core::roster::Roster;
+use meshdrive_core::signing::Identity;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
+use prometheus_client::registry::Registry;
+use quinn::Side;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::congestion::CongestionControl;
+use crate::endpoint::Endpoint;
+use crate::guest::{GuestHandler, MAX_GUEST_CONNECTION_COUNT, MAX_GUEST_REQUEST_COUNT};
+use crate::metrics::Metrics;
+use crate::neighbor::{Neighbor, ROUTE_TIMEOUT};
+use crate::outbound::{Message, Reply};
+use crate::payload::{Payload, PayloadIo};
+use crate::topology::{MAX_RELAY_COUNT, Topology};
+use crate::wire::{Envelope, Failure, MAX_MESSAGE_BYTES, ReplyHeader, check_length};
+
+/// A notification counts as at least this long, so that at most 8,192 are queued for one peer.
+const MIN_NOTIFICATION_COST: usize = 4 << 10;
+/// A notification is dropped after this time. The largest message takes 45 s on a geostationary uplink.
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the round trip that a relay reports, because callers compute timeouts from it.
+const MAX_REPORTED_ROUND_TRIP: Duration = Duration::from_secs(10);
+
+/// The local settings of a [`Network`].
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkOptions {
+    /// The UDP address for all connections, inbound and outbound.
+    pub listen: SocketAddr,
+    /// Bytes per second to all other peers together, relayed messages included.
+    pub upload_limit: Option<u64>,
+    /// Bytes per second from all other peers together, relayed messages included.
+    pub download_limit: Option<u64>,
+}
+
+/// One peer's connections to the other peers of its drive. It runs until [`Network::close`].
+pub struct Network {
+    pub(crate) local_id: PeerId,
+    pub(crate) start_time: Instant,
+    pub(crate) endpoint: Endpoint,
+    pub(crate) payload_io: PayloadIo,
+    pub(crate) metrics: Metrics,
+    /// Notified when a link opens, closes, stalls or recovers, when a dial ends, and when the roster changes.
+    pub(crate) link_changes: Event,
+    /// The peers to which this peer keeps a connection open.
+    pub(crate) maintained_peers: Mutex<HashSet<PeerId>>,
+    pub(crate) guest_handlers: RwLock<HashMap<Method, GuestHandler>>,
+    pub(crate) guest_connection_slots: Semaphore,
+    pub(crate) guest_request_slots: Semaphore,
+    handlers: RwLock<HashMap<Method, Handler>>,
+    topology: RwLock<Arc<Topology>>,
+    topology_changes: Event,
+    neighbors: Mutex<HashMap<PeerId, Neighbor>>,
+    /// From the last relayed reply of each site. It also estimates the peers there that were never called.
+    relayed_round_trips: Mutex<HashMap<SiteId, Duration>>,
+    runtime: Handle,
+    shutdown: CancellationToken,
+    weak_self: Weak<Self>,
+}
+
+impl Network {
+    /// Binds the socket and starts connecting to the peers in `roster`. It must be called inside a Tokio runtime.
+    pub fn bind(
+        options: NetworkOptions,
+        identity: Arc<Identity>,
+        peer_id: PeerId,
+        roster: Arc<Roster>,
+    ) -> io::Result<Arc<Self>> {
+        Self::bind_with_congestion_control(options, &identity, peer_id, roster, CongestionControl::default())
+    }
+
+    /// Like [`Network::bind`], with a choice of congestion control.
+    pub fn bind_with_congestion_control(
+        options: NetworkOptions,
+        identity: &Identity,
+        peer_id: PeerId,
+        roster: Arc<Roster>,
+        congestion_control: CongestionControl,
+    ) -> io::Result<Arc<Self>> {
+        let endpoint = Endpoint::bind(options.listen, identity, roster.drive_id, congestion_control)?;
+        endpoint.start_listening();
+        let metrics = Metrics::default();
+        let network = Arc::new_cyclic(|weak_self| Self {
+            local_id: peer_id,
+            start_time: Instant::now(),
+            endpoint,
+            payload_io: PayloadIo::new(options.upload_limit, options.download_limit, metrics.clone()),
+            metrics,
+            link_changes: Event::new(),
+            maintained_peers: Mutex::default(),
+            guest_handlers: RwLock::default(),
+            guest_connection_slots: Semaphore::new(MAX_GUEST_CONNECTION_COUNT),
+            guest_request_slots: Semaphore::new(MAX_GUEST_REQUEST_COUNT),
+            handlers: RwLock::default(),
+            topology: RwLock::new(Arc::new(Topology::new(roster, peer_id))),
+            topology_changes: Event::new(),
+            neighbors: Mutex::default(),
+            relayed_round_trips: Mutex::default(),
+            runtime: Handle::current(),
+            shutdown: CancellationToken::new(),
+            weak_self: weak_self.clone(),
+        });
+        network.spawn_task(network.clone().accept_connections());
+        network.spawn_task(network.clone().maintain_connections());
+        Ok(network)
+    }
+
+    /// Adopts `roster` unless it is older than the current one: connects to new servers and disconnects removed peers.
+    pub fn set_roster(&self, roster: Arc<Roster>) {
+        let new_topology = Arc::new(Topology::new(roster, self.local_id));
+        let mut topology = self.topology.write();
+        if new_topology.roster.version >= topology.roster.version {
+            *topology = new_topology;
+        }
+        drop(topology);
+        self.topology_changes.notify(usize::MAX);
+        self.link_changes.notify(usize::MAX);
+    }
+
+    /// Installs the handler of `method` for [`crate::call_as_guest`] and for peers whose key is not in the roster.
+    pub fn register_guest_handler(&self, method: Method, handler: GuestHandler) {
+        self.guest_handlers.write().insert(method, handler);
+    }
+
+    /// Adds the transport's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register_all(registry);
+    }
+
+    /// Returns the address of the socket.
+    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.endpoint.quic.local_addr()
+    }
+
+    /// Returns, in ascending order, the peers with a direct connection that is not known to be stalled.
+    pub fn list_connected_peers(&self) -> Vec<PeerId> {
+        let neighbors = self.neighbors.lock();
+        let connected = neighbors.iter().filter(|(_, neighbor)| neighbor.get_usable_link(Duration::ZERO).is_some());
+        let mut peers: Vec<_> = connected.map(|(peer, _)| *peer).collect();
+        peers.sort_unstable();
+        peers
+    }
+
+    /// Closes all connections, cancels running handlers and drops the registered ones. Later calls fail.
+    pub async fn close(&self) {
+        self.endpoint.close().await;
+        self.shutdown.cancel();
+        // Taken first, because dropping a handler may drop a service that calls back into this network.
+        let handlers = std::mem::take(&mut *self.handlers.write());
+        let guest_handlers = std::mem::take(&mut *self.guest_handlers.write());
+        drop((handlers, guest_handlers));
+        self.neighbors.lock().clear();
+    }
+
+    /// Runs `task` until it completes or the network closes.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(Box::pin(task)));
+    }
+
+    pub(crate) fn get_topology(&self) -> Arc<Topology> {
+        self.topology.read().clone()
+    }
+
+    /// Evaluates `condition` now and after each roster change, until it returns a value.
+    pub(crate) async fn wait_for_topology<T>(&self, condition: impl Fn(&Topology) -> Option<T>) -> T {
+        wait_until(&self.topology_changes, || condition(&self.get_topology())).await
+    }
+
+    /// Locks the state of `peer`, which must be in the roster. One lock covers all neighbors.
+    pub(crate) fn lock_neighbor(&self, peer: PeerId) -> MappedMutexGuard<'_, Neighbor> {
+        let preferred_side = if self.local_id < peer { Side::Client } else { Side::Server };
+        MutexGuard::map(self.neighbors.lock(), |neighbors| {
+            neighbors.entry(peer).or_insert_with(|| Neighbor::new(preferred_side, self.start_time))
+        })
+    }
+
+    pub(crate) fn record_relayed_reply(&self, destination: PeerId, relay: PeerId, header: &ReplyHeader) {
+        if let Some(peer) = self.get_topology().roster.get_peer(destination) {
+            self.relayed_round_trips.lock().insert(peer.site, header.round_trip.min(MAX_REPORTED_ROUND_TRIP));
+        }
+        let mut neighbor = self.lock_neighbor(destination);
+        neighbor.record_working_relay(relay);
+        neighbor.observed_address =
+            header.observed_address.map(|address| (address.ip().to_canonical(), address.port()).into());
+    }
+
+    pub(crate) async fn run_handler(&self, origin: PeerId, method: Method, payload: Bytes) -> Result<Bytes, Failure> {
+        let handler = self.handlers.read().get(&method).cloned();
+        let handler = handler.ok_or_else(|| Failure::Refused(format!("it has no handler for method {}", method.0)))?;
+        handler(origin, payload).await.map_err(Failure::from_refusal)
+    }
+
+    fn clone_arc(&self) -> Arc<Self> {
+        self.weak_self.upgrade().expect("a network exists only inside the Arc that `bind` returns")
+    }
+
+    /// Sends a message that originates here. Dropping the future cancels it.
+    async fn send_request(self: Arc<Self>, request: LocalRequest) -> Result<Bytes, Failure> {
+        let LocalRequest { destination, method, priority, expects_reply, payload } = request;
+        check_length(payload.len(), MAX_MESSAGE_BYTES)?;
+        if destination == self.local_id {
+            return self.run_handler(destination, method, payload).await;
+        }
+        let envelope = Envelope { origin: self.local_id, destination, relay_limit: MAX_RELAY_COUNT };
+        let payload = Payload::Complete(payload);
+        let message = Message { envelope, previous_hop: None, method, priority, expects_reply, payload };
+        let payload_io = &self.payload_io;
+        let read_reply = |mut reply: Reply| async move {
+            let Reply { stream: Some(stream), header, .. } = &mut reply else { return Ok(Bytes::new()) };
+            payload_io.read_payload(stream, priority, header.length).await
+        };
+        self.deliver_message(&message, read_reply).await
+    }
+
+    /// Like `send_request`, but the request outlives the future: a local one until its handler returns, and a remote
+    /// one for long enough to find a route.
+    async fn send_detached_request(self: Arc<Self>, request: LocalRequest) -> Result<Bytes, Failure> {
+        let (mut sender, receiver) = oneshot::channel();
+        let is_remote = request.destination != self.local_id;
+        let network = self.clone();
+        self.spawn_task(async move {
+            tokio::select! {
+                biased;
+                result = network.send_request(request) => drop(sender.send(result)),
+                () = sender.closed().then(|()| sleep(ROUTE_TIMEOUT)), if is_remote => {}
+            }
+        });
+        receiver.await.unwrap_or_else(|_| Err(Failure::from_refusal("the local peer is shutting down")))
+    }
+}
+
+struct LocalRequest {
+    destination: PeerId,
+    method: Method,
+    priority: Priority,
+    expects_reply: bool,
+    payload: Bytes,
+}
+
+impl Transport for Network {
+    fn call(
+        &self,
+        peer: PeerId,
+        method: Method,
+        priority: Priority,
+        payload: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, TransportError>> {
+        let request = LocalRequest { destination: peer, method, priority, expects_reply: true, payload };
+        let convert_failure = move |failure: Failure| TransportError::Unreachable { peer, reason: failure.to_string() };
+        if priority == Priority::Control || peer == self.local_id {
+            self.clone_arc().send_detached_request(request).map_err(convert_failure).boxed()
+        } else {
+            self.clone_arc().send_request(request).map_err(convert_failure).boxed()
+        }
+    }
+
+    fn notify(&self, peer: PeerId, method: Method, priority: Priority, payload: Bytes) {
+        let cost = u32::try_from(payload.len().max(MIN_NOTIFICATION_COST)).unwrap_or(u32::MAX);
+        let budget =
+            self.get_topology().roster.get_peer(peer).map(|_| self.lock_neighbor(peer).notification_budget.clone());
+        let Some(reservation) = budget.and_then(|budget| budget.try_acquire_many_owned(cost).ok()) else {
+            self.metrics.dropped_notifications.inc();
+            return;
+        };
+        let request = LocalRequest { destination: peer, method, priority, expects_reply: false, payload };
+        let network = self.clone_arc();
+        // A local handler runs to completion.
+        let time_limit = if peer == self.local_id { Duration::MAX } else { NOTIFICATION_TIMEOUT };
+        self.spawn_task(async move {
+            if !matches!(timeout(time_limit, network.clone().send_request(request)).await, Ok(Ok(_))) {
+                network.metrics.dropped_notifications.inc();
+            }
+            drop(reservation);
+        });
+    }
+
+    fn register_handler(&self, method: Method, handler: Handler) {
+        self.handlers.write().insert(method, handler);
+    }
+
+    fn get_round_trip_time(&self, peer: PeerId) -> Option<Duration> {
+        if peer == self.local_id {
+            return Some(Duration::ZERO);
+        }
+        let site = self.get_topology().roster.get_peer(peer)?.site;
+        let link = self.lock_neighbor(peer).get_best_link().cloned();
+        link.map(|link| link.get_round_trip()).or_else(|| self.relayed_round_trips.lock().get(&site).copied())
+    }
+}

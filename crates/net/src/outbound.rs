@@ -1,0 +1,153 @@
+//! Sends a request to its next hop, and on further routes when that hop stalls or fails.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use meshdrive_core::environment::{Method, Priority};
+use meshdrive_core::ids::PeerId;
+use quinn::{RecvStream, SendStream, VarInt};
+use scopeguard::ScopeGuard;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
+
+use crate::link::Link;
+use crate::network::Network;
+use crate::payload::Payload;
+use crate::routing::{Route, RouteChoice, RouteSearch};
+use crate::wire::{Envelope, Failure, ReplyHeader, RequestHeader, encode_header, read_reply_header};
+
+/// A request or notification that this peer originates or relays.
+pub(crate) struct Message {
+    pub(crate) envelope: Envelope,
+    /// `None` at the origin.
+    pub(crate) previous_hop: Option<PeerId>,
+    pub(crate) method: Method,
+    pub(crate) priority: Priority,
+    pub(crate) expects_reply: bool,
+    pub(crate) payload: Payload,
+}
+
+/// A reply whose header has arrived.
+pub(crate) struct Reply {
+    /// Describes the whole route from this peer to the destination.
+    pub(crate) header: ReplyHeader,
+    /// Carries the payload. `None` for a notification that went straight to its destination.
+    pub(crate) stream: Option<RecvStream>,
+    pub(crate) link: Arc<Link>,
+    _reservation: OwnedSemaphorePermit,
+}
+
+impl Network {
+    /// Delivers `message` to another peer, and returns what `consume_reply` makes of the reply.
+    ///
+    /// While every route in use is stalled, the message is also sent on the next one. The first result wins.
+    pub(crate) async fn deliver_message<T, F: Future<Output = Result<T, Failure>>>(
+        self: &Arc<Self>,
+        message: &Message,
+        consume_reply: impl Fn(Reply) -> F,
+    ) -> Result<T, Failure> {
+        let mut search = RouteSearch::new(self, message);
+        let stall_tolerance = search.stall_tolerance;
+        let consume_reply = &consume_reply;
+        let mut attempts = FuturesUnordered::new();
+        let mut active_links: Vec<Arc<Link>> = Vec::new();
+        // Registered only after a search has found nothing, which keeps the event's lock off the common path.
+        let mut link_change = None;
+        loop {
+            let live_link = active_links.iter().find(|link| !link.is_stalled(stall_tolerance)).cloned();
+            let finished_attempt = if let Some(link) = live_link {
+                tokio::select! {
+                    biased;
+                    attempt = attempts.next() => attempt,
+                    () = link.wait_until_stalled(stall_tolerance) => None,
+                }
+            } else {
+                match (search.choose_route()?, link_change.take()) {
+                    (RouteChoice::Send(route), _) => {
+                        self.metrics.hedged_requests.inc_by(u64::from(!attempts.is_empty()));
+                        active_links.push(route.link.clone());
+                        attempts.push(async move {
+                            let result = async { consume_reply(self.send_on_route(message, &route).await?).await };
+                            (result.await, route)
+                        });
+                        None
+                    }
+                    (RouteChoice::WaitUntil(_), None) => {
+                        link_change = Some((self.link_changes.listen(), Instant::now()));
+                        None
+                    }
+                    (RouteChoice::WaitUntil(deadline), Some((listener, search_time))) if search_time < deadline => {
+                        timeout_at(deadline, wait_for_attempt(&mut attempts, listener)).await.ok().flatten()
+                    }
+                    (RouteChoice::WaitUntil(_), Some(_)) if attempts.is_empty() => return Err(search.into_failure()),
+                    (RouteChoice::WaitUntil(_), Some((listener, _))) => wait_for_attempt(&mut attempts, listener).await,
+                }
+            };
+            match finished_attempt {
+                Some((Err(failure @ Failure::Route(_)), route)) => {
+                    active_links.retain(|link| !Arc::ptr_eq(link, &route.link));
+                    search.record_failure(&route, failure);
+                }
+                Some((result, _)) => return result,
+                None => {}
+            }
+        }
+    }
+
+    async fn send_on_route(&self, message: &Message, route: &Route) -> Result<Reply, Failure> {
+        let Message { envelope, method, priority, expects_reply, .. } = *message;
+        let (length, connection) = (message.payload.get_length(), &route.link.connection);
+        let is_last_hop = route.next_hop == envelope.destination;
+        let is_relayed = !is_last_hop || message.previous_hop.is_some();
+        let envelope = is_relayed.then_some(Envelope { relay_limit: route.relay_limit, ..envelope });
+        let request_header = encode_header(&RequestHeader { method, priority, length, expects_reply, envelope });
+
+        let reservation = route.link.reserve_outbound(priority, length).await;
+        self.metrics.sent_requests.inc();
+        // A relay reports whether it could deliver a notification. From the destination, QUIC's acknowledgement suffices.
+        let streams = match is_last_hop && !expects_reply {
+            true => connection.open_uni().await.map(|request_stream| (request_stream, None)),
+            false => connection.open_bi().await.map(|(request_stream, stream)| (request_stream, Some(stream))),
+        };
+        let (request_stream, mut stream) = streams.map_err(Failure::from_route_error)?;
+        let mut request_stream = reset_on_drop(request_stream);
+        let write_result =
+            self.payload_io.write_message(&mut request_stream, priority, request_header, message.payload.clone()).await;
+        let mut header = match &mut stream {
+            // A peer that refuses a request stops the write, and its response gives the reason.
+            Some(stream) => read_reply_header(stream).await?,
+            None => {
+                write_result?;
+                request_stream.stopped().await.map_err(Failure::from_route_error)?;
+                ReplyHeader::default()
+            }
+        };
+        ScopeGuard::into_inner(request_stream);
+
+        header.round_trip = header.round_trip.saturating_add(route.link.get_round_trip());
+        if is_last_hop {
+            header.observed_address = Some(connection.remote_address());
+        } else {
+            self.record_relayed_reply(message.envelope.destination, route.next_hop, &header);
+        }
+        Ok(Reply { header, stream, link: route.link.clone(), _reservation: reservation })
+    }
+}
+
+/// Makes a dropped stream discard its unsent data. By default quinn would transmit it.
+pub(crate) fn reset_on_drop(stream: SendStream) -> ScopeGuard<SendStream, fn(SendStream)> {
+    scopeguard::guard(stream, |mut stream| _ = stream.reset(VarInt::default()))
+}
+
+/// Returns the next finished attempt, or `None` if `link_change` completes first.
+async fn wait_for_attempt<F: Future>(
+    attempts: &mut FuturesUnordered<F>,
+    link_change: impl Future,
+) -> Option<F::Output> {
+    tokio::select! {
+        biased;
+        Some(attempt) = attempts.next() => Some(attempt),
+        _ = link_change => None,
+    }
+}

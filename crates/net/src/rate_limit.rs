@@ -1,0 +1,140 @@
+//! The order in which messages use a busy link, and the upload and download limits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use meshdrive_core::environment::Priority;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+/// A message may be overtaken by one later message of its priority for each such number of bytes in its payload.
+const BYTES_PER_OVERTAKING_MESSAGE: usize = 256;
+/// The stream priorities of one [`Priority`]. A wrap-around only reorders the messages in flight at that moment.
+const STREAM_PRIORITY_RANGE: u64 = 1 << 29;
+/// Unused capacity accumulates for this long, which compensates for late timers.
+const MAX_BURST_TIME: Duration = Duration::from_millis(20);
+/// A slice takes 2 ms at the limit, and an urgent message waits for at most one slice.
+const SLICES_PER_SECOND: u64 = 500;
+/// About one packet.
+const MIN_SLICE_BYTES: u64 = 1024;
+
+/// The position of a message in the sending order; the highest goes first.
+///
+/// Within a priority, messages go one after another, because a chunk is useful only when it is complete. A short
+/// message overtakes a long one, but only a bounded number do, so none starves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub(crate) stream_priority: i32,
+    sequence_number: u64,
+}
+
+impl Rank {
+    pub(crate) fn new(priority: Priority, length: usize) -> Self {
+        static NEXT_SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let sequence_number = NEXT_SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
+        let position = (sequence_number + (length / BYTES_PER_OVERTAKING_MESSAGE) as u64) % STREAM_PRIORITY_RANGE;
+        Self { stream_priority: ((priority as u64 + 1) * STREAM_PRIORITY_RANGE - position) as i32, sequence_number }
+    }
+}
+
+/// A token bucket that serves its waiters by [`Rank`].
+pub(crate) struct RateLimiter {
+    bytes_per_second: Option<u64>,
+    state: Mutex<BucketState>,
+}
+
+struct BucketState {
+    /// When the bytes granted so far have passed at the limit.
+    busy_until: Instant,
+    waiters: BTreeMap<Rank, Arc<Notify>>,
+}
+
+impl RateLimiter {
+    /// Creates a limiter, which is unlimited if `bytes_per_second` is `None` or zero.
+    pub(crate) fn new(bytes_per_second: Option<u64>) -> Self {
+        let state = Mutex::new(BucketState { busy_until: Instant::now(), waiters: BTreeMap::new() });
+        Self { bytes_per_second: bytes_per_second.filter(|limit| *limit > 0), state }
+    }
+
+    /// Returns the most bytes to acquire at once.
+    pub(crate) fn get_slice_length(&self) -> usize {
+        self.bytes_per_second.map_or(usize::MAX, |limit| (limit / SLICES_PER_SECOND).max(MIN_SLICE_BYTES) as usize)
+    }
+
+    pub(crate) async fn acquire_bytes(&self, rank: Rank, byte_count: usize) {
+        let Some(bytes_per_second) = self.bytes_per_second else { return };
+        let became_first = Arc::new(Notify::new());
+        self.state.lock().waiters.insert(rank, became_first.clone());
+        scopeguard::defer! {
+            let mut state = self.state.lock();
+            state.waiters.remove(&rank);
+            if let Some((_, next_waiter)) = state.waiters.last_key_value() {
+                next_waiter.notify_one();
+            }
+        }
+        loop {
+            let wake_time = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                let is_first = state.waiters.last_key_value().is_some_and(|(first, _)| *first == rank);
+                if is_first && state.busy_until <= now {
+                    let start = now - (now - state.busy_until).min(MAX_BURST_TIME);
+                    state.busy_until = start + Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+                    return;
+                }
+                is_first.then_some(state.busy_until)
+            };
+            match wake_time {
+                Some(wake_time) => sleep_until(wake_time).await,
+                None => became_first.notified().await,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the virtual milliseconds until `length` bytes have passed.
+    async fn time_message(limiter: &RateLimiter, priority: Priority, length: usize) -> u128 {
+        let (start, rank) = (Instant::now(), Rank::new(priority, length));
+        for _ in 0..length / limiter.get_slice_length() {
+            limiter.acquire_bytes(rank, limiter.get_slice_length()).await;
+        }
+        start.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn messages_pass_at_the_limit_by_priority_then_arrival() {
+        let limiter = RateLimiter::new(Some(1_000_000));
+        let finish_times = tokio::join!(
+            time_message(&limiter, Priority::Bulk, 1_000_000),
+            time_message(&limiter, Priority::Bulk, 1_000_000),
+            time_message(&limiter, Priority::Interactive, 1_000_000),
+            time_message(&limiter, Priority::Control, 2000),
+        );
+        assert_eq!(finish_times, (2000, 3000, 1002, 2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_waiter_unblocks_the_next() {
+        let limiter = RateLimiter::new(Some(1_000_000));
+        let control = time_message(&limiter, Priority::Control, 1_000_000);
+        let (control_result, bulk_time) = tokio::join!(
+            tokio::time::timeout(Duration::from_millis(99), control),
+            time_message(&limiter, Priority::Bulk, 2000),
+        );
+        assert!(control_result.is_err());
+        assert_eq!(bulk_time, 100);
+    }
+
+    #[test]
+    fn short_message_overtakes_only_within_its_priority() {
+        let long_message = Rank::new(Priority::Interactive, 16 << 20);
+        assert!(Rank::new(Priority::Interactive, 100) > long_message);
+        assert!(Rank::new(Priority::Bulk, 0) < long_message);
+    }
+}

@@ -1,0 +1,103 @@
+//! Killed, paused and restarted peers.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use meshdrive_core::environment::Transport;
+use meshdrive_core::roster::PeerKind::{Laptop, Server};
+use tokio::sync::watch;
+
+use crate::cluster::{Cluster, ECHO, wait_until};
+
+#[tokio::test]
+async fn request_survives_a_relay_that_pauses_after_forwarding_it() {
+    let cluster = Cluster::new(&[(0, Server), (0, Server), (0, Server), (0, Laptop), (1, Server), (1, Laptop)]);
+    let cluster = cluster.start_peers().await;
+    let (release_sender, release_receiver) = watch::channel(false);
+    let echo_after_release = move |_, payload| {
+        let mut release_receiver = release_receiver.clone();
+        async move { Ok(release_receiver.wait_for(|is_released| *is_released).await.map(|_| payload).unwrap()) }.boxed()
+    };
+    cluster.get_network(5).register_handler(ECHO, Arc::new(echo_after_release));
+    let pause_relay = async {
+        wait_until("the request has arrived", async || cluster.read_metric(5, "received_bytes_total") > 0).await;
+        let relay = (0..3).find(|server| cluster.read_metric(*server, "relayed_requests_total") > 0).unwrap_or(0);
+        let pause = cluster.pause_peer(relay).await;
+        release_sender.send_replace(true);
+        pause
+    };
+    let (result, _pause) = tokio::join!(cluster.call_echo(3, 5, 100), pause_relay);
+    result.unwrap();
+}
+
+#[tokio::test]
+async fn nat_sites_fail_over_to_the_last_hub() {
+    for surviving_hub in 0..3 {
+        let mut cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server), (3, Server), (4, Server)]);
+        cluster.edit_roster().sites[3..].iter_mut().for_each(|site| site.inbound = false);
+        let mut cluster = cluster.start_peers().await;
+        cluster.call_echo(3, 4, 100).await.unwrap();
+        cluster.kill_peer((surviving_hub + 1) % 3);
+        let _pause = cluster.pause_peer((surviving_hub + 2) % 3).await;
+        cluster.call_echo(3, 4, 1 << 20).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn laptop_stays_reachable_without_its_sites_servers() {
+    let cluster = Cluster::new(&[(0, Server), (0, Server), (0, Server), (0, Laptop), (1, Server), (1, Laptop)]);
+    let mut cluster = cluster.start_peers().await;
+    (0..3).for_each(|server| cluster.kill_peer(server));
+    cluster.wait_until_reachable(3, 5).await;
+    cluster.wait_until_reachable(5, 3).await;
+}
+
+#[tokio::test]
+async fn request_on_a_stale_connection_reaches_the_restarted_peer() {
+    let mut cluster = Cluster::new(&[(0, Server), (0, Laptop)]).start_peers().await;
+    for _ in 0..3 {
+        cluster.kill_peer(0);
+        cluster.start_peer(0);
+        cluster.call_echo(1, 0, 100).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restarted_server_reaches_its_neighbors_and_they_reach_it() {
+    let mut cluster = Cluster::new(&[(0, Server), (1, Server), (0, Laptop)]).start_peers().await;
+    for server in [0, 1, 1, 0] {
+        cluster.kill_peer(server);
+        cluster.start_peer(server);
+        for (source, destination) in [(server, 1 - server), (1 - server, server), (server, 2)] {
+            cluster.call_echo(source, destination, 100).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn request_to_a_paused_peer_completes_when_it_resumes() {
+    let cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
+    cluster.call_echo(0, 1, 100).await.unwrap();
+    let pause = cluster.pause_peer(1).await;
+    let resume_peer = async {
+        wait_until("the stall is detected", async || !cluster.is_connected(0, 1)).await;
+        drop(pause);
+    };
+    tokio::join!(cluster.call_echo(0, 1, 100), resume_peer).0.unwrap();
+}
+
+#[tokio::test]
+async fn requests_to_a_dead_peer_fail_without_a_timeout_of_the_caller() {
+    let mut cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
+    cluster.get_network(2).close().await;
+    cluster.kill_peer(1);
+    for destination in [1, 2] {
+        tokio::select! {
+            result = cluster.call_echo(0, destination, 100) => assert!(result.is_err()),
+            () = wait_until("the failure is detected", async || !cluster.is_connected(0, destination)) => {}
+        }
+    }
+    for (source, destination) in [(0, 1), (0, 2), (2, 0)] {
+        cluster.call_echo(source, destination, 100).await.unwrap_err();
+    }
+}
