@@ -1,0 +1,231 @@
+//! The promised ballot of each log of one shard, and the queue of ballots that wait for their turn.
+//!
+//! Safety needs one thing from this table: a log's promise never falls. A floor stands in for the logs without an
+//! entry, and [`crate::ballots::PromiseBound`] restores it after a restart.
+//!
+//! Turns serve only progress. Proposers that preempt each other at once would rarely finish on a busy file, so a
+//! Prepare waits until the promised ballot has ended or its turn has timed out. The lowest ballot, which is the
+//! oldest, goes next at every acceptor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use event_listener::{Event, EventListener};
+use meshdrive_core::certificate::Ballot;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::record::LogId;
+
+use crate::messages::Rejection;
+use crate::validation::require;
+
+/// How long an entry outlives its ballot. A proposer whose clock is behind by less never meets the floor.
+const ENDED_RETENTION: Duration = Duration::from_secs(20);
+/// How long an entry is kept for a ballot that has not ended. Its proposer may be encrypting a large file again.
+const OPEN_RETENTION: Duration = Duration::from_secs(3600);
+/// The longest time for which a paused proposer blocks a log.
+const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
+/// With this many entries in a shard, those without waiting ballots are replaced by the floor.
+const MAX_ENTRIES: usize = 1 << 17;
+const MAX_WAITING_BALLOTS: usize = 1024;
+/// No wall clock gives a higher counter.
+const MAX_CLOCK_COUNTER: u64 = i64::MAX as u64 / 1000;
+/// The largest step above every known counter, so that one malformed ballot cannot exhaust the counters.
+const MAX_COUNTER_STEP: u64 = 1 << 46;
+
+#[derive(Default)]
+struct LogPromise {
+    promised: Ballot,
+    /// The end of the turn of `promised`.
+    turn_deadline: MonotonicTime,
+    eviction_time: MonotonicTime,
+    waiting: BTreeSet<Ballot>,
+    changes: Event,
+}
+
+impl LogPromise {
+    fn end_turn(&mut self, now: MonotonicTime) {
+        (self.turn_deadline, self.eviction_time) = (now, now + ENDED_RETENTION);
+    }
+
+    fn wake_waiters(&self) {
+        // An event allocates at its first notification, and most logs never have a waiter.
+        if !self.waiting.is_empty() {
+            self.changes.notify(usize::MAX);
+        }
+    }
+}
+
+pub struct Promises {
+    entries: BTreeMap<LogId, LogPromise>,
+    /// Counters up to this one are rejected in every log.
+    floor: u64,
+    /// Counters up to this one are rejected in logs without an entry.
+    evicted_counter: u64,
+    highest_counter: u64,
+}
+
+impl Promises {
+    pub fn new(floor: u64) -> Self {
+        Self { entries: BTreeMap::new(), floor, evicted_counter: 0, highest_counter: floor }
+    }
+
+    /// Returns an upper bound of all promised counters.
+    pub fn get_highest_counter(&self) -> u64 {
+        self.highest_counter
+    }
+
+    /// Promises `counter` in every log.
+    pub fn raise_floor(&mut self, counter: u64) {
+        self.floor = self.floor.max(counter);
+        self.highest_counter = self.highest_counter.max(counter);
+    }
+
+    /// Checks that `ballot` is at least the promise of `log`.
+    fn check_ballot(&self, log: LogId, ballot: Ballot) -> Result<(), Rejection> {
+        let limit = self.highest_counter.max(MAX_CLOCK_COUNTER).saturating_add(MAX_COUNTER_STEP);
+        require!(ballot.counter <= limit, "ballot counter {} is out of range", ballot.counter);
+        let is_allowed = match self.entries.get(&log) {
+            Some(entry) => ballot >= entry.promised,
+            None => ballot.counter > self.evicted_counter,
+        };
+        if is_allowed && ballot.counter > self.floor { Ok(()) } else { Err(self.build_rejection()) }
+    }
+
+    fn build_rejection(&self) -> Rejection {
+        Rejection::Preempted { highest_counter: self.highest_counter }
+    }
+
+    /// Returns the entry of `log` if `ballot` is allowed there.
+    fn admit_ballot(&mut self, log: LogId, ballot: Ballot) -> Result<&mut LogPromise, Rejection> {
+        if self.entries.len() >= MAX_ENTRIES {
+            self.evict_entries(MonotonicTime::MAX);
+        }
+        self.check_ballot(log, ballot)?;
+        self.highest_counter = self.highest_counter.max(ballot.counter);
+        let promised = Ballot { counter: self.evicted_counter, nonce: u64::MAX, ..ballot };
+        Ok(self.entries.entry(log).or_insert_with(|| LogPromise { promised, ..LogPromise::default() }))
+    }
+
+    /// Raises the promise of `log` to `ballot`, whose turn then lasts `turn_duration`.
+    pub fn promise_ballot(
+        &mut self,
+        log: LogId,
+        ballot: Ballot,
+        turn_duration: Duration,
+        now: MonotonicTime,
+    ) -> Result<(), Rejection> {
+        let entry = self.admit_ballot(log, ballot)?;
+        if ballot > entry.promised {
+            entry.promised = ballot;
+            entry.turn_deadline = now + turn_duration.min(MAX_TURN_DURATION);
+            entry.eviction_time = now + OPEN_RETENTION;
+            entry.wake_waiters();
+        }
+        Ok(())
+    }
+
+    /// Returns whether `ballot` must wait for another ballot.
+    pub fn is_blocked(&self, log: LogId, ballot: Ballot, now: MonotonicTime) -> bool {
+        self.entries.get(&log).is_some_and(|entry| {
+            let has_predecessor = entry.waiting.first().is_some_and(|first| *first < ballot);
+            ballot > entry.promised && (now < entry.turn_deadline || has_predecessor)
+        })
+    }
+
+    pub fn add_waiter(&mut self, log: LogId, ballot: Ballot) -> Result<(), Rejection> {
+        let entry = self.admit_ballot(log, ballot)?;
+        if entry.waiting.len() >= MAX_WAITING_BALLOTS {
+            return Err(Rejection::Unavailable(format!("{MAX_WAITING_BALLOTS} proposers are waiting for the log")));
+        }
+        entry.waiting.insert(ballot);
+        Ok(())
+    }
+
+    /// Returns a listener for the next change of the queue in which `ballot` waits, and the end of the current turn.
+    pub fn watch_queue(&self, log: LogId, ballot: Ballot) -> Result<(EventListener, MonotonicTime), Rejection> {
+        let has_ballot = |entry: &&LogPromise| entry.promised == ballot || entry.waiting.contains(&ballot);
+        let entry = self.entries.get(&log).filter(has_ballot).ok_or_else(|| self.build_rejection())?;
+        Ok((entry.changes.listen(), entry.turn_deadline))
+    }
+
+    pub fn remove_waiter(&mut self, log: LogId, ballot: Ballot) {
+        if let Some(entry) = self.entries.get_mut(&log).filter(|entry| entry.waiting.contains(&ballot)) {
+            entry.wake_waiters();
+            entry.waiting.remove(&ballot);
+        }
+    }
+
+    /// Ends the turn or the wait of `ballot`. Its promise stays.
+    pub fn end_turn(&mut self, log: LogId, ballot: Ballot, now: MonotonicTime) {
+        if let Some(entry) = self.entries.get_mut(&log).filter(|entry| entry.promised == ballot) {
+            entry.end_turn(now);
+            entry.wake_waiters();
+        }
+        self.remove_waiter(log, ballot);
+    }
+
+    /// Ends the turns and waits of `ballot`, which has a certificate, and of all lower ballots.
+    pub fn end_turns_through(&mut self, log: LogId, ballot: Ballot, now: MonotonicTime) {
+        let Some(entry) = self.entries.get_mut(&log) else { return };
+        if entry.promised <= ballot {
+            entry.end_turn(now);
+        }
+        entry.wake_waiters();
+        entry.waiting.retain(|waiting| *waiting > ballot);
+    }
+
+    /// Replaces the entries that are due at `now` by the floor.
+    pub fn evict_entries(&mut self, now: MonotonicTime) {
+        let is_due = |_: &LogId, entry: &mut LogPromise| entry.eviction_time <= now && entry.waiting.is_empty();
+        for (_, entry) in self.entries.extract_if(.., is_due) {
+            self.evicted_counter = self.evicted_counter.max(entry.promised.counter);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOG: LogId = LogId::Roster;
+    const TURN: Duration = Duration::from_secs(1);
+    const START: MonotonicTime = Duration::ZERO;
+
+    fn create_ballot(counter: u64) -> Ballot {
+        Ballot { generation: 0, counter, nonce: 7 }
+    }
+
+    #[test]
+    fn promise_survives_eviction_and_a_new_entry() {
+        let mut promises = Promises::new(0);
+        promises.promise_ballot(LOG, create_ballot(10), TURN, START).unwrap();
+        promises.evict_entries(OPEN_RETENTION);
+        assert!(promises.entries.is_empty());
+        assert!(promises.promise_ballot(LOG, create_ballot(9), TURN, START).is_err());
+        promises.add_waiter(LOG, create_ballot(11)).unwrap();
+        assert!(promises.promise_ballot(LOG, create_ballot(9), TURN, START).is_err());
+    }
+
+    #[test]
+    fn floor_overrides_an_existing_entry() {
+        let mut promises = Promises::new(0);
+        promises.promise_ballot(LOG, create_ballot(10), TURN, START).unwrap();
+        promises.raise_floor(20);
+        let expected = Err(Rejection::Preempted { highest_counter: 20 });
+        assert_eq!(promises.promise_ballot(LOG, create_ballot(10), TURN, START), expected);
+    }
+
+    #[test]
+    fn lowest_waiting_ballot_follows_an_ended_or_expired_turn() {
+        let mut promises = Promises::new(0);
+        let [first, second, third] = [1, 2, 3].map(create_ballot);
+        promises.promise_ballot(LOG, first, TURN, START).unwrap();
+        promises.add_waiter(LOG, third).unwrap();
+        promises.add_waiter(LOG, second).unwrap();
+        assert!(promises.is_blocked(LOG, second, START));
+        assert!(!promises.is_blocked(LOG, second, TURN));
+        promises.end_turn(LOG, first, START);
+        assert!(!promises.is_blocked(LOG, second, START));
+        assert!(promises.is_blocked(LOG, third, START));
+    }
+}

@@ -1,0 +1,103 @@
+//! The acceptor's side of catch-up, handover, quorum sync and cutover: queries about a whole shard.
+
+use futures::future::join_all;
+use meshdrive_core::certificate::Incarnation;
+use meshdrive_core::codec::encode;
+use meshdrive_core::ids::{Generation, PeerId, ShardId};
+
+use crate::Consensus;
+use crate::batcher::MAX_BATCH_LENGTH;
+use crate::messages::{Envelope, Outcome, Rejection, Response, ShardAction, ShardQuery, ShardReport};
+use crate::validation::require;
+
+/// A page of votes ends with the vote that reaches this size.
+const VOTE_PAGE_BYTES: usize = 64 << 10;
+/// The reports of a batch after this size are replaced by rejections, and the sender asks for them again.
+const BATCH_REPLY_BYTES: usize = 1 << 20;
+
+impl Consensus {
+    pub(super) async fn handle_queries(
+        &self,
+        sender: PeerId,
+        queries: Vec<Envelope<ShardQuery>>,
+    ) -> Vec<Response<ShardReport>> {
+        let answer_query = async |query: Envelope<ShardQuery>| {
+            self.check_envelope(sender, &query).await?;
+            self.handle_query(sender, query).await
+        };
+        let results = join_all(queries.into_iter().take(MAX_BATCH_LENGTH).map(answer_query)).await;
+        let mut byte_count = 0;
+        let limit_size = |result: Outcome<ShardReport>| {
+            if byte_count >= BATCH_REPLY_BYTES {
+                return Err(Rejection::from_transient("its reply is full"));
+            }
+            byte_count += encode(&result).len();
+            result
+        };
+        results.into_iter().map(limit_size).map(|result| self.build_response(result)).collect()
+    }
+
+    pub(super) async fn handle_query(&self, sender: PeerId, query: Envelope<ShardQuery>) -> Outcome<ShardReport> {
+        if let Some(incarnation) = query.body.incarnation {
+            self.store_incarnation((query.shard, query.generation), sender, incarnation)?;
+        }
+        if matches!(query.body.action, ShardAction::PullHeads) {
+            self.pull_heads(query.shard, sender).await?;
+        }
+        let answer = self.read_report(&query)?;
+        // The sender relies on its incarnation, the pulled heads, and the roster that stops or fences this acceptor.
+        self.environment.database.sync().await?;
+        Ok(answer)
+    }
+
+    fn store_incarnation(
+        &self,
+        (shard, generation): (ShardId, Generation),
+        sender: PeerId,
+        incarnation: Incarnation,
+    ) -> Result<(), Rejection> {
+        let (mut state, roster) = self.lock_shard(shard);
+        let index = roster.get_acceptor_set(shard, generation).and_then(|set| set.find_index(sender));
+        let (index, generation) = index.zip(state.generations.get_state(generation)).ok_or(Rejection::Outdated)?;
+        if generation.raise_incarnation(index, incarnation, &*self.environment.database) {
+            self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
+        }
+        let is_stored = generation.get_incarnations()[index] >= incarnation;
+        require!(is_stored, "incarnation counter {} is out of range", incarnation.counter);
+        Ok(())
+    }
+
+    fn read_report(&self, query: &Envelope<ShardQuery>) -> Outcome<ShardReport> {
+        let mut shard = self.admit_request(query, query.body.required_state)?;
+        let generation = shard.state.generations.get_state(query.generation).ok_or(Rejection::Outdated)?;
+        let mut report = ShardReport {
+            is_caught_up: generation.is_caught_up,
+            has_previous_state: generation.has_previous_state(),
+            highest_counter: shard.state.promises.get_highest_counter(),
+            votes: Vec::new(),
+            has_more_votes: false,
+            fingerprint: Some(self.heads.get_shard_fingerprint(query.shard)),
+        };
+        if let ShardAction::ListVotes { after } = query.body.action {
+            let mut byte_count = 0;
+            for vote in shard.state.votes.iterate_votes_after(after) {
+                report.has_more_votes = byte_count >= VOTE_PAGE_BYTES;
+                if report.has_more_votes {
+                    break;
+                }
+                byte_count += encode(vote).len();
+                report.votes.push(vote.clone());
+            }
+        }
+        Ok((shard.incarnations, report))
+    }
+
+    /// Begins a new catch-up if `observed`, which another acceptor knows, supersedes this peer's incarnation.
+    pub(crate) fn observe_own_incarnation(&self, shard: ShardId, generation: Generation, observed: Incarnation) {
+        let (mut state, _) = self.lock_shard(shard);
+        let generation = state.generations.get_state(generation);
+        if generation.is_some_and(|generation| generation.observe_own_incarnation(observed, &self.environment)) {
+            self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Registers the acceptor's handlers, and makes the checks that all requests share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::environment::wait_until;
+use meshdrive_core::ids::{PeerId, ShardId};
+use meshdrive_core::record::LogId;
+
+use crate::Consensus;
+use crate::consensus::STEP_TIMEOUT;
+use crate::messages::{
+    Abandon, AcceptorRequest, Decided, Envelope, KnownIncarnations, Outcome, Rejection, RequiredState, Response,
+    ShardQueries, SyncHead,
+};
+use crate::validation::require;
+
+/// How long a request waits for the end of a catch-up or handover. Most take less, and the sender need not poll.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Consensus {
+    pub(crate) fn serve_acceptor_requests(self: &Arc<Self>) {
+        self.serve_envelopes(|this, _, request| async move { this.handle_prepare(request).await });
+        self.serve_envelopes(|this, sender, request| async move { this.handle_accept(sender, request).await });
+        self.serve_envelopes(|this, _, request| async move { this.handle_read(&request) });
+        self.serve_envelopes(|this, sender, request| async move { this.handle_renew(sender, request).await });
+        self.serve_envelopes(|this, sender, request| async move { this.handle_query(sender, request).await });
+        self.serve_envelopes(|this, _, request| async move { this.handle_await_cutover(request).await });
+
+        let environment = &self.environment;
+        environment.serve(self, |this, sender, ShardQueries(queries)| async move {
+            this.handle_queries(sender, queries).await
+        });
+        environment.serve(self, |this, sender, Decided(record)| async move {
+            if let Err(cause) = this.adopt_head(record, sender).await {
+                tracing::debug!(%sender, %cause, "ignored a decided record");
+            }
+        });
+        environment.serve(self, |this, sender, SyncHead(record)| async move {
+            this.adopt_head(record, sender).await?;
+            Ok(this.environment.database.sync().await?)
+        });
+        environment.serve(self, |this, _, Abandon { log, ballot }| async move {
+            if let Some(shard) = this.acceptor.shards.get(&this.roster.get_roster().get_log_shard(log)) {
+                shard.state.lock().promises.end_turn(log, ballot, this.environment.get_time());
+            }
+        });
+        environment.serve(self, |this, sender, KnownIncarnations(incarnations)| async move {
+            let roster = this.roster.get_roster();
+            for (shard, generation, incarnation) in incarnations {
+                if roster.get_acceptor_set(shard, generation).is_some_and(|set| set.acceptors.contains(&sender)) {
+                    this.observe_own_incarnation(shard, generation, incarnation);
+                }
+            }
+        });
+    }
+
+    fn serve_envelopes<R, F>(self: &Arc<Self>, handle_request: fn(Arc<Self>, PeerId, Envelope<R>) -> F)
+    where
+        R: AcceptorRequest,
+        F: Future<Output = Outcome<R::Value>> + Send + 'static,
+    {
+        self.environment.serve(self, move |this, sender, request: Envelope<R>| async move {
+            let result = async {
+                this.check_envelope(sender, &request).await?;
+                this.wait_for_readiness(&request).await;
+                handle_request(this.clone(), sender, request).await
+            };
+            this.build_response(result.await)
+        });
+    }
+
+    /// Fetches the sender's roster, and checks that the sender is a member and that the shard exists.
+    pub(super) async fn check_envelope<R>(&self, sender: PeerId, request: &Envelope<R>) -> Result<(), Rejection> {
+        let roster = self.roster.fetch_version(request.roster_version, sender, STEP_TIMEOUT).await;
+        let roster = roster.map_err(Rejection::from_transient)?;
+        require!(roster.get_role_at(sender, roster.version).is_some(), "peer {sender} is not a member of the drive");
+        require!(roster.get_shard(request.shard).is_some(), "shard {} does not exist", request.shard);
+        Ok(())
+    }
+
+    pub(super) fn check_log_shard(&self, log: LogId, shard: ShardId) -> Result<(), Rejection> {
+        require!(self.roster.get_roster().get_log_shard(log) == shard, "log {log:?} is not in shard {shard}");
+        Ok(())
+    }
+
+    async fn wait_for_readiness<R>(&self, request: &Envelope<R>) {
+        let is_catching_up =
+            || matches!(self.admit_request(request, RequiredState::Active), Err(Rejection::CatchingUp));
+        if is_catching_up() {
+            let changes = &self.acceptor.get_shard(request.shard).generation_changes;
+            let readiness = wait_until(changes, || (!is_catching_up()).then_some(()));
+            // After a timeout the handler rejects the request.
+            let _ = self.environment.run_with_timeout(READINESS_TIMEOUT, readiness).await;
+        }
+    }
+
+    /// The roster version is read last, so it covers everything in `result`.
+    pub(super) fn build_response<T>(&self, result: Outcome<T>) -> Response<T> {
+        Response { roster_version: self.roster.get_roster().version, result }
+    }
+}

@@ -1,0 +1,90 @@
+//! Ballot counters: how a proposer picks them, and how an acceptor makes its promises durable.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meshdrive_core::certificate::Ballot;
+use meshdrive_core::environment::{Environment, StorageError, Table};
+use meshdrive_core::ids::Generation;
+use parking_lot::Mutex;
+use std::time::Duration;
+
+/// Has one row: the bound of [`PromiseBound`].
+const PROMISE_BOUND: Table = Table(30);
+/// How far the stored bound runs ahead of the counters, in microseconds. A larger value saves disk syncs, but a
+/// restarted acceptor rejects first attempts until the proposers' clocks have passed it.
+const BOUND_MARGIN: u64 = 500_000;
+
+/// A hybrid logical clock in microseconds: it follows the wall clock, and jumps above every counter that it sees.
+///
+/// So a first Prepare is nearly always above the log's last promise, and ballots are ordered by age. A wrong wall clock
+/// costs one retry, never safety.
+pub struct BallotClock {
+    environment: Environment,
+    /// The counter minus the monotonic time.
+    offset: AtomicU64,
+}
+
+impl BallotClock {
+    pub fn new(environment: Environment) -> Self {
+        Self { environment, offset: AtomicU64::new(1) }
+    }
+
+    /// Makes all later ballots higher than `counter`.
+    pub fn observe_counter(&self, counter: u64) {
+        self.offset.fetch_max(counter.saturating_add(1).saturating_sub(self.get_uptime_us()), Ordering::Relaxed);
+    }
+
+    /// Returns a new ballot whose counter is `lead` ahead of the clock.
+    pub fn draw_ballot(&self, generation: Generation, lead: Duration) -> Ballot {
+        self.observe_counter(u64::try_from(self.environment.runtime.get_wall_time_ns() / 1000).unwrap_or(0));
+        let counter = self.get_uptime_us().saturating_add(self.offset.load(Ordering::Relaxed));
+        self.observe_counter(counter);
+        let counter = counter.saturating_add(lead.as_micros() as u64);
+        Ballot { generation, counter, nonce: self.environment.draw_u64() }
+    }
+
+    fn get_uptime_us(&self) -> u64 {
+        self.environment.get_time().as_micros() as u64
+    }
+}
+
+/// A durable upper bound of every counter that this acceptor has promised.
+///
+/// A promise may always be raised, so a restarted acceptor treats the bound as promised in every log. Promises
+/// therefore need no row for each file, and most need no disk sync.
+pub struct PromiseBound {
+    environment: Environment,
+    written: Mutex<u64>,
+    durable: AtomicU64,
+}
+
+impl PromiseBound {
+    pub fn load(environment: Environment) -> Self {
+        let bound = environment.database.get_value(PROMISE_BOUND, b"bound").unwrap_or(0);
+        Self { environment, written: Mutex::new(bound), durable: AtomicU64::new(0) }
+    }
+
+    pub fn get_counter(&self) -> u64 {
+        *self.written.lock()
+    }
+
+    /// Writes a bound of at least `counter`, without a sync, and returns it.
+    pub fn raise_counter(&self, counter: u64) -> u64 {
+        let mut written = self.written.lock();
+        if counter > *written {
+            *written = counter.saturating_add(BOUND_MARGIN);
+            self.environment.database.put_value(PROMISE_BOUND, *b"bound", &*written);
+        }
+        *written
+    }
+
+    /// Completes when a bound of at least `counter` is durable.
+    pub async fn sync_counter(&self, counter: u64) -> Result<(), StorageError> {
+        if counter > self.durable.load(Ordering::Acquire) {
+            let bound = self.raise_counter(counter);
+            self.environment.database.sync().await?;
+            self.durable.fetch_max(bound, Ordering::Release);
+        }
+        Ok(())
+    }
+}

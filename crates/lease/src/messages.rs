@@ -1,0 +1,315 @@
+//! The wire format of the protocol.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::certificate::{Ballot, CertifiedRecord, Incarnation, IncarnationVector};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::{Method, Priority, Request, StorageError};
+use meshdrive_core::ids::{
+    FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, RosterVersion, ShardId, Signature, Slot, Version,
+};
+use meshdrive_core::record::{LogId, SignedRecord};
+use meshdrive_heads::Fingerprint;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{ConsensusError, LeaseClaim};
+
+/// A request to the acceptors of one generation of one shard.
+pub trait AcceptorRequest: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: Method;
+    type Value: Serialize + DeserializeOwned + Send + Sync + 'static;
+}
+
+/// Addresses an [`AcceptorRequest`]. The receiver first fetches `roster_version` from the sender.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<R> {
+    pub shard: ShardId,
+    pub generation: Generation,
+    pub roster_version: RosterVersion,
+    pub body: R,
+}
+
+/// The reply to an [`Envelope`]. The vector is the one that the acceptor had when it acted on the request.
+#[derive(Serialize, Deserialize)]
+pub struct Response<T> {
+    pub roster_version: RosterVersion,
+    pub result: Outcome<T>,
+}
+
+pub type Outcome<T> = Result<(IncarnationVector, T), Rejection>;
+
+impl<R: AcceptorRequest> Request for Envelope<R> {
+    const METHOD: Method = R::METHOD;
+    type Reply = Response<R::Value>;
+}
+
+/// Why one acceptor, or a whole round, gave no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("other proposers keep using higher ballots")]
+    Preempted { highest_counter: u64 },
+    #[error("the head, the acceptors or the key version changed during the request")]
+    Outdated,
+    #[error("it is catching up")]
+    CatchingUp,
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl Rejection {
+    /// Describes a failure that a later attempt may not have.
+    pub fn from_transient(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    /// Describes a request that no attempt can make valid.
+    pub fn from_invalid(cause: impl ToString) -> Self {
+        Self::Forbidden(cause.to_string())
+    }
+
+    /// Returns whether only a new round can succeed at this acceptor.
+    pub fn requires_new_round(&self) -> bool {
+        matches!(self, Self::Preempted { .. } | Self::Outdated)
+    }
+
+    /// Returns whether retries within one call are useless.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, Self::Forbidden(_) | Self::Storage(_))
+    }
+}
+
+impl From<Rejection> for ConsensusError {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::Forbidden(cause) => Self::Forbidden(cause),
+            Rejection::Storage(StorageError::NoSpace) => Self::NoSpace,
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+/// A record with the receipts of its new content. Whoever completes the slot needs both.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub record: SignedRecord,
+    pub receipts: Vec<Signature>,
+}
+
+/// An acceptor's highest-ballot proposal for one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub ballot: Ballot,
+    pub proposal: Arc<Proposal>,
+}
+
+impl Vote {
+    pub fn get_position(&self) -> (LogId, Slot) {
+        (self.proposal.record.log, self.proposal.record.slot)
+    }
+}
+
+/// Reads one log without a ballot.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadLog {
+    pub log: LogId,
+    /// The slot of the sender's head.
+    pub known_slot: Slot,
+    /// The IDs to look up in the decided records.
+    pub request_ids: Vec<RequestId>,
+}
+
+/// One acceptor's state of one log.
+#[derive(Serialize, Deserialize)]
+pub struct LogView {
+    pub head_slot: Slot,
+    /// The head, if it is after [`ReadLog::known_slot`].
+    pub head: Option<Arc<CertifiedRecord>>,
+    /// The votes after the head.
+    pub votes: Vec<Vote>,
+    /// The decided records that have one of [`ReadLog::request_ids`].
+    pub request_records: Vec<SignedRecord>,
+    pub lease_epoch: LeaseEpoch,
+    /// Zero if the head has no lease or it has expired.
+    pub lease_remaining: Duration,
+    /// Whether this is the promise for a [`Prepare`].
+    pub is_promised: bool,
+    /// The highest ballot counter seen in the shard.
+    pub highest_counter: u64,
+}
+
+/// Asks for a promise. An acceptor at which a lease excludes `claim` answers without one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepare {
+    pub read: ReadLog,
+    pub ballot: Ballot,
+    pub claim: LeaseClaim,
+    /// How long higher ballots should wait for this one to finish.
+    pub turn_duration: Duration,
+    /// The sender needs no promise once the head has reached this slot.
+    pub target_slot: Option<Slot>,
+}
+
+/// Asks for a vote.
+#[derive(Serialize, Deserialize)]
+pub struct Accept {
+    pub vote: Vote,
+    /// Heads that the acceptor may lack: the record's predecessor, and the cutover that lists the record.
+    pub heads: Vec<Arc<CertifiedRecord>>,
+}
+
+/// Restarts the timer of a lease. The answer is whether the acceptor did so.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Renew {
+    pub file_key: FileKey,
+    pub lease_epoch: LeaseEpoch,
+    /// A ballot whose promises showed the lease to be live, and its head. It renews where the timer has run out.
+    pub proof: Option<(Ballot, Arc<CertifiedRecord>)>,
+}
+
+/// Waits for a shard's cutover to `key_version`. The answer is the head of the control log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AwaitCutover {
+    pub key_version: KeyVersion,
+    /// Whether the listed slots must be decided too.
+    pub needs_completion: bool,
+}
+
+/// The state in which an acceptor answers a request.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequiredState {
+    /// Also while it catches up.
+    Any,
+    /// Caught up, and in the newest generation.
+    Active,
+    /// Caught up, and replaced by the next generation.
+    Stopped,
+}
+
+/// A request about a whole shard. The acceptor syncs its disk before it answers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ShardQuery {
+    pub required_state: RequiredState,
+    /// The sender's incarnation, which the acceptor stores before it reads its state.
+    pub incarnation: Option<Incarnation>,
+    pub action: ShardAction,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ShardAction {
+    GetStatus,
+    ListVotes {
+        after: Option<(LogId, Slot)>,
+    },
+    /// The acceptor first advances the shard's heads to the sender's.
+    PullHeads,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShardReport {
+    pub is_caught_up: bool,
+    pub has_previous_state: bool,
+    /// No promise of this acceptor in the shard has a higher counter.
+    pub highest_counter: u64,
+    /// One page of the undecided votes, for [`ShardAction::ListVotes`].
+    pub votes: Vec<Vote>,
+    pub has_more_votes: bool,
+    /// The fingerprint of the shard's heads, if the votes fit in one page.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+macro_rules! define_acceptor_requests {
+    ($($method:literal: $request:ty => $value:ty;)*) => {$(
+        impl AcceptorRequest for $request {
+            const METHOD: Method = Method($method);
+            type Value = $value;
+        }
+    )*};
+}
+
+define_acceptor_requests! {
+    300: Prepare => LogView;
+    301: Accept => Signature;
+    302: ReadLog => LogView;
+    303: Renew => bool;
+    304: ShardQuery => ShardReport;
+    305: AwaitCutover => Arc<CertifiedRecord>;
+}
+
+/// The concurrent queries of one peer to another.
+#[derive(Serialize, Deserialize)]
+pub struct ShardQueries(pub Vec<Envelope<ShardQuery>>);
+
+/// Announces a certified record to its acceptors.
+#[derive(Serialize, Deserialize)]
+pub struct Decided(pub Arc<CertifiedRecord>);
+
+/// Asks a server to sync a certified record.
+#[derive(Serialize, Deserialize)]
+pub struct SyncHead(pub Arc<CertifiedRecord>);
+
+/// Tells the acceptors that a ballot has ended without a certificate, so that others need not wait for it.
+#[derive(Serialize, Deserialize)]
+pub struct Abandon {
+    pub log: LogId,
+    pub ballot: Ballot,
+}
+
+/// The highest incarnations of the receiver that the sender knows.
+#[derive(Serialize, Deserialize)]
+pub struct KnownIncarnations(pub Vec<(ShardId, Generation, Incarnation)>);
+
+/// Consecutive slots of one file log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRange {
+    pub file_key: FileKey,
+    pub slots: RangeInclusive<Slot>,
+}
+
+/// Asks for the decided records that the receiver has in each range.
+#[derive(Serialize, Deserialize)]
+pub struct ReadRecords(pub Vec<SlotRange>);
+
+/// The records in one range, in slot order. A reply has one page for each range of a prefix of the request.
+#[derive(Serialize, Deserialize)]
+pub struct RecordPage {
+    pub records: Vec<SignedRecord>,
+    /// Whether the range may have more records after the last one.
+    pub is_truncated: bool,
+}
+
+/// Asks for the entries that the receiver has in a range of versions. The reply may be cut short.
+#[derive(Serialize, Deserialize)]
+pub struct ReadVersions {
+    pub file_key: FileKey,
+    pub versions: RangeInclusive<Version>,
+}
+
+macro_rules! define_requests {
+    ($($method:literal, $priority:ident: $request:ty => $reply:ty;)*) => {$(
+        impl Request for $request {
+            const METHOD: Method = Method($method);
+            type Reply = $reply;
+
+            fn get_priority(&self) -> Priority {
+                Priority::$priority
+            }
+        }
+    )*};
+}
+
+define_requests! {
+    310, Control: ShardQueries => Vec<Response<ShardReport>>;
+    311, Control: Decided => ();
+    312, Control: SyncHead => Result<(), Rejection>;
+    313, Control: Abandon => ();
+    314, Control: KnownIncarnations => ();
+    315, Interactive: ReadRecords => Vec<RecordPage>;
+    316, Interactive: ReadVersions => Vec<Entry>;
+}

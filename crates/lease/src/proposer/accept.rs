@@ -1,0 +1,109 @@
+//! The proposer's side of the second phase: votes and the certificate.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
+use meshdrive_core::ids::{PeerId, RecordHash, Signature};
+use meshdrive_core::record::LogId;
+
+use super::Retry;
+use super::prepare::Prepared;
+use crate::Consensus;
+use crate::messages::{Accept, Decided, Proposal, Rejection, Vote};
+use crate::quorum::{Answer, Round};
+
+/// A record that this peer has certified.
+pub struct Decision {
+    pub head: Arc<CertifiedRecord>,
+    /// The other peers that have synced it.
+    pub replicas: BTreeSet<PeerId>,
+}
+
+/// What a proposer waits for after it has the certificate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    /// Nothing.
+    Quorum,
+    /// The copies that a save needs, for as long as the deadline allows.
+    Replicas,
+}
+
+impl Consensus {
+    /// Proposes `proposal` at the promised ballot of `prepared`, and stores and announces the certified record.
+    pub(super) async fn propose_record(
+        &self,
+        mut prepared: Prepared<'_>,
+        proposal: Arc<Proposal>,
+        durability: Durability,
+        retry: &Retry<'_>,
+    ) -> Result<Decision, Rejection> {
+        assert!(prepared.is_promised, "a ballot proposes only after a quorum of promises");
+        let (ballot, group) = (prepared.turn.ballot, &prepared.turn.group);
+        let record_hash = proposal.record.compute_hash();
+        let request_vote = |acceptor| self.request_vote(&prepared, &proposal, record_hash, acceptor);
+        let mut round = Round::new(&self.environment, group, request_vote);
+        let answers = round.collect_quorum(retry.get_remaining_time()).await?;
+        let votes = answers.into_iter().map(|Answer { acceptor, incarnations, value, .. }| SignedVote {
+            acceptor,
+            incarnations,
+            signature: value,
+        });
+        let head = Arc::new(CertifiedRecord { signed: proposal.record.clone(), ballot, votes: votes.collect() });
+        self.announce_record(&head, &group.acceptors).await?;
+
+        let voters = head.votes.iter().map(|vote| vote.acceptor);
+        let mut replicas = voters.filter(|&voter| voter != self.environment.peer_id).collect();
+        if durability == Durability::Replicas {
+            let late_voters =
+                stream::unfold(
+                    &mut round,
+                    |round| async move { Some((round.receive_late_answer().await.acceptor, round)) },
+                );
+            self.add_replicas(&head, &mut replicas, late_voters.boxed(), retry.get_remaining_time()).await;
+        }
+        drop(round);
+        prepared.turn.is_certified = true;
+        Ok(Decision { head, replicas })
+    }
+
+    async fn request_vote(
+        &self,
+        prepared: &Prepared<'_>,
+        proposal: &Arc<Proposal>,
+        record_hash: RecordHash,
+        acceptor: PeerId,
+    ) -> Result<Answer<Signature>, Rejection> {
+        let Prepared { turn, view, roster, control_head, .. } = prepared;
+        let head_slot =
+            view.answers.iter().find(|answer| answer.acceptor == acceptor).map(|answer| answer.value.head_slot);
+        // The roster version of the request stands in for the head of the roster log.
+        let head = view.head.iter().filter(|head| head_slot != Some(head.slot) && turn.log != LogId::Roster);
+        let cutover = control_head.iter().filter(|_| proposal.record.key_version < roster.key_version);
+        let request = Accept {
+            vote: Vote { ballot: turn.ballot, proposal: proposal.clone() },
+            heads: head.chain(cutover).cloned().collect(),
+        };
+        let answer = self.call_acceptor(&turn.group, acceptor, request).await?;
+        let digest = compute_vote_digest(roster.drive_id, record_hash, turn.ballot, &answer.incarnations);
+        let is_valid = acceptor == self.environment.peer_id
+            || roster
+                .get_peer(acceptor)
+                .is_some_and(|peer| self.environment.signer.verify(&peer.public_key, &digest, &answer.value));
+        if is_valid { Ok(answer) } else { Err(Rejection::from_transient("the signature of its vote is invalid")) }
+    }
+
+    async fn announce_record(&self, record: &Arc<CertifiedRecord>, acceptors: &[PeerId]) -> Result<(), Rejection> {
+        let peer_id = self.environment.peer_id;
+        self.environment.notify(acceptors.iter().copied().filter(|&peer| peer != peer_id), &Decided(record.clone()));
+        if record.log == LogId::Roster {
+            return self.adopt_head(record.clone(), peer_id).await;
+        }
+        self.heads.add_verified_record(record.clone());
+        if let Some(publish) = self.publisher.get() {
+            publish(record);
+        }
+        Ok(())
+    }
+}

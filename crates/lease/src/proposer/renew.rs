@@ -1,0 +1,69 @@
+//! Lease renewals.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::ids::{FileKey, LeaseEpoch};
+use meshdrive_core::record::LogId;
+
+use super::Retry;
+use super::accept::Durability;
+use super::prepare::Purpose;
+use crate::messages::{Rejection, Renew};
+use crate::quorum::Group;
+use crate::{Consensus, ConsensusError, LeaseClaim};
+
+impl Consensus {
+    /// Restarts the lifetime of the live lease of `lease_epoch` at a quorum, and returns a head that has the lease.
+    ///
+    /// It takes one round trip and no disk write, unless acceptors have missed the acquisition or earlier renewals.
+    pub async fn renew_lease(
+        &self,
+        file_key: FileKey,
+        lease_epoch: LeaseEpoch,
+        timeout: Duration,
+    ) -> Result<Arc<CertifiedRecord>, ConsensusError> {
+        let mut retry = Retry::new(self, timeout);
+        loop {
+            match Box::pin(self.attempt_renewal(Renew { file_key, lease_epoch, proof: None }, &retry)).await {
+                Ok(head) => return head.ok_or(ConsensusError::StaleLease(lease_epoch)),
+                Err(rejection) => retry.wait_after(rejection).await?,
+            }
+        }
+    }
+
+    /// Returns `None` if the lease is stale.
+    async fn attempt_renewal(
+        &self,
+        request: Renew,
+        retry: &Retry<'_>,
+    ) -> Result<Option<Arc<CertifiedRecord>>, Rejection> {
+        let (log, epoch) = (LogId::File(request.file_key), request.lease_epoch);
+        let known_head = self.get_head(log).filter(|head| head.lease_epoch == epoch && head.lease.is_some());
+        if known_head.is_some() && self.send_renewal(&self.get_log_group(log)?, &request, retry).await? {
+            return Ok(known_head);
+        }
+        // A takeover may be under way at the acceptors whose timers have run out. A ballot completes or excludes it.
+        let purpose = Purpose { log, claim: LeaseClaim::Held(epoch), request_ids: Vec::new(), target_slot: None };
+        let prepared = self.prepare_ballot(&purpose, retry).await?;
+        if prepared.is_promised
+            && let Some(proposal) = self.select_vote(&prepared, retry).await?
+        {
+            self.propose_record(prepared, proposal, Durability::Quorum, retry).await?;
+            return Err(Rejection::Outdated);
+        }
+        let is_held = prepared.is_promised && prepared.is_lease_held(epoch, self.environment.peer_id);
+        let Some(head) = prepared.view.head.clone().filter(|_| is_held) else { return Ok(None) };
+        let request = Renew { proof: Some((prepared.turn.ballot, head.clone())), ..request };
+        let is_renewed = self.send_renewal(&prepared.turn.group, &request, retry).await?;
+        if is_renewed { Ok(Some(head)) } else { Err(Rejection::Outdated) }
+    }
+
+    /// Returns whether a quorum has renewed the lease.
+    async fn send_renewal(&self, group: &Group, request: &Renew, retry: &Retry<'_>) -> Result<bool, Rejection> {
+        let mut round = self.begin_round(group, request);
+        let answers = round.collect_answers(|is_renewed| *is_renewed, group.quorum_size, retry.get_remaining_time());
+        Ok(answers.await?.iter().all(|answer| answer.value))
+    }
+}

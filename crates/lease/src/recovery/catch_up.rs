@@ -1,0 +1,136 @@
+//! The catch-up that an acceptor makes after every start, before it counts toward any quorum.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use meshdrive_core::certificate::Incarnation;
+use meshdrive_core::ids::{Generation, PeerId, ShardId};
+
+use super::transfer::{Source, have_same_incarnations};
+use crate::Consensus;
+use crate::acceptor::GenerationState;
+use crate::consensus::STEP_TIMEOUT;
+use crate::messages::{Rejection, RequiredState};
+use crate::quorum::{Group, Round};
+
+/// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+impl Consensus {
+    /// Makes this acceptor ready whenever it is not, and returns when the generation is retired.
+    pub(super) async fn maintain_readiness(&self, shard: ShardId, generation: Generation) {
+        loop {
+            let changes = self.acceptor.get_shard(shard).generation_changes.listen();
+            let Ok(is_ready) = self.update_generation(shard, generation, |state| state.is_ready()) else { return };
+            if is_ready {
+                changes.await;
+            } else if let Err(cause) = Box::pin(self.recover_state(shard, generation)).await {
+                tracing::debug!(%shard, generation, %cause, "the shard is not caught up yet");
+                // A change, such as another acceptor's start, ends the delay early.
+                let _ = self.environment.run_with_timeout(RETRY_DELAY, changes).await;
+            } else {
+                self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
+            }
+        }
+    }
+
+    /// Calls `update` on this acceptor's state in a generation, unless the generation is retired.
+    pub(crate) fn update_generation<T>(
+        &self,
+        shard: ShardId,
+        generation: Generation,
+        update: impl FnOnce(&mut GenerationState) -> T,
+    ) -> Result<T, Rejection> {
+        self.lock_shard(shard).0.generations.get_state(generation).map(update).ok_or(Rejection::Outdated)
+    }
+
+    /// Takes the next step toward readiness.
+    async fn recover_state(&self, shard: ShardId, generation: Generation) -> Result<(), Rejection> {
+        let read_flags = |state: &mut GenerationState| (state.has_gap_index(), state.is_caught_up);
+        let (has_gap_index, is_caught_up) = self.update_generation(shard, generation, read_flags)?;
+        if !has_gap_index {
+            self.history.build_gap_index(shard).await?;
+            return self
+                .update_generation(shard, generation, |state| state.mark_gap_index(&*self.environment.database));
+        }
+        let roster = self.roster.get_roster();
+        let is_handover_open = roster.get_shard(shard).is_some_and(|row| row.complete_generation < generation);
+        if is_caught_up && is_handover_open {
+            self.take_over_state(&self.get_group(&roster, shard, generation - 1)?).await
+        } else {
+            // After a handover the old acceptors have dropped their state, and a quorum of the new ones has it.
+            self.catch_up(&self.get_group(&roster, shard, generation)?).await
+        }
+    }
+
+    async fn catch_up(&self, group: &Group) -> Result<(), Rejection> {
+        let Group { shard, generation, .. } = *group;
+        // A round that waits for an acceptor begins again as soon as that acceptor announces its start.
+        let changes = self.acceptor.get_shard(shard).generation_changes.listen();
+        let incarnation = self.update_generation(shard, generation, |state| state.get_incarnation())?;
+        let sources = match select(pin!(self.find_sources(group, incarnation)), changes).await {
+            Either::Left((sources, _)) => sources?,
+            Either::Right(_) => return Err(Rejection::Outdated),
+        };
+        self.merge_sources(group, &sources).await?;
+        self.update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
+    }
+
+    /// Returns a quorum of other acceptors that are caught up or, in a cold start, all others that are not lost.
+    async fn find_sources(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+        let has_quorum =
+            |sources: &[Source]| sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size;
+        let first_round = self.run_catch_up_round(group, incarnation).await?;
+        if has_quorum(&first_round) {
+            return Ok(first_round);
+        }
+        // During one round, state may move from an acceptor that has not answered yet to one that has, and the former
+        // may then lose its disk. A second round with the same incarnations rules that out.
+        let second_round = self.run_catch_up_round(group, incarnation).await?;
+        let is_complete = has_quorum(&second_round) || have_same_incarnations(&first_round, &second_round);
+        is_complete.then_some(second_round).ok_or(Rejection::Outdated)
+    }
+
+    async fn run_catch_up_round(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+        let peer_id = self.environment.peer_id;
+        let is_excluded = |&acceptor: &PeerId| acceptor == peer_id || self.roster.is_lost(acceptor);
+        let excluded: Vec<PeerId> = group.acceptors.iter().copied().filter(is_excluded).collect();
+        let other_count = group.acceptors.len() - excluded.len();
+        let read_source = move |acceptor| async move {
+            let source = self.read_votes(group, acceptor, RequiredState::Any, Some(incarnation)).await?;
+            let known = group.acceptors.iter().zip(&source.incarnations).find(|(acceptor, _)| **acceptor == peer_id);
+            match known {
+                Some((_, &known)) if known > incarnation => {
+                    self.observe_own_incarnation(group.shard, group.generation, known);
+                    Err(Rejection::Outdated)
+                }
+                _ => Ok(source),
+            }
+        };
+        let mut round = Round::new(&self.environment, group, read_source).exclude_acceptors(excluded);
+        round.collect_answers(|report| report.is_caught_up, other_count, STEP_TIMEOUT).await
+    }
+
+    fn finish_catch_up(
+        &self,
+        state: &mut GenerationState,
+        incarnation: Incarnation,
+        sources: &[Source],
+    ) -> Result<(), Rejection> {
+        let database = &*self.environment.database;
+        let has_previous_state = sources.iter().any(|source| source.value.has_previous_state);
+        if state.get_incarnation() != incarnation || state.is_caught_up && !has_previous_state {
+            return Err(Rejection::Outdated);
+        }
+        for (index, &known) in sources.iter().flat_map(|source| source.incarnations.iter().enumerate()) {
+            state.raise_incarnation(index, known, database);
+        }
+        if has_previous_state {
+            state.mark_previous_state(database);
+        }
+        (state.is_caught_up, state.ready_time) = (true, self.environment.get_time());
+        self.metrics.catch_ups.inc();
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! The rules that a record must meet to get a vote. Proposers check them too, so an invalid record never leaves.
+
+use std::collections::BTreeSet;
+
+use meshdrive_core::codec::encode;
+use meshdrive_core::content::{Holder, REPLICA_COUNT};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{FileKey, PeerId, RecordHash};
+use meshdrive_core::record::{LogId, Record, RecordKind};
+use meshdrive_core::roster::{PeerKind, Role, Roster};
+use meshdrive_core::signing::Signer;
+
+use crate::Consensus;
+use crate::cutover::Cutover;
+use crate::messages::{Proposal, Rejection};
+
+/// The largest encoded record of a file log, with its receipts.
+const MAX_FILE_PROPOSAL_BYTES: usize = 1 << 20;
+
+/// Returns [`Rejection::Forbidden`] with a formatted message unless `$condition` holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        let is_met: bool = $condition;
+        if !is_met {
+            return Err($crate::messages::Rejection::Forbidden(format!($($message)+)));
+        }
+    };
+}
+pub(crate) use require;
+
+impl Consensus {
+    /// Checks everything about `proposal` but its signatures and whether its key version is still allowed.
+    pub(crate) fn check_proposal(
+        &self,
+        proposal: &Proposal,
+        head: Option<&Record>,
+        roster: &Roster,
+    ) -> Result<(), Rejection> {
+        let record: &Record = &proposal.record;
+        let expected = head.map_or((1, RecordHash::EMPTY_LOG), |head| (head.slot + 1, head.compute_hash()));
+        require!((record.slot, record.previous_hash) == expected, "slot {} does not follow the head", record.slot);
+        require!(
+            roster.get_role_at(record.writer, record.roster_version).is_some(),
+            "peer {} is not a member in roster version {}",
+            record.writer,
+            record.roster_version
+        );
+        match record.log {
+            LogId::File(_) => {
+                let byte_count = encode(proposal).len();
+                require!(
+                    byte_count <= MAX_FILE_PROPOSAL_BYTES,
+                    "the record has {byte_count} bytes, and the limit is {MAX_FILE_PROPOSAL_BYTES}"
+                );
+                self.check_key_version(record, roster)?;
+                check_roles(record, roster)?;
+                check_versions(record, head)?;
+                check_lease(record, head, roster)?;
+                check_replicas(record, roster)
+            }
+            LogId::Control(_) => Cutover::check_successor(record, head, roster),
+            LogId::Roster => self.roster.validate_record(record).map_err(|error| {
+                let is_decided = self.roster.get_head().slot >= record.slot;
+                if is_decided { Rejection::Outdated } else { Rejection::from_invalid(error) }
+            }),
+        }
+    }
+
+    /// Without this check, a demoted writer could pair the newest key with a roster in which it had its old role.
+    fn check_key_version(&self, record: &Record, roster: &Roster) -> Result<(), Rejection> {
+        let key_version = if record.roster_version == roster.version {
+            Some(roster.key_version)
+        } else {
+            // A roster record names the key version of the roster that it changes.
+            self.roster.get_record(record.roster_version.saturating_add(1)).map(|next| next.key_version)
+        };
+        let is_sealed_with_it = |entry: &&Entry| entry.manifest.key_version == record.key_version;
+        require!(
+            key_version == Some(record.key_version) && record.list_new_entries().iter().all(is_sealed_with_it),
+            "the record does not use the key version of roster version {}",
+            record.roster_version
+        );
+        Ok(())
+    }
+}
+
+/// Roles come from the roster that the record names, so a vote that a cutover lists can be completed after a removal.
+fn check_roles(record: &Record, roster: &Roster) -> Result<(), Rejection> {
+    let authors = record.list_new_entries().into_iter().map(|entry| entry.author);
+    for peer in authors.chain((record.kind != RecordKind::Noop).then_some(record.writer)) {
+        let role = roster.get_role_at(peer, record.roster_version);
+        require!(role >= Some(Role::Writer), "the member of peer {peer} does not have the writer role");
+    }
+    Ok(())
+}
+
+/// After an intent either outcome is a valid base, because only the primary log's acceptors know which one holds.
+fn check_versions(record: &Record, head: Option<&Record>) -> Result<(), Rejection> {
+    let new_entries = record.list_new_entries();
+    let is_write = matches!(record.kind, RecordKind::Write { .. });
+    let is_built_on = |base: Option<&Entry>| {
+        let first_version = base.map_or(0, |entry| entry.version) + 1;
+        let is_consecutive = new_entries.iter().zip(first_version..).all(|(entry, version)| entry.version == version);
+        is_consecutive && if is_write { record.entry.is_some() } else { record.entry.as_ref() == base }
+    };
+    let follows_intent = head.and_then(Record::get_intent).is_some_and(|intent| is_built_on(Some(&intent.entry)));
+    require!(
+        follows_intent || is_built_on(head.and_then(|head| head.entry.as_ref())),
+        "the versions in slot {} do not continue the log",
+        record.slot
+    );
+    let request_ids: BTreeSet<_> = new_entries.iter().map(|entry| entry.request_id).collect();
+    require!(request_ids.len() == new_entries.len(), "slot {} repeats a request ID", record.slot);
+    if let Some(intent) = record.get_intent() {
+        require!(
+            intent.entry.transaction.is_some() && intent.primary_slot > 0 && LogId::File(intent.primary) != record.log,
+            "an intent needs a transaction and a primary slot in another log"
+        );
+    }
+    Ok(())
+}
+
+/// The fencing rule: a record continues the head's lease for the same member, or takes the next epoch.
+fn check_lease(record: &Record, head: Option<&Record>, roster: &Roster) -> Result<(), Rejection> {
+    let (epoch, lease) = head.map_or((0, None), |head| (head.lease_epoch, head.lease));
+    let is_holder = lease.is_some_and(|lease| is_same_member(roster, lease.holder, record.writer));
+    let is_unchanged = (record.lease_epoch, record.lease) == (epoch, lease);
+    let mut entry_epochs = record.list_new_entries().into_iter().map(|entry| entry.lease_epoch);
+    let is_valid = match record.kind {
+        RecordKind::Noop => is_unchanged,
+        RecordKind::Acquire => {
+            record.lease_epoch == epoch + 1 && record.lease.is_some_and(|lease| lease.holder == record.writer)
+        }
+        RecordKind::Release => is_holder && (record.lease_epoch, record.lease) == (epoch, None),
+        RecordKind::Write { .. } | RecordKind::Intent(_) if record.lease.is_some() => {
+            is_holder && is_unchanged && entry_epochs.all(|entry_epoch| entry_epoch == epoch)
+        }
+        RecordKind::Write { .. } | RecordKind::Intent(_) => entry_epochs.eq(epoch + 1..=record.lease_epoch),
+        RecordKind::Control(_) => false,
+    };
+    require!(is_valid, "slot {} with lease epoch {} does not follow epoch {epoch}", record.slot, record.lease_epoch);
+    Ok(())
+}
+
+pub fn is_same_member(roster: &Roster, first: PeerId, second: PeerId) -> bool {
+    roster.get_peer(first).zip(roster.get_peer(second)).is_some_and(|(first, second)| first.member == second.member)
+}
+
+fn check_replicas(record: &Record, roster: &Roster) -> Result<(), Rejection> {
+    for entry in record.list_new_entries() {
+        let is_replica = |holder: &Holder| {
+            holder.peer != entry.author
+                && roster.get_role_at(holder.peer, record.roster_version).is_some()
+                && roster.get_peer(holder.peer).is_some_and(|peer| peer.kind == PeerKind::Server)
+        };
+        let replica_count = entry.content.as_ref().map_or(REPLICA_COUNT, |content| content.count_replicas(is_replica));
+        if replica_count < REPLICA_COUNT {
+            // A holder may just have been removed, so new receipts can help.
+            return Err(Rejection::Unavailable(format!(
+                "version {} has receipts from {replica_count} servers besides its author, and needs {REPLICA_COUNT}",
+                entry.version
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that every holder of the new content has signed its receipt.
+pub fn verify_receipts(
+    proposal: &Proposal,
+    file_key: FileKey,
+    roster: &Roster,
+    verifier: &dyn Signer,
+) -> Result<(), Rejection> {
+    let mut receipts = proposal.receipts.iter();
+    for content in proposal.record.list_new_entries().into_iter().flat_map(|entry| &entry.content) {
+        for holder in &content.holders {
+            let digest = holder.compute_receipt_digest(roster.drive_id, file_key, content.root);
+            let signed_receipt = roster.get_peer(holder.peer).zip(receipts.next());
+            require!(
+                signed_receipt.is_some_and(|(peer, receipt)| verifier.verify(&peer.public_key, &digest, receipt)),
+                "the receipt of peer {} is missing or invalid",
+                holder.peer
+            );
+        }
+    }
+    require!(receipts.next().is_none(), "the record has more receipts than holders");
+    Ok(())
+}
