@@ -1,0 +1,220 @@
+//! The versions that this peer exposes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use meshdrive_core::content::Availability;
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Version};
+use meshdrive_core::record::LogId;
+use meshdrive_heads::{HeadChange, HeadStore};
+use meshdrive_lease::Consensus;
+use meshdrive_roster::RosterStore;
+use prometheus_client::registry::Registry;
+
+use crate::context::{Context, FileSignals};
+use crate::dissemination::Disseminator;
+use crate::events::{ChangeFeed, EventPublisher};
+use crate::gate::{Gate, Verdict, iterate_other_parts};
+use crate::hedging::Hedger;
+use crate::laptop::LaptopSource;
+use crate::messages::Change;
+use crate::metrics::Metrics;
+use crate::policy::Read;
+use crate::server::ServerSource;
+use crate::source::{Coverage, HeadSource};
+use crate::{Exposure, ReadError, ReadPolicy, ServerLiveness};
+
+/// Time between a waiting read's checks of what no push announces, such as a holder's return.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Reads, lists and watches entries through the readiness gate.
+pub struct Catalog {
+    pub(crate) context: Arc<Context>,
+    pub(crate) source: Arc<dyn HeadSource>,
+    pub(crate) gate: Gate,
+    pub(crate) feed: Arc<ChangeFeed>,
+    pub(crate) signals: FileSignals,
+}
+
+impl Catalog {
+    /// Starts gossip and the catch-up, and publishes the records that `consensus` certifies.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        heads: Arc<HeadStore>,
+        consensus: Arc<Consensus>,
+        liveness: Arc<ServerLiveness>,
+        availability: Arc<dyn Availability>,
+    ) -> Arc<Self> {
+        let is_server = liveness.get_topology().is_server(environment.peer_id);
+        let hedger = Hedger::new(environment.clone(), liveness.clone());
+        let context =
+            Arc::new(Context { environment, roster, heads, consensus, liveness, hedger, metrics: Metrics::default() });
+        let (feed, changes) = ChangeFeed::new();
+        let source: Arc<dyn HeadSource> = match is_server {
+            true => ServerSource::start(context.clone(), feed.clone()),
+            false => LaptopSource::start(context.clone(), feed.clone()),
+        };
+        let gate = Gate::new(context.clone(), source.clone(), availability);
+        let catalog = Arc::new(Self { context: context.clone(), source, gate, feed, signals: FileSignals::new() });
+        let weak_catalog = Arc::downgrade(&catalog);
+        context.heads.add_change_observer(Box::new(move |change| {
+            if let Some(catalog) = weak_catalog.upgrade() {
+                catalog.handle_change(change);
+            }
+        }));
+        Disseminator::start(&context, is_server);
+        EventPublisher::start(catalog.clone(), changes);
+        catalog
+    }
+
+    fn handle_change(&self, &HeadChange { head, previous_head, is_pulled }: &HeadChange) {
+        self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
+        let Some(file_key) = head.get_file_key() else { return };
+        let previous_version = self.gate.observe_head(head, previous_head.map(|previous_head| &**previous_head));
+        self.source.handle_change(file_key, &Change { head: head.clone(), previous_version });
+        let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);
+        for changed_key in part_keys.chain([file_key]) {
+            self.signals.get_signal(changed_key).notify(usize::MAX);
+        }
+    }
+
+    /// Returns the version of `file_key` that `policy` selects, also a tombstone, or `None` if it has none.
+    ///
+    /// It waits for `policy.min_version`, and for an unavailable file unless the read is `offline`.
+    pub async fn get_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Result<Option<Entry>, ReadError> {
+        self.read_entry(file_key, Read::begin(&self.context.environment, policy)).await
+    }
+
+    async fn read_entry(&self, file_key: FileKey, read: Read) -> Result<Option<Entry>, ReadError> {
+        let environment = &self.context.environment;
+        let min_version = read.policy.min_version;
+        let mut coverage = self.refresh_file(file_key, read).await?;
+        let mut is_refreshed = true;
+        loop {
+            let change = self.signals.get_signal(file_key).listen();
+            let cause = match self.evaluate_file(file_key, coverage, read).await {
+                Verdict::Absent if min_version == 0 => return Ok(None),
+                Verdict::Exposed(entry) if entry.version >= min_version => return Ok(Some(entry)),
+                Verdict::Blocked(entry, blocker) if entry.version >= min_version => {
+                    let cause = format!("version {} is unavailable: {blocker}", entry.version);
+                    if read.is_offline() {
+                        return Err(ReadError::Unavailable(cause));
+                    }
+                    cause
+                }
+                _ => format!("version {min_version} has not reached this peer"),
+            };
+            let remaining_time = environment.get_remaining_time(read.deadline);
+            if remaining_time.is_zero() {
+                return Err(ReadError::Unavailable(cause));
+            }
+            // A pushed head is evaluated at once. Only if it is not enough does a laptop subscribe again.
+            if is_refreshed {
+                let _ = environment.run_with_timeout(remaining_time.min(RECHECK_INTERVAL), change).await;
+            } else {
+                coverage = self.refresh_file(file_key, read).await?;
+            }
+            is_refreshed = !is_refreshed;
+        }
+    }
+
+    /// Makes the head of `file_key` fit for `read`, and returns its coverage.
+    pub(crate) async fn refresh_file(&self, file_key: FileKey, read: Read) -> Result<Coverage, ReadError> {
+        let Context { environment, heads, consensus, .. } = &*self.context;
+        let log = LogId::File(file_key);
+        if read.is_latest() {
+            let latest = consensus.read_latest(log, environment.get_remaining_time(read.deadline)).await;
+            latest.map_err(|error| ReadError::Unavailable(error.to_string()))?;
+            self.source.record_quorum_access(file_key);
+            return Ok(Coverage::Current);
+        }
+        match self.source.refresh_files(&[file_key], read).await {
+            // Only a missing head needs coverage to be an answer.
+            Err(error) if !read.is_offline() || heads.get_slot(log) == 0 => Err(error),
+            _ => Ok(self.source.get_coverage(file_key)),
+        }
+    }
+
+    pub(crate) async fn evaluate_file(&self, file_key: FileKey, coverage: Coverage, read: Read) -> Verdict {
+        let head = self.context.heads.get_head(LogId::File(file_key));
+        self.gate.evaluate_heads(head.as_slice(), coverage, read).await.pop().unwrap_or(Verdict::Absent)
+    }
+
+    /// Returns the entry that has the ID `directory`: the directory itself, or what replaced it after its removal.
+    pub async fn find_directory(
+        &self,
+        directory: DirectoryId,
+        policy: ReadPolicy,
+    ) -> Result<Option<(FileKey, Entry)>, ReadError> {
+        let read = Read::begin(&self.context.environment, ReadPolicy { min_version: 0, ..policy });
+        let mut visited_keys = BTreeSet::new();
+        let mut replacement = None;
+        for is_refreshed in [false, true] {
+            // Reading the tombstone of a move fetches the other part, which adds a log.
+            while let Some(file_key) = self
+                .context
+                .heads
+                .find_directory_logs(directory)
+                .into_iter()
+                .find(|file_key| visited_keys.insert(*file_key))
+            {
+                match self.read_entry(file_key, read).await?.filter(|entry| entry.directory_id == Some(directory)) {
+                    Some(entry) if entry.kind == EntryKind::Directory => return Ok(Some((file_key, entry))),
+                    Some(entry) => replacement = Some((file_key, entry)),
+                    None => {}
+                }
+            }
+            if is_refreshed || replacement.is_some() {
+                break;
+            }
+            self.source.refresh_directory_logs(directory, read).await?;
+            visited_keys.clear();
+        }
+        Ok(replacement)
+    }
+
+    /// Records an acknowledged write: `local` reads of `file_key` never show less than `version`.
+    pub fn raise_floor(&self, file_key: FileKey, version: Version) {
+        self.source.record_quorum_access(file_key);
+        self.gate.record_saved(file_key, version);
+    }
+
+    /// Makes `entry`, which a read with [`Exposure::Peek`] returned, the version that reads fall back to.
+    pub fn record_shown(&self, file_key: FileKey, entry: Entry) {
+        self.gate.record_shown(file_key, &entry);
+    }
+
+    /// Streams each version at any depth below `directory` that is exposed after this call returns, in order for each
+    /// file.
+    ///
+    /// The stream ends rather than skip a change: when the consumer lags too far, or when a laptop has lost all of its
+    /// sessions at once.
+    pub async fn watch_tree(
+        &self,
+        directory: DirectoryId,
+        exposure: Exposure,
+        timeout: Duration,
+    ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
+        let deadline = self.context.environment.get_time().saturating_add(timeout);
+        // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
+        self.source.wait_for_feed(deadline).await?;
+        let stream = self.feed.add_watcher(directory, exposure)?;
+        self.source.wait_for_feed(deadline).await?;
+        Ok(stream)
+    }
+
+    /// Returns the shards without a quorum sync since this start. None means that this peer has caught up.
+    pub fn list_unsynced_shards(&self) -> Vec<ShardId> {
+        self.source.list_unsynced_shards()
+    }
+
+    /// Adds the counters of gossip and the gate to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.context.metrics.register_counters(registry);
+    }
+}

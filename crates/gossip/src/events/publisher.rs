@@ -1,0 +1,218 @@
+//! Passes changes through the gate. Each file has its own task, so a version that waits delays no other file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::{MonotonicTime, Table};
+use meshdrive_core::ids::{DirectoryId, FileKey, Version};
+use meshdrive_core::record::RecordKind;
+use meshdrive_drive::Consistency;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::MAX_BACKLOG;
+use crate::gate::{Verdict, iterate_other_parts};
+use crate::messages::Change;
+use crate::policy::Read;
+use crate::{Catalog, Exposure, ReadPolicy};
+
+/// Maps a file key to its last version that became an event. A laptop receives each change from several servers,
+/// and one of them may lag by any amount.
+const PUBLISHED_VERSIONS: Table = Table(45);
+/// Longest wait for each request that an event needs.
+const STEP_TIMEOUT: Duration = Duration::from_secs(4);
+/// Time before a blocked file is checked again. It doubles up to the maximum.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a file waits for what may never come: the commit of an intent, or the record of a parent.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// Most versions of one file that become events after an outage. Older ones are skipped.
+const MAX_REPLAYED_VERSIONS: Version = 1000;
+
+/// The unpublished versions of one file.
+#[derive(Default)]
+struct Backlog {
+    /// Versions up to this one are published, or older than the streams.
+    base_version: Version,
+    entries: BTreeMap<Version, Entry>,
+    /// A version that a transaction has added or may add, and that only the gate can read from the head.
+    awaited_version: Version,
+    last_change_time: MonotonicTime,
+}
+
+impl Backlog {
+    fn append_backlog(&mut self, mut later: Self) {
+        self.entries.append(&mut later.entries);
+        self.awaited_version = self.awaited_version.max(later.awaited_version);
+        self.last_change_time = later.last_change_time;
+        self.advance_base(0);
+    }
+
+    fn get_last_version(&self) -> Version {
+        self.entries.last_key_value().map_or(self.base_version, |(&version, _)| version)
+    }
+
+    /// Drops the versions up to `version`, and those beyond the replay limit.
+    fn advance_base(&mut self, version: Version) {
+        let replay_base = self.get_last_version().saturating_sub(MAX_REPLAYED_VERSIONS);
+        self.base_version = self.base_version.max(version).max(replay_base);
+        self.entries.retain(|&version, _| version > self.base_version);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.awaited_version <= self.base_version
+    }
+}
+
+pub(crate) struct EventPublisher {
+    catalog: Arc<Catalog>,
+    /// Has a key for each file whose task runs, with the changes that the task has not taken yet.
+    inboxes: Mutex<BTreeMap<FileKey, Option<Backlog>>>,
+}
+
+impl EventPublisher {
+    pub fn start(catalog: Arc<Catalog>, mut changes: mpsc::Receiver<Change>) {
+        let environment = catalog.context.environment.clone();
+        let publisher = Arc::new(Self { catalog, inboxes: Mutex::default() });
+        environment.spawn(async move {
+            while let Some(change) = changes.recv().await {
+                publisher.dispatch_change(&change);
+            }
+        });
+    }
+
+    fn dispatch_change(self: &Arc<Self>, Change { head, previous_version }: &Change) {
+        let Some(file_key) = head.get_file_key() else { return };
+        let batched = if let RecordKind::Write { batched } = &head.kind { &batched[..] } else { &[] };
+        let entries = batched.iter().chain(&head.entry).filter(|entry| entry.version > *previous_version);
+        for (part_key, version) in entries.clone().flat_map(iterate_other_parts) {
+            let base_version = version.saturating_sub(1);
+            self.add_backlog(part_key, Backlog { base_version, awaited_version: version, ..Backlog::default() });
+        }
+        let backlog = Backlog {
+            base_version: *previous_version,
+            entries: entries.map(|entry| (entry.version, entry.clone())).collect(),
+            awaited_version: head.get_intent().map_or(0, |intent| intent.entry.version),
+            ..Backlog::default()
+        };
+        self.add_backlog(file_key, backlog);
+    }
+
+    fn add_backlog(self: &Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
+        let environment = &self.catalog.context.environment;
+        if file_key.directory == DirectoryId::INTERNAL || backlog.is_empty() {
+            return;
+        }
+        backlog.last_change_time = environment.get_time();
+        let mut inboxes = self.inboxes.lock();
+        let is_full = inboxes.len() == MAX_BACKLOG;
+        match inboxes.get_mut(&file_key) {
+            Some(Some(inbox)) => inbox.append_backlog(backlog),
+            Some(inbox) => {
+                *inbox = Some(backlog);
+                self.catalog.signals.get_signal(file_key).notify(usize::MAX);
+            }
+            None if is_full => self.catalog.feed.end_streams(),
+            None => {
+                inboxes.insert(file_key, None);
+                environment.spawn(self.clone().drain_backlog(file_key, backlog));
+            }
+        }
+    }
+
+    async fn drain_backlog(self: Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
+        let environment = &self.catalog.context.environment;
+        backlog.advance_base(environment.database.get_value(PUBLISHED_VERSIONS, &file_key.to_bytes()).unwrap_or(0));
+        let mut retry_interval = FIRST_RETRY_INTERVAL;
+        loop {
+            let change = self.catalog.signals.get_signal(file_key).listen();
+            {
+                let mut inboxes = self.inboxes.lock();
+                if let Some(later) = inboxes.get_mut(&file_key).and_then(Option::take) {
+                    backlog.append_backlog(later);
+                }
+                if backlog.is_empty() || !self.catalog.feed.has_watchers() {
+                    inboxes.remove(&file_key);
+                    return;
+                }
+            }
+            self.publish_versions(file_key, &mut backlog).await;
+            if !backlog.is_empty() {
+                let _ = environment.run_with_timeout(retry_interval, change).await;
+                retry_interval = (retry_interval * 2).min(MAX_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    fn begin_step(&self) -> Read {
+        let policy = ReadPolicy { exposure: Exposure::Peek, ..ReadPolicy::new(Consistency::Local, STEP_TIMEOUT) };
+        Read::begin(&self.catalog.context.environment, policy)
+    }
+
+    /// Sends the versions of `backlog` that pass the gate, and drops the ones that those supersede.
+    async fn publish_versions(&self, file_key: FileKey, backlog: &mut Backlog) {
+        let Catalog { context, gate, feed, .. } = &*self.catalog;
+        let is_abandoned = context.environment.get_time() > backlog.last_change_time + ABANDONMENT_TIMEOUT;
+        let ancestors = match self.collect_ancestors(file_key).await {
+            Some(ancestors) => ancestors,
+            None if is_abandoned => BTreeSet::new(),
+            None => return,
+        };
+        if feed.list_exposures(&ancestors).is_empty() {
+            backlog.awaited_version = 0;
+            return backlog.advance_base(backlog.get_last_version());
+        }
+        if is_abandoned {
+            backlog.awaited_version = 0;
+        }
+        if !self.complete_backlog(file_key, backlog).await && !is_abandoned {
+            return;
+        }
+        let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();
+        let results = gate.check_versions(&versions, self.begin_step()).await;
+        let mut published_version = None;
+        for (entry, _) in backlog.entries.values().zip(results).filter(|(_, result)| result.is_ok()) {
+            if feed.list_exposures(&ancestors).iter().any(|&exposure| exposure != Exposure::Peek) {
+                gate.record_shown(file_key, entry);
+            }
+            feed.send_event(&ancestors, file_key, entry.clone());
+            published_version = Some(entry.version);
+        }
+        if let Some(version) = published_version {
+            context.environment.database.put_value(PUBLISHED_VERSIONS, file_key.to_bytes(), &version);
+            backlog.advance_base(version);
+        }
+    }
+
+    /// Returns the directories above `file_key`, or `None` until all of them pass the gate.
+    async fn collect_ancestors(&self, mut file_key: FileKey) -> Option<BTreeSet<DirectoryId>> {
+        let mut ancestors = BTreeSet::from([DirectoryId::ROOT]);
+        while ancestors.insert(file_key.directory) {
+            (file_key, _) = self.catalog.find_directory(file_key.directory, self.begin_step().policy).await.ok()??;
+        }
+        // Directory moves that are read at different moments can look like a cycle.
+        (file_key.directory == DirectoryId::ROOT).then_some(ancestors)
+    }
+
+    /// Adds the awaited version if it has taken effect, and the versions that the heads skipped.
+    ///
+    /// Returns `false` if the acceptors, which hold the skipped versions, did not answer.
+    async fn complete_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> bool {
+        let read = self.begin_step();
+        if backlog.awaited_version > backlog.get_last_version()
+            && let Ok(coverage) = self.catalog.refresh_file(file_key, read).await
+            && let Verdict::Exposed(entry) = self.catalog.evaluate_file(file_key, coverage, read).await
+        {
+            backlog.entries.insert(entry.version, entry);
+            backlog.advance_base(0);
+        }
+        let versions = backlog.base_version.saturating_add(1)..backlog.get_last_version();
+        let mut skipped_versions = versions.filter(|version| !backlog.entries.contains_key(version));
+        let Some(first_skipped) = skipped_versions.next() else { return true };
+        let skipped_range = first_skipped..=skipped_versions.next_back().unwrap_or(first_skipped);
+        let history = self.catalog.context.consensus.read_versions(file_key, skipped_range, STEP_TIMEOUT).await;
+        history.map(|entries| backlog.entries.extend(entries.into_iter().map(|entry| (entry.version, entry)))).is_ok()
+    }
+}

@@ -1,0 +1,266 @@
+//! The readiness gate, which every read, listing and event passes.
+//!
+//! A version passes when this peer has its key, its content can be fetched now, and the same holds for every other
+//! part of its transaction. The head store has already verified its certificate, and a file key is only reachable
+//! through its parent's entry, which has passed before.
+
+mod floors;
+mod transactions;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::content::Availability;
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::{FileKey, TransactionId, Version};
+use meshdrive_core::record::{LogId, Record};
+
+use self::floors::{Floor, Floors};
+pub(crate) use self::transactions::iterate_other_parts;
+use self::transactions::{LocalVersion, Transactions};
+use crate::Exposure;
+use crate::context::Context;
+use crate::policy::Read;
+use crate::source::{Coverage, HeadSource};
+
+/// Longest wait for a version's dependencies before a read falls back. It is two of the longest round trips.
+const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a version does not pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Blocker {
+    #[error("this peer has no grant for its key")]
+    Key,
+    #[error("no live server holds all of its content")]
+    Content,
+    #[error("another part of its move or file set is unavailable")]
+    OtherPart,
+    #[error("the outcome of a move or file set that affects it is unknown")]
+    Outcome,
+}
+
+/// What a read may show of one file.
+pub(crate) enum Verdict {
+    /// The log has no version.
+    Absent,
+    Exposed(Entry),
+    /// No permitted version passes. It holds the newest one.
+    Blocked(Entry, Blocker),
+}
+
+/// A file's newest version before the checks.
+struct Candidate<'a> {
+    file_key: FileKey,
+    entry: &'a Entry,
+    floor: Floor,
+    /// Whether `entry` is at least everything that this peer showed before its start.
+    is_proven: bool,
+    /// `false` if an intent may have replaced `entry`.
+    is_settled: bool,
+}
+
+pub(crate) struct Gate {
+    context: Arc<Context>,
+    availability: Arc<dyn Availability>,
+    floors: Floors,
+    transactions: Transactions,
+}
+
+impl Gate {
+    pub fn new(context: Arc<Context>, source: Arc<dyn HeadSource>, availability: Arc<dyn Availability>) -> Self {
+        let floors = Floors::new(context.environment.clone());
+        Self { transactions: Transactions { context: context.clone(), source }, context, availability, floors }
+    }
+
+    /// Decides what `read` shows for each of `heads`, which were read after `coverage` was obtained.
+    pub async fn evaluate_heads(&self, heads: &[Arc<CertifiedRecord>], coverage: Coverage, read: Read) -> Vec<Verdict> {
+        let intents = heads.iter().filter_map(|head| head.get_intent()).collect();
+        self.transactions.refresh_primaries(intents, self.limit_wait(read)).await;
+        let candidates =
+            join_all(heads.iter().map(|head| self.find_candidate(head, coverage, self.limit_wait(read)))).await;
+        let block_candidate = |candidate: &Candidate| Verdict::Blocked(candidate.entry.clone(), Blocker::Outcome);
+        let mut verdicts: Vec<Verdict> =
+            candidates.iter().map(|candidate| candidate.as_ref().map_or(Verdict::Absent, block_candidate)).collect();
+        for choice_index in 0..2 {
+            let choices: Vec<(&Candidate, &Entry, &mut Verdict)> = (candidates.iter().zip(&mut verdicts))
+                .filter(|(_, verdict)| matches!(verdict, Verdict::Blocked(..)))
+                .filter_map(|(candidate, verdict)| {
+                    let candidate = candidate.as_ref()?;
+                    Some((candidate, self.rank_choices(candidate, read)[choice_index]?, verdict))
+                })
+                .collect();
+            let versions: Vec<_> = choices.iter().map(|(candidate, entry, _)| (candidate.file_key, *entry)).collect();
+            let results = self.check_versions(&versions, read).await;
+            for ((candidate, entry, verdict), result) in choices.into_iter().zip(results) {
+                let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
+                match result {
+                    Ok(()) => {
+                        if read.policy.exposure != Exposure::Peek {
+                            self.raise_floors(
+                                candidate.file_key,
+                                entry,
+                                &candidate.floor,
+                                is_newest && candidate.is_proven,
+                            );
+                        }
+                        *verdict = Verdict::Exposed(entry.clone());
+                    }
+                    Err(blocker) if is_newest => *verdict = Verdict::Blocked(entry.clone(), blocker),
+                    Err(_) => {}
+                }
+            }
+        }
+        verdicts
+    }
+
+    /// Shortens the deadline of one step of `read`, so that time is left for a fallback.
+    fn limit_wait(&self, read: Read) -> Read {
+        let environment = &self.context.environment;
+        let timeout = (environment.get_remaining_time(read.deadline) / 2).min(DEPENDENCY_TIMEOUT);
+        if read.is_latest() { read } else { Read { deadline: environment.get_time() + timeout, ..read } }
+    }
+
+    async fn find_candidate<'a>(&self, head: &'a Record, coverage: Coverage, read: Read) -> Option<Candidate<'a>> {
+        let file_key = head.get_file_key()?;
+        let (entry, is_settled) = match head.get_intent() {
+            None => (head.entry.as_ref()?, true),
+            Some(intent) => match self.transactions.settle_intent(intent, read).await {
+                Some(true) => (&intent.entry, true),
+                Some(false) => (head.entry.as_ref()?, true),
+                None => (
+                    head.entry.as_ref().filter(|entry| entry.kind != EntryKind::Tombstone).unwrap_or(&intent.entry),
+                    false,
+                ),
+            },
+        };
+        // An offline read ignores a pending intent without confirming the primary head.
+        let is_proven = coverage == Coverage::Current && !(read.is_offline() && head.get_intent().is_some());
+        Some(Candidate { file_key, entry, floor: self.floors.get_floor(file_key), is_proven, is_settled })
+    }
+
+    /// Returns the versions that `read` may show without going backward, the preferred one first.
+    fn rank_choices<'a>(&self, candidate: &'a Candidate, read: Read) -> [Option<&'a Entry>; 2] {
+        let Candidate { entry, floor, is_settled, .. } = candidate;
+        let newest = Some(*entry).filter(|entry| *is_settled && entry.version >= floor.version);
+        // A floor above the head was raised by a concurrent read of a newer head.
+        let is_floor_usable = (*is_settled && floor.version > entry.version)
+            || read.is_offline()
+            || (floor.proven_in == Some(self.context.environment.boot_id) && !read.is_latest());
+        let is_floor_useful =
+            floor.version >= read.policy.min_version && newest.is_none_or(|entry| entry.version > floor.version);
+        let shown = floor.entry.as_ref().filter(|_| is_floor_usable && is_floor_useful);
+        let are_files = entry.kind == EntryKind::File && shown.is_some_and(|shown| shown.kind == EntryKind::File);
+        if read.policy.exposure == Exposure::Shown && are_files { [shown, newest] } else { [newest, shown] }
+    }
+
+    /// Checks whether each of `versions`, which have all taken effect, passes now.
+    pub async fn check_versions(&self, versions: &[(FileKey, &Entry)], read: Read) -> Vec<Result<(), Blocker>> {
+        // The floors of a transaction's parts rise together, so a part at or below its floor needs no other part.
+        let get_unshown_transaction = |&(file_key, entry): &(FileKey, &Entry)| {
+            let transaction = entry.transaction.as_ref()?;
+            (self.floors.get_floor(file_key).version < entry.version).then_some(transaction.id)
+        };
+        let transaction_ids: Vec<Option<TransactionId>> = versions.iter().map(get_unshown_transaction).collect();
+        let transactions: BTreeMap<_, _> =
+            transaction_ids.iter().zip(versions).filter_map(|(id, version)| Some(((*id)?, *version))).collect();
+        let check_transaction =
+            |(id, (file_key, entry))| async move { (id, self.check_transaction(file_key, entry, read).await) };
+        let (mut results, transaction_results) =
+            join(self.check_dependencies(versions, read), join_all(transactions.into_iter().map(check_transaction)))
+                .await;
+        let transaction_results = BTreeMap::from_iter(transaction_results);
+        for (result, id) in results.iter_mut().zip(transaction_ids) {
+            if id.is_some_and(|id| !transaction_results[&id]) {
+                *result = result.and(Err(Blocker::OtherPart));
+            }
+            self.context.metrics.blocked_versions.inc_by(u64::from(result.is_err()));
+        }
+        results
+    }
+
+    /// Returns whether every part of the transaction of `entry` is known here, and is superseded or passes.
+    async fn check_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> bool {
+        self.transactions.record_outcome(entry, true);
+        self.transactions.fetch_parts(iterate_other_parts(entry).collect(), self.limit_wait(read)).await;
+        let mut parts = Vec::new();
+        for (part_key, version) in iterate_other_parts(entry) {
+            match self.transactions.find_version(part_key, version) {
+                LocalVersion::Missing => return false,
+                LocalVersion::Newest(part) => parts.push((part_key, part)),
+                LocalVersion::Superseded => {}
+            }
+        }
+        let parts: Vec<_> =
+            parts.iter().map(|(part_key, part)| (*part_key, &**part)).chain([(file_key, entry)]).collect();
+        self.check_dependencies(&parts, read).await.iter().all(Result::is_ok)
+    }
+
+    /// Checks the key and the content of each of `versions`.
+    async fn check_dependencies(&self, versions: &[(FileKey, &Entry)], read: Read) -> Vec<Result<(), Blocker>> {
+        let contents: Vec<_> =
+            versions.iter().filter_map(|(file_key, entry)| Some((*file_key, entry.content.clone()?))).collect();
+        let mut availabilities = Vec::new().into_iter();
+        if !contents.is_empty() {
+            let timeout = self.context.environment.get_remaining_time(self.limit_wait(read).deadline);
+            availabilities =
+                self.availability.check_contents(&contents, timeout.min(DEPENDENCY_TIMEOUT)).await.into_iter();
+        }
+        let check_entry = |(_, entry): &(FileKey, &Entry)| {
+            let is_available = entry.content.is_none() || availabilities.next() == Some(true);
+            self.context.roster.get_drive_key(entry.manifest.key_version).ok_or(Blocker::Key)?;
+            is_available.then_some(()).ok_or(Blocker::Content)
+        };
+        versions.iter().map(check_entry).collect()
+    }
+
+    /// Raises the floor of `file_key` from `floor` to `entry`, and the floors of the other parts with it.
+    fn raise_floors(&self, file_key: FileKey, entry: &Entry, floor: &Floor, is_proven: bool) {
+        let proven_in = is_proven.then_some(self.context.environment.boot_id);
+        let mut floors = Vec::new();
+        if entry.version != floor.version {
+            floors.extend(
+                iterate_other_parts(entry).map(|(part_key, version)| (part_key, self.build_floor(part_key, version))),
+            );
+        } else if floor.entry.is_some() && (!is_proven || floor.proven_in == proven_in) {
+            return;
+        }
+        floors.push((file_key, Floor { version: entry.version, entry: Some(entry.clone()), proven_in }));
+        self.floors.raise_floors(floors);
+    }
+
+    fn build_floor(&self, file_key: FileKey, version: Version) -> Floor {
+        let entry = match self.transactions.find_version(file_key, version) {
+            LocalVersion::Newest(entry) => Some(*entry),
+            LocalVersion::Missing | LocalVersion::Superseded => None,
+        };
+        Floor { version, entry, proven_in: None }
+    }
+
+    /// Raises the floor of `file_key` to `version`, which this peer has just saved.
+    pub fn record_saved(&self, file_key: FileKey, version: Version) {
+        let floor = self.build_floor(file_key, version);
+        match &floor.entry {
+            Some(entry) => self.raise_floors(file_key, entry, &self.floors.get_floor(file_key), true),
+            None => self.floors.raise_floors(vec![(file_key, floor)]),
+        }
+    }
+
+    /// Raises the floor of `file_key` to `entry`, which has passed the gate.
+    pub fn record_shown(&self, file_key: FileKey, entry: &Entry) {
+        let is_proven = self.transactions.source.get_coverage(file_key) == Coverage::Current
+            && self.context.heads.get_head(LogId::File(file_key)).is_some_and(|head| {
+                head.get_intent().map_or(head.get_version(), |intent| intent.entry.version) == entry.version
+            });
+        self.raise_floors(file_key, entry, &self.floors.get_floor(file_key), is_proven);
+    }
+
+    /// Keeps what `head` proves about its transaction, and returns the newest version of `previous_head`.
+    pub fn observe_head(&self, head: &Record, previous_head: Option<&Record>) -> Version {
+        let previous_entry = previous_head.and_then(|previous_head| self.transactions.get_decided_entry(previous_head));
+        head.entry.iter().for_each(|entry| self.transactions.record_outcome(entry, true));
+        previous_entry.map_or(0, |entry| entry.version)
+    }
+}

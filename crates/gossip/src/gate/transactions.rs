@@ -1,0 +1,130 @@
+//! What this peer knows of moves and file sets: whether an intent took effect, and where the other parts are.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::Table;
+use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::record::{Intent, LogId, Record};
+
+use crate::context::Context;
+use crate::policy::Read;
+use crate::source::{Coverage, HeadSource};
+
+/// Maps a transaction ID to whether it committed. A head proves that only until the next record replaces it.
+const OUTCOMES: Table = Table(44);
+/// Most quorum reads in flight for one read's missing parts.
+const MAX_CONCURRENT_FETCHES: usize = 64;
+
+/// Returns the versions that the transaction of `entry` adds to other logs.
+pub(crate) fn iterate_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
+    entry.transaction.iter().flat_map(|transaction| transaction.other_parts.iter().copied())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LocalOutcome {
+    /// Holds whether the transaction committed.
+    Decided(bool),
+    /// The local primary head is before the deciding slot.
+    Pending,
+    /// The local primary head is past the deciding slot.
+    Overwritten,
+}
+
+/// One version of one file, as the local head shows it.
+pub(super) enum LocalVersion {
+    Missing,
+    Newest(Box<Entry>),
+    Superseded,
+}
+
+pub(super) struct Transactions {
+    pub context: Arc<Context>,
+    pub source: Arc<dyn HeadSource>,
+}
+
+impl Transactions {
+    fn read_outcome(&self, entry: &Entry) -> Option<bool> {
+        self.context.environment.database.get_value(OUTCOMES, &entry.transaction.as_ref()?.id.0)
+    }
+
+    /// Stores the outcome of the transaction of `entry`, if it has one.
+    pub fn record_outcome(&self, entry: &Entry, is_committed: bool) {
+        if let Some(transaction) = entry.transaction.as_ref().filter(|_| self.read_outcome(entry).is_none()) {
+            self.context.environment.database.put_value(OUTCOMES, transaction.id.0, &is_committed);
+        }
+    }
+
+    fn find_local_outcome(&self, intent: &Intent) -> LocalOutcome {
+        if let Some(is_committed) = self.read_outcome(&intent.entry) {
+            return LocalOutcome::Decided(is_committed);
+        }
+        match self.context.heads.get_head(LogId::File(intent.primary)).filter(|head| head.slot >= intent.primary_slot) {
+            None => LocalOutcome::Pending,
+            Some(head) if intent.is_committed_by(&head) => LocalOutcome::Decided(true),
+            Some(head) if head.slot == intent.primary_slot => {
+                self.record_outcome(&intent.entry, false);
+                LocalOutcome::Decided(false)
+            }
+            Some(_) => LocalOutcome::Overwritten,
+        }
+    }
+
+    /// Returns the newest entry of `head` that is known here to have taken effect.
+    pub fn get_decided_entry<'a>(&self, head: &'a Record) -> Option<&'a Entry> {
+        let intent = head.get_intent().filter(|intent| self.find_local_outcome(intent) == LocalOutcome::Decided(true));
+        intent.map(|intent| &intent.entry).or(head.entry.as_ref())
+    }
+
+    /// Updates the primary heads of the pending ones among `intents`, in one request.
+    pub async fn refresh_primaries(&self, intents: Vec<&Intent>, read: Read) {
+        let pending = intents.into_iter().filter(|intent| self.find_local_outcome(intent) == LocalOutcome::Pending);
+        let primaries: Vec<FileKey> = pending.map(|intent| intent.primary).collect();
+        if !primaries.is_empty() && !read.is_latest() {
+            // After a failure, `settle_intent` asks a quorum.
+            let _ = self.source.refresh_files(&primaries, read).await;
+        }
+    }
+
+    /// Returns whether `read` must see `intent` as having taken effect, or `None` if that cannot be found out.
+    pub async fn settle_intent(&self, intent: &Intent, read: Read) -> Option<bool> {
+        // Behind an old primary head, this peer may have shown the transaction before its restart.
+        let is_primary_current = self.source.get_coverage(intent.primary) == Coverage::Current;
+        match self.find_local_outcome(intent) {
+            LocalOutcome::Decided(is_committed) => Some(is_committed),
+            LocalOutcome::Pending if read.is_offline() || (is_primary_current && !read.is_latest()) => Some(false),
+            LocalOutcome::Pending | LocalOutcome::Overwritten => {
+                let timeout = self.context.environment.get_remaining_time(read.deadline);
+                let outcome = self.context.consensus.read_intent_outcome(intent, timeout).await.ok()?;
+                Some(outcome.inspect(|&is_committed| self.record_outcome(&intent.entry, is_committed)).unwrap_or(false))
+            }
+        }
+    }
+
+    pub fn find_version(&self, file_key: FileKey, version: Version) -> LocalVersion {
+        let head = self.context.heads.get_head(LogId::File(file_key));
+        match head.as_ref().and_then(|head| self.get_decided_entry(head)) {
+            Some(entry) if entry.version == version => LocalVersion::Newest(Box::new(entry.clone())),
+            Some(entry) if entry.version > version => LocalVersion::Superseded,
+            _ => LocalVersion::Missing,
+        }
+    }
+
+    /// Fetches the heads of the missing ones among `parts`: from this laptop's servers, or else from a quorum.
+    /// The parts that it cannot fetch stay missing.
+    pub async fn fetch_parts(&self, mut parts: Vec<(FileKey, Version)>, read: Read) {
+        let Context { environment, consensus, .. } = &*self.context;
+        let mut list_missing = || {
+            parts.retain(|&(file_key, version)| matches!(self.find_version(file_key, version), LocalVersion::Missing));
+            parts.iter().map(|&(file_key, _)| file_key).collect::<Vec<_>>()
+        };
+        if !read.is_latest() {
+            let _ = self.source.refresh_files(&list_missing(), read).await;
+        }
+        let read_head = |file_key| async move {
+            let _ = consensus.read_latest(LogId::File(file_key), environment.get_remaining_time(read.deadline)).await;
+        };
+        stream::iter(list_missing()).for_each_concurrent(MAX_CONCURRENT_FETCHES, read_head).await;
+    }
+}

@@ -1,0 +1,83 @@
+//! Requests that any of several servers can answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use meshdrive_core::environment::{Environment, MonotonicTime, Request};
+use meshdrive_core::ids::PeerId;
+use parking_lot::Mutex;
+
+use crate::ServerLiveness;
+
+/// How long a server is asked last after another overtook it. By then liveness has noticed a failure.
+const DEMOTION_PERIOD: Duration = Duration::from_secs(6);
+/// Most servers that receive one request: a whole site of 4, and 2 more.
+const MAX_ATTEMPTS: usize = 6;
+
+/// The timing of one hedged request.
+pub(crate) struct HedgeTiming {
+    /// How long a healthy server may take, besides the round trip.
+    pub service_time: Duration,
+    /// The longest wait for all attempts together.
+    pub timeout: Duration,
+}
+
+pub(crate) struct Hedger {
+    environment: Environment,
+    liveness: Arc<ServerLiveness>,
+    demoted_until: Mutex<BTreeMap<PeerId, MonotonicTime>>,
+}
+
+impl Hedger {
+    pub fn new(environment: Environment, liveness: Arc<ServerLiveness>) -> Self {
+        Self { environment, liveness, demoted_until: Mutex::default() }
+    }
+
+    /// Sends `request` to the first of `servers`, and to the next whenever a reply is late, fails or is not final.
+    ///
+    /// Returns the first reply that satisfies `is_final`, or else the last reply.
+    pub async fn call_any<R: Request + Sync>(
+        &self,
+        mut servers: Vec<PeerId>,
+        request: &R,
+        timing: HedgeTiming,
+        is_final: impl Fn(&R::Reply) -> bool,
+    ) -> Option<(PeerId, R::Reply)> {
+        let environment = &self.environment;
+        let start_time = environment.get_time();
+        let deadline = start_time.saturating_add(timing.timeout);
+        {
+            let mut demoted_until = self.demoted_until.lock();
+            demoted_until.retain(|_, until| *until > start_time);
+            servers.sort_by_key(|server| demoted_until.contains_key(server));
+        }
+        servers.truncate(MAX_ATTEMPTS);
+        let mut unasked = servers.iter().copied().enumerate();
+        let mut calls = FuturesUnordered::new();
+        let mut last_reply = None;
+        loop {
+            let completed = if let Some((index, server)) = unasked.next() {
+                let call = environment.call(server, request, environment.get_remaining_time(deadline));
+                calls.push(call.map(move |result| (index, result)));
+                let hedge_delay = timing.service_time + self.liveness.estimate_round_trip(server) * 3 / 2;
+                let Ok(completed) = environment.run_with_timeout(hedge_delay, calls.next()).await else { continue };
+                completed
+            } else {
+                calls.next().await
+            };
+            match completed {
+                Some((index, Ok(reply))) if is_final(&reply) => {
+                    let until = environment.get_time() + DEMOTION_PERIOD;
+                    self.demoted_until.lock().extend(servers[..index].iter().map(|&server| (server, until)));
+                    return Some((servers[index], reply));
+                }
+                Some((index, Ok(reply))) => last_reply = Some((servers[index], reply)),
+                Some((_, Err(_))) => {}
+                None => return last_reply,
+            }
+        }
+    }
+}

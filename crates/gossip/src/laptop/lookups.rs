@@ -1,0 +1,166 @@
+//! A laptop's requests for heads, and the subscriptions that make most of them unnecessary.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::record::LogId;
+use parking_lot::Mutex;
+
+use super::coverage::CoverageMarks;
+use super::polling::Poller;
+use crate::context::Context;
+use crate::hedging::HedgeTiming;
+use crate::messages::{FilesReply, HeadQuery, LookUpFiles, QueryHeads, QueryReply, SUBSCRIPTION_LIFETIME};
+use crate::source::{Coverage, CoveredPage};
+
+/// Bounds the memory for subscriptions at about 400 KB. Reaching it drops them all, which only costs lookups.
+const MAX_SUBSCRIPTIONS: usize = 4096;
+/// How late a reply may be, besides the round trips, before a read uses the stored heads or asks again.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(750);
+/// Time for a server to read one page of a directory.
+const QUERY_SERVICE_TIME: Duration = Duration::from_millis(25);
+/// Time for a server at a well-connected site to run a quorum sync.
+const SYNC_SERVICE_TIME: Duration = Duration::from_millis(300);
+
+/// The files whose next change every connected server will push.
+#[derive(Default)]
+struct Subscriptions {
+    /// The value of [`super::attachments::Attachments::epoch`] under which they were made.
+    epoch: u64,
+    /// The slot that the servers know this laptop to have, and the expiry time. The push of a newer head ends the
+    /// subscription by making the slots differ, in whichever order it and the lookup's reply arrive.
+    files: BTreeMap<FileKey, (Slot, MonotonicTime)>,
+}
+
+pub(super) struct LookupClient {
+    context: Arc<Context>,
+    poller: Arc<Poller>,
+    marks: Arc<CoverageMarks>,
+    subscriptions: Mutex<Subscriptions>,
+}
+
+impl LookupClient {
+    pub fn new(context: Arc<Context>, poller: Arc<Poller>, marks: Arc<CoverageMarks>) -> Arc<Self> {
+        Arc::new(Self { context, poller, marks, subscriptions: Mutex::default() })
+    }
+
+    pub fn is_subscribed(&self, file_key: FileKey) -> bool {
+        let epoch = self.poller.attachments.lock().epoch;
+        let subscription = {
+            let subscriptions = self.subscriptions.lock();
+            subscriptions.files.get(&file_key).copied().filter(|_| subscriptions.epoch == epoch)
+        };
+        subscription.is_some_and(|(slot, expiry_time)| {
+            self.context.environment.get_time() < expiry_time
+                && self.context.heads.get_slot(LogId::File(file_key)) == slot
+        })
+    }
+
+    fn compute_timeout(&self, server: PeerId) -> Duration {
+        REPLY_TIMEOUT + self.context.liveness.estimate_round_trip(server) * 8
+    }
+
+    /// Asks all connected servers for `file_keys`. It returns at the first reply with current coverage, or after all.
+    pub async fn look_up_files(self: &Arc<Self>, file_keys: &[FileKey]) {
+        let (first_reply_guard, first_reply) = oneshot::channel();
+        let known_slots =
+            file_keys.iter().map(|&file_key| (file_key, self.context.heads.get_slot(LogId::File(file_key))));
+        let request = LookUpFiles { boot_id: self.context.environment.boot_id, known_slots: known_slots.collect() };
+        self.context.environment.spawn(self.clone().collect_replies(request, first_reply_guard));
+        first_reply.map(drop).await
+    }
+
+    /// Drops `first_reply_guard` at the first current reply, and subscribes if every server does.
+    async fn collect_replies(self: Arc<Self>, request: LookUpFiles, first_reply_guard: oneshot::Sender<()>) {
+        let environment = &self.context.environment;
+        let (epoch, sessions) = {
+            let attachments = self.poller.attachments.lock();
+            (attachments.epoch, attachments.list_sessions())
+        };
+        let expiry_time = environment.get_time() + SUBSCRIPTION_LIFETIME;
+        let mut calls = FuturesUnordered::new();
+        for &(server, session_id) in &sessions {
+            let call = environment.call(server, &request, self.compute_timeout(server));
+            calls.push(call.map(move |result| (server, session_id, result)));
+        }
+        let mut is_subscribed = !sessions.is_empty();
+        self.context.metrics.lookups.inc_by(u64::from(is_subscribed));
+        let mut first_reply_guard = Some(first_reply_guard);
+        let mut subscribed_slots = vec![Slot::MAX; request.known_slots.len()];
+        while let Some((server, session_id, result)) = calls.next().await {
+            match result {
+                Ok(reply) if self.store_reply(server, &request, &reply).await => {
+                    drop(first_reply_guard.take());
+                    is_subscribed &= reply.subscribed_in.is_some() && reply.subscribed_in == session_id;
+                    for (slot, &(file_key, known_slot)) in subscribed_slots.iter_mut().zip(&request.known_slots) {
+                        let newer_head = reply.newer_heads.iter().find(|head| head.log == LogId::File(file_key));
+                        *slot = newer_head.map_or(known_slot, |head| head.slot).min(*slot);
+                    }
+                }
+                _ => is_subscribed = false,
+            }
+        }
+        let mut subscriptions = self.subscriptions.lock();
+        if is_subscribed && epoch >= subscriptions.epoch {
+            if epoch > subscriptions.epoch || subscriptions.files.len() >= MAX_SUBSCRIPTIONS {
+                *subscriptions = Subscriptions { epoch, files: BTreeMap::new() };
+            }
+            for (&(file_key, _), slot) in request.known_slots.iter().zip(subscribed_slots) {
+                subscriptions.files.insert(file_key, (slot, expiry_time));
+            }
+        }
+    }
+
+    /// Returns whether `reply` is valid and makes every requested file current.
+    async fn store_reply(&self, server: PeerId, request: &LookUpFiles, reply: &FilesReply) -> bool {
+        let is_complete = reply.coverages.len() == request.known_slots.len();
+        if !is_complete || self.context.add_records(&reply.newer_heads, server).await.is_err() {
+            return false;
+        }
+        for (&(file_key, _), &coverage) in request.known_slots.iter().zip(&reply.coverages) {
+            self.marks.record_file(file_key, coverage);
+        }
+        reply.coverages.iter().all(|&coverage| coverage == Coverage::Current)
+    }
+
+    /// Returns the query for one page of `directory`, which leaves out the heads that are stored here.
+    pub fn build_page_query(&self, directory: DirectoryId, after: Option<NameHash>, limit: usize) -> HeadQuery {
+        let heads = self.context.heads.list_directory(directory, after, limit);
+        let known_slots = heads.iter().filter_map(|head| Some((head.get_file_key()?.name_hash, head.slot))).collect();
+        HeadQuery::Page { directory, after, limit, known_slots }
+    }
+
+    /// Stores the heads that the nearest connected server finds for `query`.
+    ///
+    /// With `sync_timeout`, the server first runs a quorum sync, for which this call waits at most that long.
+    pub async fn query_heads(&self, query: HeadQuery, sync_timeout: Option<Duration>) -> Option<CoveredPage> {
+        let Context { environment, liveness, hedger, .. } = &*self.context;
+        let mut servers: Vec<PeerId> =
+            self.poller.attachments.lock().list_sessions().iter().map(|session| session.0).collect();
+        servers.sort_by_cached_key(|&server| liveness.estimate_round_trip(server));
+        let timing = match sync_timeout {
+            Some(timeout) => HedgeTiming { service_time: SYNC_SERVICE_TIME, timeout },
+            None => {
+                HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout: self.compute_timeout(*servers.last()?) * 2 }
+            }
+        };
+        let request = QueryHeads { boot_id: environment.boot_id, query, is_latest: sync_timeout.is_some() };
+        let is_current = |reply: &QueryReply| reply.coverage == Coverage::Current;
+        let (server, reply) = hedger.call_any(servers, &request, timing, is_current).await?;
+        self.context.add_records(&reply.heads, server).await.ok()?;
+        let page = CoveredPage { coverage: reply.coverage, end: reply.end };
+        if let HeadQuery::Page { directory, after, .. } = request.query {
+            if page.end.is_some() && page.end <= after {
+                return None;
+            }
+            self.marks.record_page(directory, after, &page);
+        }
+        Some(page)
+    }
+}

@@ -1,0 +1,158 @@
+//! A laptop stores only the heads that it has used, and asks its servers before it reads one without a subscription.
+
+mod attachments;
+mod catch_up;
+mod coverage;
+mod lookups;
+mod polling;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::join_all;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+
+use self::coverage::CoverageMarks;
+use self::lookups::LookupClient;
+use self::polling::Poller;
+use crate::ReadError;
+use crate::context::Context;
+use crate::events::ChangeFeed;
+use crate::messages::{Change, HeadQuery, MAX_LOOKUP_LENGTH};
+use crate::policy::Read;
+use crate::source::{Coverage, CoveredPage, HeadSource};
+
+/// Time between a read's requests while no session changes.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct LaptopSource {
+    context: Arc<Context>,
+    feed: Arc<ChangeFeed>,
+    marks: Arc<CoverageMarks>,
+    poller: Arc<Poller>,
+    lookups: Arc<LookupClient>,
+    is_caught_up: AtomicBool,
+}
+
+impl LaptopSource {
+    pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>) -> Arc<Self> {
+        let marks = Arc::new(CoverageMarks::new(context.environment.clone()));
+        let poller = Poller::start(context.clone(), feed.clone(), marks.clone());
+        let lookups = LookupClient::new(context.clone(), poller.clone(), marks.clone());
+        let source = Arc::new(Self { context, feed, marks, poller, lookups, is_caught_up: AtomicBool::new(false) });
+        source.context.environment.spawn(source.clone().catch_up());
+        source
+    }
+
+    /// Returns the result of `ask_servers`, or else of `read_stored`, and tries again until the read's deadline.
+    /// An `offline` read tries once.
+    async fn retry_request<T, F: Future<Output = Option<T>>>(
+        &self,
+        read: Read,
+        ask_servers: impl Fn() -> F,
+        read_stored: impl Fn() -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let environment = &self.context.environment;
+        loop {
+            let session_change = self.poller.session_changes.listen();
+            let answer =
+                environment.run_with_timeout(environment.get_remaining_time(read.deadline), ask_servers()).await;
+            if let Some(result) = answer.ok().flatten().or_else(&read_stored) {
+                return Ok(result);
+            }
+            let remaining_time = environment.get_remaining_time(read.deadline);
+            if remaining_time.is_zero() || read.is_offline() {
+                return Err(self.describe_failure());
+            }
+            let _ = environment.run_with_timeout(remaining_time.min(RETRY_INTERVAL), session_change).await;
+        }
+    }
+
+    async fn query_heads(&self, query: HeadQuery, read: Read) -> Option<CoveredPage> {
+        let sync_timeout = read.is_latest().then(|| self.context.environment.get_remaining_time(read.deadline));
+        self.lookups.query_heads(query, sync_timeout).await.filter(|page| page.coverage.satisfies(read))
+    }
+
+    fn describe_failure(&self) -> ReadError {
+        let cause = match self.poller.attachments.lock().list_sessions().is_empty() {
+            true => "this laptop cannot reach a server",
+            false => "no server that has synced with a quorum answered this laptop",
+        };
+        match self.is_caught_up.load(Ordering::Acquire) {
+            true => ReadError::Unavailable(cause.to_owned()),
+            false => ReadError::CatchingUp(cause.to_owned()),
+        }
+    }
+}
+
+#[async_trait]
+impl HeadSource for LaptopSource {
+    async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError> {
+        let file_keys: Vec<FileKey> =
+            file_keys.iter().copied().filter(|&file_key| !self.lookups.is_subscribed(file_key)).collect();
+        if file_keys.is_empty() {
+            return Ok(());
+        }
+        // The replies take effect through the marks.
+        let ask_servers = || async {
+            join_all(file_keys.chunks(MAX_LOOKUP_LENGTH).map(|batch| self.lookups.look_up_files(batch))).await;
+            None
+        };
+        let read_marks = || file_keys.iter().all(|&file_key| self.get_coverage(file_key).satisfies(read)).then_some(());
+        self.retry_request(read, ask_servers, read_marks).await
+    }
+
+    async fn refresh_page(
+        &self,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        read: Read,
+    ) -> Result<CoveredPage, ReadError> {
+        let ask_servers = || self.query_heads(self.lookups.build_page_query(directory, after, limit), read);
+        let read_mark = || {
+            let coverage = self.marks.get_directory_coverage(directory);
+            (coverage.satisfies(read) && !read.is_latest()).then_some(CoveredPage { coverage, end: None })
+        };
+        self.retry_request(read, ask_servers, read_mark).await
+    }
+
+    async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {
+        let ask_servers = || self.query_heads(HeadQuery::DirectoryLogs(directory), read);
+        self.retry_request(read, ask_servers, || None).await.map(drop)
+    }
+
+    fn get_coverage(&self, file_key: FileKey) -> Coverage {
+        self.marks.get_file_coverage(file_key)
+    }
+
+    fn record_quorum_access(&self, file_key: FileKey) {
+        self.marks.record_file(file_key, Coverage::Current);
+    }
+
+    /// A laptop's heads also advance when it looks up an old version, so its events come from its servers instead.
+    fn handle_change(&self, _: FileKey, _: &Change) {}
+
+    async fn wait_for_feed(&self, deadline: MonotonicTime) -> Result<(), ReadError> {
+        let is_watching = || self.poller.attachments.lock().is_watching(&self.feed.list_watched_trees());
+        if !is_watching() {
+            self.poller.announce_trees();
+        }
+        let has_feed = self.context.wait_for_condition(&self.poller.session_changes, deadline, is_watching).await;
+        has_feed.then_some(()).ok_or_else(|| self.describe_failure())
+    }
+
+    fn list_unsynced_shards(&self) -> Vec<ShardId> {
+        if self.is_caught_up.load(Ordering::Acquire) {
+            return Vec::new();
+        }
+        let attachments = self.poller.attachments.lock();
+        let fewest_shards = attachments.iterate_unsynced_shards().min_by_key(|shards| shards.len());
+        fewest_shards
+            .filter(|shards| !shards.is_empty())
+            .map_or_else(|| self.context.list_shards(), <[ShardId]>::to_vec)
+    }
+}

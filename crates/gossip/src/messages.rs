@@ -1,0 +1,202 @@
+//! Every message of this crate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::codec::encode;
+use meshdrive_core::environment::{Method, Priority, Request};
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, ShardId, Slot, Version};
+use meshdrive_heads::{Fingerprint, MAX_BATCH_BYTES};
+use serde::{Deserialize, Serialize};
+
+use crate::source::Coverage;
+
+/// Most files in one [`LookUpFiles`].
+pub(crate) const MAX_LOOKUP_LENGTH: usize = 64;
+/// Most heads in one page of a directory.
+pub(crate) const MAX_PAGE_LENGTH: usize = 1024;
+/// Most trees that one peer watches.
+pub(crate) const MAX_WATCHED_TREES: usize = 4096;
+/// How long a server holds a [`Poll`] that has nothing to report. With the laptop's timeout, it bounds the delay that
+/// a lost push causes.
+pub(crate) const POLL_HOLD_TIME: Duration = Duration::from_secs(3);
+/// How long a laptop relies on a subscription. Its servers keep it twice as long.
+pub(crate) const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The room for records in one message. The record that uses it up is still included, so a message is never empty.
+pub(crate) struct ByteBudget(usize);
+
+impl ByteBudget {
+    pub fn new() -> Self {
+        Self(MAX_BATCH_BYTES)
+    }
+
+    /// Returns whether the message may include `record`, and counts it.
+    pub fn admit_record(&mut self, record: &CertifiedRecord) -> bool {
+        let has_room = self.0 > 0;
+        self.0 = self.0.saturating_sub(encode(record).len());
+        has_room
+    }
+}
+
+/// The boot ID of each live server.
+pub(crate) type LiveServers = BTreeMap<PeerId, BootId>;
+
+/// Tells a server that the sender is live.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub boot_id: BootId,
+    /// Digest of the contacts in the receiver's last reply.
+    pub contacts_digest: [u8; 8],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeartbeatReply {
+    pub boot_id: BootId,
+    /// The servers that the receiver has recently heard from directly, unless they match the digest.
+    pub contacts: Option<LiveServers>,
+}
+
+impl Request for Heartbeat {
+    const METHOD: Method = Method(400);
+    type Reply = HeartbeatReply;
+}
+
+/// The servers to which the receiver of an [`Announce`] passes it on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Forwarding {
+    None,
+    OwnSite,
+    AllSites,
+}
+
+/// Pushes newly certified records to a server. A reply means that they were passed on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Announce {
+    pub records: Vec<Arc<CertifiedRecord>>,
+    pub forwarding: Forwarding,
+}
+
+impl Request for Announce {
+    const METHOD: Method = Method(401);
+    type Reply = ();
+}
+
+/// Starts an anti-entropy round with the fingerprint of all the sender's heads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CompareShards(pub Fingerprint);
+
+impl Request for CompareShards {
+    const METHOD: Method = Method(402);
+    /// The digest of each shard, or nothing if all heads are equal.
+    type Reply = Vec<[u8; 8]>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
+/// Identifies a server's subscriptions and queue for one laptop. It changes whenever the server loses or drops them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SessionId(pub u64);
+
+/// Asks for the heads that are newer than the given slots, and subscribes to the next change of each file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LookUpFiles {
+    pub boot_id: BootId,
+    pub known_slots: Vec<(FileKey, Slot)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FilesReply {
+    /// For each file, what the server's knowledge is worth to this laptop.
+    pub coverages: Vec<Coverage>,
+    pub newer_heads: Vec<Arc<CertifiedRecord>>,
+    /// The session that holds the subscriptions, if the server took them.
+    pub subscribed_in: Option<SessionId>,
+}
+
+impl Request for LookUpFiles {
+    const METHOD: Method = Method(403);
+    type Reply = FilesReply;
+}
+
+/// A set of heads whose file keys the laptop does not know.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum HeadQuery {
+    /// The first `limit` heads of `directory` after `after`, except those at `known_slots`.
+    Page { directory: DirectoryId, after: Option<NameHash>, limit: usize, known_slots: BTreeMap<NameHash, Slot> },
+    /// The heads whose entries have this directory ID.
+    DirectoryLogs(DirectoryId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryHeads {
+    pub boot_id: BootId,
+    pub query: HeadQuery,
+    /// Whether the server must run a quorum sync first.
+    pub is_latest: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryReply {
+    pub coverage: Coverage,
+    pub heads: Vec<Arc<CertifiedRecord>>,
+    /// The last name hash that the reply covers, unless it reaches the end of the directory.
+    pub end: Option<NameHash>,
+}
+
+impl Request for QueryHeads {
+    const METHOD: Method = Method(404);
+    type Reply = QueryReply;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
+/// A new head of a file.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub head: Arc<CertifiedRecord>,
+    /// The newest version that the server knew before.
+    pub previous_version: Version,
+}
+
+/// What a laptop has received in a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SessionCursor {
+    pub session_id: SessionId,
+    pub change_count: u64,
+    pub liveness_revision: u64,
+    pub unsynced_shard_count: usize,
+}
+
+/// A laptop's long poll. The server replies when it has something beyond `cursor`, or after [`POLL_HOLD_TIME`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Poll {
+    pub boot_id: BootId,
+    /// Rises with each poll, so that a delayed one does not replace `watched_trees`.
+    pub sequence: u64,
+    pub cursor: Option<SessionCursor>,
+    pub watched_trees: BTreeSet<DirectoryId>,
+    pub may_hold: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollReply {
+    pub cursor: SessionCursor,
+    /// Each change, and whether it is in a watched tree. If not, it ends a file's subscription.
+    pub changes: Vec<(Change, bool)>,
+    /// The server's view, unless the laptop has it.
+    pub live_servers: Option<LiveServers>,
+    /// The shards without a quorum sync that began after the laptop started.
+    pub unsynced_shards: Vec<ShardId>,
+}
+
+impl Request for Poll {
+    const METHOD: Method = Method(405);
+    type Reply = PollReply;
+}

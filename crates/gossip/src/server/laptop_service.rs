@@ -1,0 +1,220 @@
+//! Answers laptops' lookups, queries and polls.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use event_listener::EventListener;
+use futures::future::select_all;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::record::LogId;
+use parking_lot::Mutex;
+
+use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
+use super::session::{SESSION_TIMEOUT, Session};
+use crate::context::Context;
+use crate::gate::iterate_other_parts;
+use crate::messages::{
+    ByteBudget, Change, FilesReply, HeadQuery, LookUpFiles, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH, POLL_HOLD_TIME, Poll,
+    PollReply, QueryHeads, QueryReply, SessionCursor, SessionId,
+};
+use crate::source::Coverage;
+
+#[derive(Default)]
+struct State {
+    /// Each laptop's boot ID, with the first round that began after that start. It outlives the session, so a laptop
+    /// that wakes at a partitioned site can still read.
+    required_rounds: BTreeMap<PeerId, (BootId, Round)>,
+    sessions: BTreeMap<PeerId, Session>,
+}
+
+pub(super) struct LaptopService {
+    context: Arc<Context>,
+    sync: Arc<QuorumSync>,
+    state: Mutex<State>,
+}
+
+impl LaptopService {
+    pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>) -> Arc<Self> {
+        let service = Arc::new(Self { context, sync, state: Mutex::default() });
+        let environment = &service.context.environment;
+        environment.serve(&service, |service, laptop, request| async move { service.look_up_files(laptop, request) });
+        environment.serve(&service, Self::query_heads);
+        environment.serve(&service, Self::hold_poll);
+        environment.spawn(service.clone().expire_sessions());
+        service
+    }
+
+    /// Calls `access` with the session of `laptop`, which it creates if needed, and the round that the laptop needs.
+    fn access_session<T>(&self, laptop: PeerId, boot_id: BootId, access: impl FnOnce(&mut Session, Round) -> T) -> T {
+        let environment = &self.context.environment;
+        let mut state = self.state.lock();
+        let required_round = match state.required_rounds.get(&laptop) {
+            Some(&(known_boot_id, round)) if known_boot_id == boot_id => round,
+            _ => {
+                let round = self.sync.request_round();
+                state.required_rounds.insert(laptop, (boot_id, round));
+                state.sessions.remove(&laptop);
+                round
+            }
+        };
+        let session = state.sessions.entry(laptop).or_insert_with(|| Session::new(SessionId(environment.draw_u64())));
+        session.last_request_time = environment.get_time();
+        access(session, required_round)
+    }
+
+    async fn expire_sessions(self: Arc<Self>) {
+        loop {
+            self.context.environment.sleep(SESSION_TIMEOUT / 2).await;
+            let now = self.context.environment.get_time();
+            self.state.lock().sessions.retain(|_, session| {
+                session.expire_subscriptions(now);
+                session.last_request_time + SESSION_TIMEOUT > now
+            });
+        }
+    }
+
+    /// Queues `change` for each laptop that subscribes to the file or watches a tree that holds it.
+    pub fn push_change(&self, file_key: FileKey, change: &Change) {
+        let ancestors = LazyCell::new(|| self.collect_ancestors(file_key, change));
+        let shard = self.context.get_shard(file_key.directory);
+        let State { required_rounds, sessions } = &mut *self.state.lock();
+        sessions.retain(|laptop, session| {
+            // Before the sync, a change may be old news: this server's disk may have been empty.
+            let is_watched = !session.watched_trees.is_empty()
+                && self.sync.get_coverage(shard, required_rounds[laptop].1) == Coverage::Current
+                && (session.watched_trees.contains(&DirectoryId::ROOT)
+                    || ancestors.as_ref().is_none_or(|ancestors| !ancestors.is_disjoint(&session.watched_trees)));
+            session.push_change(file_key, change, is_watched)
+        });
+    }
+
+    /// Returns the directories above the file and above the other parts of its transaction, or `None` if the record
+    /// of one has not arrived yet.
+    fn collect_ancestors(&self, file_key: FileKey, change: &Change) -> Option<BTreeSet<DirectoryId>> {
+        let other_parts = change.head.entry.iter().flat_map(iterate_other_parts);
+        let mut unvisited: Vec<FileKey> = other_parts.map(|(part_key, _)| part_key).chain([file_key]).collect();
+        let mut ancestors = BTreeSet::from([DirectoryId::ROOT, DirectoryId::INTERNAL]);
+        while let Some(FileKey { directory, .. }) = unvisited.pop() {
+            if ancestors.insert(directory) {
+                unvisited
+                    .extend(Some(self.context.heads.find_directory_logs(directory)).filter(|logs| !logs.is_empty())?);
+            }
+        }
+        Some(ancestors)
+    }
+
+    fn look_up_files(&self, laptop: PeerId, request: LookUpFiles) -> FilesReply {
+        let Context { environment, heads, .. } = &*self.context;
+        let LookUpFiles { boot_id, known_slots: mut slots } = request;
+        slots.truncate(MAX_LOOKUP_LENGTH);
+        // A change waits for the session's lock, so it is either in the reply or pushed.
+        self.access_session(laptop, boot_id, |session, required_round| {
+            let (mut coverages, mut newer_heads) = (Vec::new(), Vec::new());
+            let (file_count, mut budget) = (slots.len(), ByteBudget::new());
+            for (file_key, slot) in &mut slots {
+                let coverage = self.sync.get_coverage(self.context.get_shard(file_key.directory), required_round);
+                if let Some(head) = heads.get_head(LogId::File(*file_key)).filter(|head| head.slot > *slot) {
+                    if !budget.admit_record(&head) {
+                        coverages.resize(file_count, Coverage::Unknown);
+                        return FilesReply { coverages, newer_heads, subscribed_in: None };
+                    }
+                    *slot = head.slot;
+                    newer_heads.push(head);
+                }
+                coverages.push(coverage);
+            }
+            let subscribed_in = session.add_subscriptions(&slots, environment.get_time()).then_some(session.id);
+            FilesReply { coverages, newer_heads, subscribed_in }
+        })
+    }
+
+    async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> QueryReply {
+        let Context { heads, consensus, .. } = &*self.context;
+        let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
+        let shards = match request.query {
+            HeadQuery::Page { directory, .. } => vec![self.context.get_shard(directory)],
+            HeadQuery::DirectoryLogs(_) => self.context.list_shards(),
+        };
+        let coverage = if !request.is_latest {
+            self.sync.get_joint_coverage(&shards, required_round)
+        } else if consensus.sync_shards(&shards, SYNC_TIMEOUT).await.len() == shards.len() {
+            Coverage::Current
+        } else {
+            Coverage::Unknown
+        };
+        let (heads, end) = match request.query {
+            HeadQuery::Page { directory, after, limit, known_slots } => {
+                self.read_page(directory, after, limit.clamp(1, MAX_PAGE_LENGTH), &known_slots)
+            }
+            HeadQuery::DirectoryLogs(directory) => {
+                let logs = heads.find_directory_logs(directory).into_iter().map(LogId::File);
+                (logs.filter_map(|log| heads.get_head(log)).collect(), None)
+            }
+        };
+        QueryReply { coverage, heads, end }
+    }
+
+    /// Returns the heads of one page that are newer than `known_slots`, and the end of the page.
+    fn read_page(
+        &self,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        known_slots: &BTreeMap<NameHash, Slot>,
+    ) -> (Vec<Arc<CertifiedRecord>>, Option<NameHash>) {
+        let get_name_hash = |head: &Arc<CertifiedRecord>| head.get_file_key().map(|file_key| file_key.name_hash);
+        let page = self.context.heads.list_directory(directory, after, limit);
+        let is_newer = |head: &&Arc<CertifiedRecord>| {
+            get_name_hash(head).and_then(|name_hash| known_slots.get(&name_hash)) < Some(&head.slot)
+        };
+        let newer_logs: Vec<LogId> = page.iter().filter(is_newer).map(|head| head.log).collect();
+        let batch: Vec<_> =
+            self.context.heads.get_head_batch(newer_logs.iter().copied()).into_iter().flatten().collect();
+        let last_head = if batch.len() < newer_logs.len() { batch.last() } else { page.get(limit - 1) };
+        let end = last_head.and_then(get_name_hash);
+        (batch, end)
+    }
+
+    async fn hold_poll(self: Arc<Self>, laptop: PeerId, poll: Poll) -> PollReply {
+        let Context { environment, liveness, .. } = &*self.context;
+        let deadline = environment.get_time() + POLL_HOLD_TIME;
+        let read_session = |session: &Session, round| -> (PollReply, [EventListener; 3]) {
+            let listeners = [&session.updates, &liveness.view_changes, &self.sync.progress].map(|event| event.listen());
+            (self.build_reply(session, round, poll.cursor), listeners)
+        };
+        let (required_round, (mut reply, mut listeners)) =
+            self.access_session(laptop, poll.boot_id, |session, round| {
+                session.apply_poll(&poll);
+                (round, read_session(session, round))
+            });
+        while poll.may_hold && Some(reply.cursor) == poll.cursor {
+            let timeout = environment.get_remaining_time(deadline);
+            if environment.run_with_timeout(timeout, select_all(listeners)).await.is_err() {
+                break;
+            }
+            let state = self.state.lock();
+            let is_polled =
+                |session: &&Session| session.id == reply.cursor.session_id && session.poll_sequence == poll.sequence;
+            let Some(session) = state.sessions.get(&laptop).filter(is_polled) else { break };
+            (reply, listeners) = read_session(session, required_round);
+        }
+        reply
+    }
+
+    fn build_reply(&self, session: &Session, required_round: Round, known_cursor: Option<SessionCursor>) -> PollReply {
+        let (changes, change_count) = session.read_changes();
+        let unsynced_shards = self.sync.list_unsynced_shards(required_round);
+        let liveness_revision = self.context.liveness.get_view_revision();
+        let has_view = known_cursor
+            .is_some_and(|cursor| (cursor.session_id, cursor.liveness_revision) == (session.id, liveness_revision));
+        let unsynced_shard_count = unsynced_shards.len();
+        PollReply {
+            cursor: SessionCursor { session_id: session.id, change_count, liveness_revision, unsynced_shard_count },
+            changes,
+            live_servers: (!has_view).then(|| self.context.liveness.get_view()),
+            unsynced_shards,
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! A server holds every head, and serves laptops from them.
+
+mod anti_entropy;
+mod laptop_service;
+mod quorum_sync;
+mod session;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+
+use self::laptop_service::LaptopService;
+use self::quorum_sync::{FIRST_ROUND, QuorumSync};
+use crate::ReadError;
+use crate::context::Context;
+use crate::events::ChangeFeed;
+use crate::messages::Change;
+use crate::policy::Read;
+use crate::source::{Coverage, CoveredPage, HeadSource};
+
+/// A server's heads are fit to read once their shard has had a quorum sync.
+pub(crate) struct ServerSource {
+    context: Arc<Context>,
+    feed: Arc<ChangeFeed>,
+    sync: Arc<QuorumSync>,
+    laptop_service: Arc<LaptopService>,
+}
+
+impl ServerSource {
+    pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>) -> Arc<Self> {
+        let sync = QuorumSync::start(context.clone());
+        let laptop_service = LaptopService::start(context.clone(), sync.clone());
+        anti_entropy::start_anti_entropy(&context);
+        Arc::new(Self { context, feed, sync, laptop_service })
+    }
+
+    /// Waits until the coverage of `shards` satisfies `read`.
+    async fn wait_for_shards(&self, shards: &[ShardId], read: Read) -> Result<Coverage, ReadError> {
+        let get_coverage = || self.sync.get_joint_coverage(shards, FIRST_ROUND);
+        if !read.is_offline() {
+            self.context
+                .wait_for_condition(&self.sync.progress, read.deadline, || get_coverage().satisfies(read))
+                .await;
+        }
+        Some(get_coverage()).filter(|coverage| coverage.satisfies(read)).ok_or_else(|| self.describe_catch_up())
+    }
+
+    async fn refresh_shards(&self, shards: &[ShardId], read: Read) -> Result<Coverage, ReadError> {
+        if !read.is_latest() {
+            return self.wait_for_shards(shards, read).await;
+        }
+        let timeout = self.context.environment.get_remaining_time(read.deadline);
+        let synced_shards = self.context.consensus.sync_shards(shards, timeout).await;
+        match shards.iter().find(|shard| !synced_shards.contains(shard)) {
+            Some(shard) => Err(ReadError::Unavailable(format!("no quorum of shard {shard} answered"))),
+            None => Ok(Coverage::Current),
+        }
+    }
+
+    fn describe_catch_up(&self) -> ReadError {
+        let shard_count = self.list_unsynced_shards().len();
+        ReadError::CatchingUp(format!("this server has not synced {shard_count} shards with a quorum since it started"))
+    }
+}
+
+#[async_trait]
+impl HeadSource for ServerSource {
+    async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError> {
+        let shards: Vec<ShardId> =
+            file_keys.iter().map(|file_key| self.context.get_shard(file_key.directory)).collect();
+        self.wait_for_shards(&shards, read).await.map(drop)
+    }
+
+    async fn refresh_page(
+        &self,
+        directory: DirectoryId,
+        _: Option<NameHash>,
+        _: usize,
+        read: Read,
+    ) -> Result<CoveredPage, ReadError> {
+        let coverage = self.refresh_shards(&[self.context.get_shard(directory)], read).await?;
+        Ok(CoveredPage { coverage, end: None })
+    }
+
+    async fn refresh_directory_logs(&self, _: DirectoryId, read: Read) -> Result<(), ReadError> {
+        self.refresh_shards(&self.context.list_shards(), read).await.map(drop)
+    }
+
+    fn get_coverage(&self, file_key: FileKey) -> Coverage {
+        self.sync.get_coverage(self.context.get_shard(file_key.directory), FIRST_ROUND)
+    }
+
+    /// A server tracks coverage by shard only.
+    fn record_quorum_access(&self, _: FileKey) {}
+
+    fn handle_change(&self, file_key: FileKey, change: &Change) {
+        self.laptop_service.push_change(file_key, change);
+        self.feed.push_change(change);
+    }
+
+    async fn wait_for_feed(&self, deadline: MonotonicTime) -> Result<(), ReadError> {
+        let is_synced = || self.list_unsynced_shards().is_empty();
+        let has_synced = self.context.wait_for_condition(&self.sync.progress, deadline, is_synced).await;
+        has_synced.then_some(()).ok_or_else(|| self.describe_catch_up())
+    }
+
+    fn list_unsynced_shards(&self) -> Vec<ShardId> {
+        self.sync.list_unsynced_shards(FIRST_ROUND)
+    }
+}

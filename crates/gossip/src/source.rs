@@ -1,0 +1,67 @@
+//! The one difference between a server's reads and a laptop's: how the local heads become fit to read.
+
+use async_trait::async_trait;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::ReadError;
+use crate::messages::Change;
+use crate::policy::Read;
+
+/// What a local head, or its absence, proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Coverage {
+    /// Nothing: a file without a head may exist.
+    Unknown,
+    /// It was right at some time. The disk may be old, so this peer may have shown something newer.
+    Stale,
+    /// It includes every record certified before this peer started, so it is not backward.
+    Current,
+}
+
+impl Coverage {
+    pub fn satisfies(self, read: Read) -> bool {
+        self >= if read.is_offline() { Self::Stale } else { Self::Current }
+    }
+}
+
+/// The part of a directory whose local heads may be listed.
+pub(crate) struct CoveredPage {
+    pub coverage: Coverage,
+    /// The last covered name hash, or `None` for the end of the directory.
+    pub end: Option<NameHash>,
+}
+
+/// Brings the local heads up to date. A coverage speaks of heads that are read after it was obtained.
+#[async_trait]
+pub(crate) trait HeadSource: Send + Sync {
+    /// Updates the heads of `file_keys` and makes sure that their next changes arrive. It fails if the coverage of
+    /// one does not satisfy `read`. It asks no quorum, even if `read` is `latest`.
+    async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError>;
+
+    /// Updates at most `limit` heads of `directory` that follow `after`.
+    async fn refresh_page(
+        &self,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        read: Read,
+    ) -> Result<CoveredPage, ReadError>;
+
+    /// Updates the heads whose entries have the ID `directory`.
+    async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError>;
+
+    fn get_coverage(&self, file_key: FileKey) -> Coverage;
+
+    /// Records that this peer has just read or written `file_key` at a quorum.
+    fn record_quorum_access(&self, file_key: FileKey);
+
+    /// Receives each change of a local head, under the shard's lock.
+    fn handle_change(&self, file_key: FileKey, change: &Change);
+
+    /// Waits until every later change in the watched trees will reach the [`crate::events::ChangeFeed`].
+    async fn wait_for_feed(&self, deadline: MonotonicTime) -> Result<(), ReadError>;
+
+    fn list_unsynced_shards(&self) -> Vec<ShardId>;
+}

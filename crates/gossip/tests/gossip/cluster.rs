@@ -1,0 +1,241 @@
+//! A simulated drive in which the test decides which content is available.
+
+use std::collections::BTreeSet;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::content::{Availability, Content};
+use meshdrive_core::environment::{Environment, Method};
+use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, PeerId, Version};
+use meshdrive_core::roster::{LinkClass, PeerKind};
+use meshdrive_core::signing::Signer;
+use meshdrive_drive::Consistency;
+use meshdrive_gossip::{Catalog, Exposure, ListedEntry, ReadError, ReadPolicy, ServerLiveness};
+use meshdrive_heads::HeadStore;
+use meshdrive_lease::Consensus;
+use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
+use meshdrive_roster::{Genesis, RosterStore};
+use meshdrive_simenv::{FakeSigner, Message, Simulation, Verdict};
+use parking_lot::Mutex;
+
+use crate::writer::derive_root_id;
+
+pub const WAN_LATENCY: Duration = Duration::from_millis(30);
+const LAN_LATENCY: Duration = Duration::from_micros(200);
+pub const SECOND: Duration = Duration::from_secs(1);
+/// The time within which a connected peer must see a saved version.
+pub const VISIBILITY_LIMIT: Duration = Duration::from_secs(5);
+
+pub const LOCAL: ReadPolicy = ReadPolicy {
+    consistency: Consistency::Local,
+    min_version: 0,
+    exposure: Exposure::Newest,
+    timeout: VISIBILITY_LIMIT,
+};
+pub const LATEST: ReadPolicy = ReadPolicy { consistency: Consistency::Latest, ..LOCAL };
+pub const OFFLINE: ReadPolicy = ReadPolicy { consistency: Consistency::Offline, ..LOCAL };
+
+pub const ANNOUNCE: Method = Method(401);
+pub const COMPARE_SHARDS: Method = Method(402);
+pub const LOOK_UP_FILES: Method = Method(403);
+pub const POLL: Method = Method(405);
+
+pub const SITE_COUNT: u32 = 6;
+/// The last site has a slow link, so it has no acceptors.
+pub const SLOW_SITE: u32 = SITE_COUNT - 1;
+pub const SERVERS_PER_SITE: u32 = 3;
+/// Each site has its servers, then one laptop.
+const PEERS_PER_SITE: u32 = SERVERS_PER_SITE + 1;
+
+pub fn get_server(site: u32, index: u32) -> PeerId {
+    PeerId(site * PEERS_PER_SITE + index)
+}
+
+pub fn get_laptop(site: u32) -> PeerId {
+    get_server(site, SERVERS_PER_SITE)
+}
+
+pub fn get_site(peer: PeerId) -> u32 {
+    peer.0 / PEERS_PER_SITE
+}
+
+pub fn iterate_peers() -> impl Iterator<Item = PeerId> {
+    (0..SITE_COUNT * PEERS_PER_SITE).map(PeerId)
+}
+
+/// Returns a server and a laptop that vote on nothing.
+pub fn list_readers() -> [PeerId; 2] {
+    [get_server(SLOW_SITE, 0), get_laptop(SLOW_SITE)]
+}
+
+#[derive(Default)]
+struct ScriptedAvailability(Mutex<BTreeSet<ObjectId>>);
+
+#[async_trait]
+impl Availability for ScriptedAvailability {
+    async fn check_contents(&self, contents: &[(FileKey, Content)], _: Duration) -> Vec<bool> {
+        contents.iter().map(|(_, content)| !self.0.lock().contains(&content.root.id)).collect()
+    }
+}
+
+pub struct Peer {
+    pub environment: Environment,
+    pub heads: Arc<HeadStore>,
+    pub consensus: Arc<Consensus>,
+    pub liveness: Arc<ServerLiveness>,
+    pub catalog: Arc<Catalog>,
+}
+
+pub struct Cluster {
+    simulation: Simulation,
+    genesis: Genesis,
+    availability: Arc<ScriptedAvailability>,
+    peers: Vec<Peer>,
+}
+
+impl Deref for Cluster {
+    type Target = Simulation;
+
+    fn deref(&self) -> &Simulation {
+        &self.simulation
+    }
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let get_kind = |peer| if peer == get_laptop(get_site(peer)) { PeerKind::Laptop } else { PeerKind::Server };
+        Self::start_with_layout(&iterate_peers().map(|peer| (get_site(peer), get_kind(peer))).collect::<Vec<_>>())
+    }
+
+    /// Starts one peer for each site and kind, and waits until all have caught up.
+    pub fn start_with_layout(layout: &[(u32, PeerKind)]) -> Self {
+        let peers: Vec<_> = (0..).map(PeerId).zip(layout.iter().copied()).collect();
+        let keys =
+            peers.iter().map(|&(peer, (site, kind))| (site as u16, kind, FakeSigner::new(peer).get_public_key()));
+        let mut spec = create_test_spec(&keys.collect::<Vec<_>>(), 4);
+        let simulation = Simulation::new(1);
+        simulation.set_default_latency(WAN_LATENCY);
+        for &(peer, (site, _)) in &peers {
+            if site == SLOW_SITE {
+                spec.peers[peer.0 as usize].site.link = LinkClass::Starlink;
+            }
+            for (neighbour, _) in peers.iter().filter(|(other, (other_site, _))| *other != peer && *other_site == site)
+            {
+                simulation.set_latency(peer, *neighbour, LAN_LATENCY);
+            }
+        }
+        let mut cluster =
+            Self { simulation, genesis: create_test_genesis(&spec), availability: Arc::default(), peers: Vec::new() };
+        cluster.peers = peers.iter().map(|&(peer, _)| cluster.assemble_peer(peer)).collect();
+        peers.iter().for_each(|&(peer, _)| cluster.wait_until_ready(peer));
+        cluster.run_for(SECOND * 6);
+        cluster
+    }
+
+    fn assemble_peer(&self, peer: PeerId) -> Peer {
+        let environment = self.start_peer(peer);
+        let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(peer)).unwrap();
+        let heads = HeadStore::start(environment.clone(), roster.clone());
+        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone());
+        let liveness = ServerLiveness::start(environment.clone(), roster.clone());
+        let availability = self.availability.clone();
+        let catalog = Catalog::start(
+            environment.clone(),
+            roster,
+            heads.clone(),
+            consensus.clone(),
+            liveness.clone(),
+            availability,
+        );
+        Peer { environment, heads, consensus, liveness, catalog }
+    }
+
+    pub fn get_peer(&self, peer: PeerId) -> &Peer {
+        &self.peers[peer.0 as usize]
+    }
+
+    pub fn restart_peer(&mut self, peer: PeerId) {
+        self.peers[peer.0 as usize] = self.assemble_peer(peer);
+    }
+
+    pub fn wait_until_ready(&self, peer: PeerId) {
+        let is_ready = || self.get_peer(peer).catalog.list_unsynced_shards().is_empty();
+        assert!(self.run_until(SECOND * 10, is_ready), "peer {peer} did not catch up");
+    }
+
+    pub fn isolate_site(&self, site: u32) {
+        let (inside, outside): (Vec<_>, Vec<_>) = iterate_peers().partition(|&peer| get_site(peer) == site);
+        self.partition_network(&inside, &outside);
+    }
+
+    pub fn set_available(&self, file_key: FileKey, version: Version, is_available: bool) {
+        let (mut unavailable_roots, root_id) = (self.availability.0.lock(), derive_root_id(file_key, version));
+        if is_available {
+            unavailable_roots.remove(&root_id)
+        } else {
+            unavailable_roots.insert(root_id)
+        };
+    }
+
+    pub fn drop_messages(&self, is_dropped: impl Fn(&Message) -> bool + Send + 'static) {
+        self.set_message_filter(move |message| if is_dropped(message) { Verdict::Drop } else { Verdict::Deliver });
+    }
+
+    /// Stops pushes and anti-entropy between servers.
+    pub fn drop_gossip(&self) {
+        self.drop_messages(|message| [ANNOUNCE, COMPARE_SHARDS].contains(&message.method));
+    }
+
+    /// Returns the messages that are sent during `action`.
+    pub fn record_messages(&self, action: impl FnOnce()) -> Vec<Message> {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.set_message_filter(move |message| {
+            sender.send(message.clone()).unwrap();
+            Verdict::Deliver
+        });
+        action();
+        self.clear_message_filter();
+        receiver.try_iter().collect()
+    }
+
+    pub fn read_version(&self, peer: PeerId, file_key: FileKey, policy: ReadPolicy) -> Result<Version, ReadError> {
+        let entry = self.block_on(self.get_peer(peer).catalog.get_entry(file_key, policy))?;
+        Ok(entry.map_or(0, |entry| entry.version))
+    }
+
+    /// Waits at most [`VISIBILITY_LIMIT`] until `peer` shows `version`.
+    pub fn wait_for_version(&self, peer: PeerId, file_key: FileKey, version: Version) {
+        assert_eq!(
+            self.read_version(peer, file_key, ReadPolicy { min_version: version, ..LOCAL }),
+            Ok(version),
+            "peer {peer}"
+        );
+    }
+
+    pub fn list_entries(
+        &self,
+        peer: PeerId,
+        directory: DirectoryId,
+        policy: ReadPolicy,
+    ) -> Result<Vec<ListedEntry>, ReadError> {
+        const PAGE_LENGTH: usize = 16;
+        let (mut entries, mut after) = (Vec::new(), None);
+        loop {
+            let page =
+                self.block_on(self.get_peer(peer).catalog.list_directory(directory, after, PAGE_LENGTH, policy))?;
+            entries.extend(page.entries);
+            after = page.next;
+            if after.is_none() {
+                return Ok(entries);
+            }
+        }
+    }
+}
+
+#[test]
+fn stopped_cluster_leaks_no_service() {
+    let world = Cluster::start().get_world();
+    assert!(world.is_last_reference());
+}

@@ -1,0 +1,110 @@
+//! Streams of exposed versions.
+
+use futures::stream::{BoxStream, Fuse};
+use futures::{FutureExt, StreamExt};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, Version};
+use meshdrive_gossip::Exposure;
+
+use crate::cluster::*;
+use crate::transactions::prepare_pair;
+use crate::writer::{create_key, create_root_key};
+
+pub struct Watcher(Fuse<BoxStream<'static, (FileKey, Entry)>>);
+
+impl Watcher {
+    pub fn start(cluster: &Cluster, peer: PeerId, tree: DirectoryId) -> Self {
+        Self(
+            cluster.block_on(cluster.get_peer(peer).catalog.watch_tree(tree, Exposure::Newest, SECOND)).unwrap().fuse(),
+        )
+    }
+
+    /// Returns the events of the next [`VISIBILITY_LIMIT`].
+    fn collect_events(&mut self, cluster: &Cluster) -> Vec<(FileKey, Version)> {
+        cluster.run_for(VISIBILITY_LIMIT);
+        std::iter::from_fn(|| self.0.next().now_or_never()?)
+            .map(|(file_key, entry)| (file_key, entry.version))
+            .collect()
+    }
+}
+
+#[test]
+fn stream_has_only_new_versions_below_its_tree() {
+    for reader in list_readers() {
+        let cluster = Cluster::start();
+        let tree = cluster.create_directory(create_root_key("tree"));
+        let (file_key, child_key) = (create_key(tree, "file"), create_key(tree, "child"));
+        cluster.wait_for_version(reader, file_key, cluster.write_file(file_key));
+        while cluster.write_file(file_key) < 4 {}
+        cluster.run_for(SECOND);
+        let mut watcher = Watcher::start(&cluster, reader, tree);
+        cluster.write_file(create_root_key("outside"));
+        cluster.write_file(file_key);
+        // The file is saved before its parent, and waits for it.
+        let nested_key = create_key(DirectoryId::derive(child_key, 1), "nested");
+        cluster.write_file(nested_key);
+        assert_eq!(watcher.collect_events(&cluster), [(file_key, 5)]);
+        cluster.create_directory(child_key);
+        assert_eq!(watcher.collect_events(&cluster), [(child_key, 1), (nested_key, 1)]);
+    }
+}
+
+#[test]
+fn versions_missed_during_a_partition_arrive_in_order() {
+    for reader in list_readers() {
+        let (cluster, file_key) = (Cluster::start(), create_root_key("file"));
+        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        cluster.isolate_site(SLOW_SITE);
+        let expected: Vec<_> = (0..5).map(|_| (file_key, cluster.write_file(file_key))).collect();
+        cluster.heal_network();
+        assert_eq!(watcher.collect_events(&cluster), expected);
+    }
+}
+
+#[test]
+fn blocked_transaction_delays_only_its_own_parts() {
+    for reader in list_readers() {
+        let ((cluster, pair), other_key) = (prepare_pair(reader), create_root_key("other"));
+        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        cluster.set_available(pair.secondary.0, 2, false);
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.write_file(other_key);
+        assert_eq!(watcher.collect_events(&cluster), [(other_key, 1)]);
+        cluster.set_available(pair.secondary.0, 2, true);
+        let events = watcher.collect_events(&cluster);
+        assert!(events == [pair.primary, pair.secondary] || events == [pair.secondary, pair.primary], "{events:?}");
+    }
+}
+
+#[test]
+fn stream_continues_while_each_server_is_wiped_and_the_laptop_pauses() {
+    let (mut cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(3));
+    cluster.write_file(create_root_key("older"));
+    cluster.run_for(SECOND);
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    for server in (0..SERVERS_PER_SITE).map(|index| get_server(3, index)) {
+        cluster.wipe_disk(server);
+        cluster.write_file(file_key);
+        cluster.restart_peer(server);
+        cluster.run_for(SECOND * 15);
+    }
+    cluster.pause_peer(laptop);
+    while cluster.write_file(file_key) < 6 {}
+    cluster.run_for(SECOND * 20);
+    cluster.resume_peer(laptop);
+    assert_eq!(watcher.collect_events(&cluster), (1..=6).map(|version| (file_key, version)).collect::<Vec<_>>());
+    assert!(!watcher.0.is_done());
+}
+
+#[test]
+fn stream_ends_when_the_laptop_has_lost_every_session() {
+    let (cluster, laptop) = (Cluster::start(), get_laptop(3));
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    cluster.suspend_peer(laptop);
+    cluster.run_for(SECOND * 120);
+    cluster.write_file(create_root_key("file"));
+    cluster.resume_peer(laptop);
+    assert_eq!(watcher.collect_events(&cluster), []);
+    assert!(watcher.0.is_done());
+}

@@ -1,0 +1,66 @@
+//! Corrupted copies of real messages neither stop a peer nor change what it shows.
+
+use std::collections::BTreeMap;
+
+use meshdrive_core::environment::{Method, Priority};
+use meshdrive_core::ids::DirectoryId;
+use meshdrive_simenv::Message;
+
+use crate::cluster::*;
+use crate::events::Watcher;
+use crate::writer::{WRITER, create_root_key};
+
+const MUTATIONS_PER_METHOD: usize = 1500;
+
+fn mutate_payload(cluster: &Cluster, payload: &[u8]) -> Vec<u8> {
+    let mut payload = payload.to_vec();
+    let index = cluster.draw_range(0..payload.len());
+    match cluster.draw_range(0..4) {
+        0 => payload.truncate(index),
+        // The largest integer.
+        1 => drop(payload.splice(index..=index, [0xff; 9].into_iter().chain([1]))),
+        _ => payload[index] = cluster.draw_range(0..=u8::MAX),
+    }
+    payload
+}
+
+#[test]
+fn mutated_requests_are_harmless() {
+    let (cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(SLOW_SITE));
+    let cut_off_server = get_server(SLOW_SITE, 0);
+    let messages = cluster.record_messages(|| {
+        let _watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+        cluster.isolate_site(SLOW_SITE);
+        cluster.write_file(file_key);
+        cluster.run_for(SECOND);
+        cluster.heal_network();
+        cluster.wait_for_version(laptop, file_key, 1);
+        cluster.list_entries(laptop, DirectoryId::ROOT, LOCAL).unwrap();
+        cluster.isolate_peer(cut_off_server);
+        cluster.write_file(file_key);
+        cluster.run_for(SECOND);
+    });
+    cluster.heal_network();
+    let mut samples = BTreeMap::<Method, Vec<Message>>::new();
+    for message in
+        messages.into_iter().filter(|message| !message.is_reply && [2, 4].contains(&(message.method.0 / 100)))
+    {
+        samples.entry(message.method).or_default().push(message);
+    }
+    assert_eq!(samples.keys().map(|method| method.0).collect::<Vec<_>>(), [200, 201, 400, 401, 402, 403, 404, 405]);
+
+    for messages in samples.values().cycle().take(samples.len() * MUTATIONS_PER_METHOD) {
+        let Message { source, destination, method, payload, .. } = &messages[cluster.draw_range(0..messages.len())];
+        let destination = if cluster.draw_bool(0.5) { *destination } else { cut_off_server };
+        let payload = mutate_payload(&cluster, payload).into();
+        cluster.get_peer(*source).environment.transport.notify(destination, *method, Priority::Control, payload);
+    }
+    cluster.run_for(VISIBILITY_LIMIT);
+
+    let expected = cluster.list_entries(WRITER, DirectoryId::ROOT, LOCAL).unwrap();
+    assert_eq!(expected.iter().map(|listed| listed.entry.version).collect::<Vec<_>>(), [2]);
+    for peer in iterate_peers() {
+        assert_eq!(cluster.list_entries(peer, DirectoryId::ROOT, LOCAL).unwrap(), expected);
+    }
+    cluster.wait_for_version(laptop, file_key, cluster.write_file(file_key));
+}

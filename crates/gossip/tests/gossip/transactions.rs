@@ -1,0 +1,100 @@
+//! The parts of a move or file set are exposed together.
+
+use meshdrive_core::ids::{DirectoryId, PeerId, Version};
+use meshdrive_gossip::ReadError;
+
+use crate::cluster::*;
+use crate::writer::{FilePair, create_root_key};
+
+/// Starts a cluster in which `reader` has shown version 1 of two files, and describes their versions 2.
+pub fn prepare_pair(reader: PeerId) -> (Cluster, FilePair) {
+    let cluster = Cluster::start();
+    let [primary, secondary] = ["map.shp", "map.dbf"].map(create_root_key);
+    for file_key in [primary, secondary] {
+        cluster.wait_for_version(reader, file_key, cluster.write_file(file_key));
+    }
+    (cluster, FilePair { primary: (primary, 2), primary_slot: 2, secondary: (secondary, 2) })
+}
+
+/// Asserts that reads and a listing show the `expected` versions of the primary and the secondary.
+fn assert_versions(cluster: &Cluster, reader: PeerId, pair: &FilePair, expected: [Version; 2]) {
+    cluster.run_for(SECOND);
+    let file_keys = [pair.primary.0, pair.secondary.0];
+    let entries = cluster.list_entries(reader, DirectoryId::ROOT, LOCAL).unwrap();
+    let find_listed = |file_key| entries.iter().find(|listed| listed.file_key == file_key && listed.is_available);
+    assert_eq!(file_keys.map(|file_key| find_listed(file_key).unwrap().entry.version), expected);
+    assert_eq!(file_keys.map(|file_key| cluster.read_version(reader, file_key, LOCAL).unwrap()), expected);
+}
+
+#[test]
+fn intent_takes_effect_with_its_primary_record() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.commit_intent(&pair);
+        assert_versions(&cluster, reader, &pair, [1, 1]);
+        cluster.commit_primary(&pair);
+        cluster.wait_for_version(reader, pair.secondary.0, 2);
+        assert_versions(&cluster, reader, &pair, [2, 2]);
+    }
+}
+
+#[test]
+fn outcome_is_found_after_the_primary_log_has_moved_on() {
+    for (reader, is_committed) in list_readers().into_iter().flat_map(|reader| [(reader, false), (reader, true)]) {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.isolate_site(SLOW_SITE);
+        cluster.commit_intent(&pair);
+        if is_committed {
+            cluster.commit_primary(&pair);
+        }
+        while cluster.write_file(pair.primary.0) < 3 {}
+        cluster.heal_network();
+        cluster.run_for(VISIBILITY_LIMIT);
+        assert_versions(&cluster, reader, &pair, [3, 1 + Version::from(is_committed)]);
+    }
+}
+
+#[test]
+fn part_that_gossip_lost_is_fetched_or_blocks_the_other() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.drop_gossip();
+        cluster.commit_intent(&pair);
+        cluster.run_for(VISIBILITY_LIMIT);
+        cluster.drop_messages(|message| message.method == COMPARE_SHARDS);
+        cluster.commit_primary(&pair);
+        cluster.run_for(SECOND);
+        cluster.isolate_site(SLOW_SITE);
+        assert_versions(&cluster, reader, &pair, [1, 1]);
+        cluster.heal_network();
+        assert_versions(&cluster, reader, &pair, [2, 2]);
+    }
+}
+
+#[test]
+fn unavailable_part_blocks_the_other_and_never_falls_back_behind_it() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.set_available(pair.secondary.0, 2, false);
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        assert_versions(&cluster, reader, &pair, [1, 1]);
+        cluster.set_available(pair.secondary.0, 2, true);
+        assert_eq!(cluster.read_version(reader, pair.primary.0, LOCAL), Ok(2));
+        cluster.set_available(pair.secondary.0, 2, false);
+        assert!(matches!(cluster.read_version(reader, pair.secondary.0, LOCAL), Err(ReadError::Unavailable(_))));
+    }
+}
+
+#[test]
+fn latest_read_of_an_intent_asks_the_primary_log() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.drop_gossip();
+        cluster.commit_intent(&pair);
+        assert_eq!(cluster.read_version(reader, pair.secondary.0, LATEST), Ok(1));
+        cluster.commit_primary(&pair);
+        assert_eq!(cluster.read_version(reader, pair.secondary.0, LATEST), Ok(2));
+        assert_versions(&cluster, reader, &pair, [2, 2]);
+    }
+}

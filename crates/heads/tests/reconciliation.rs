@@ -1,0 +1,165 @@
+//! Two head stores on a simulated network.
+#![cfg(test)]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use meshdrive_core::certificate::{Ballot, CertifiedRecord, Incarnation, SignedVote, compute_vote_digest};
+use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::ids::{DirectoryId, DriveId, FileKey, NameHash, PeerId, RecordHash, RequestId, ShardId, Slot};
+use meshdrive_core::record::{LogId, Record, RecordKind};
+use meshdrive_core::roster::PeerKind;
+use meshdrive_core::signing::Signer;
+use meshdrive_heads::{HeadError, HeadStore};
+use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
+use meshdrive_roster::{Genesis, RosterStore};
+use meshdrive_simenv::{FakeSigner, Simulation, Verdict};
+
+const SOURCE: PeerId = PeerId(0);
+const PULLER: PeerId = PeerId(1);
+const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+
+struct Fixture {
+    simulation: Simulation,
+    genesis: Genesis,
+    drive_id: DriveId,
+}
+
+impl Fixture {
+    fn new(seed: u64) -> Self {
+        let peers = [SOURCE, PULLER].map(|peer| (0, PeerKind::Server, FakeSigner::new(peer).get_public_key()));
+        let genesis = create_test_genesis(&create_test_spec(&peers, SHARDS.len() as u16));
+        Self { simulation: Simulation::new(seed), drive_id: genesis.get_roster().drive_id, genesis }
+    }
+
+    fn start_store(&self, peer: PeerId) -> Arc<HeadStore> {
+        let environment = self.simulation.start_peer(peer);
+        HeadStore::start(
+            environment.clone(),
+            RosterStore::start(environment, &self.genesis, derive_grant_seed(peer)).unwrap(),
+        )
+    }
+
+    fn certify_record(&self, log: LogId, slot: Slot) -> Arc<CertifiedRecord> {
+        let record = Record {
+            log,
+            slot,
+            previous_hash: RecordHash::EMPTY_LOG,
+            kind: RecordKind::Noop,
+            entry: None,
+            lease_epoch: 0,
+            lease: None,
+            roster_version: 1,
+            key_version: 1,
+            request_id: RequestId([0; 16]),
+            writer: SOURCE,
+        };
+        let (ballot, incarnations) = (Ballot::default(), vec![Incarnation::default(); 2]);
+        let digest = compute_vote_digest(self.drive_id, record.compute_hash(), ballot, &incarnations);
+        let sign_vote = |acceptor| SignedVote {
+            acceptor,
+            incarnations: incarnations.clone(),
+            signature: FakeSigner::new(acceptor).sign(&digest),
+        };
+        let signed = record.sign(self.drive_id, &FakeSigner::new(SOURCE));
+        Arc::new(CertifiedRecord { signed, ballot, votes: [SOURCE, PULLER].map(sign_vote).into() })
+    }
+
+    /// Pulls all shards, and returns the number of messages and bytes that it took.
+    fn measure_pull(&self, store: &Arc<HeadStore>) -> [usize; 2] {
+        let totals = Arc::new([0, 0].map(AtomicUsize::new));
+        let filter_totals = totals.clone();
+        self.simulation.set_message_filter(move |message| {
+            if (200..300).contains(&message.method.0) {
+                filter_totals[0].fetch_add(1, Ordering::Relaxed);
+                filter_totals[1].fetch_add(message.payload.len(), Ordering::Relaxed);
+            }
+            Verdict::Deliver
+        });
+        self.simulation.block_on(store.pull_shards(SOURCE, &SHARDS, Duration::from_secs(1))).unwrap();
+        totals.each_ref().map(|total| total.load(Ordering::Relaxed))
+    }
+}
+
+fn create_log(index: u32) -> LogId {
+    let name_hash = NameHash(truncate_hash(hash_value("test name", &index)));
+    LogId::File(FileKey { directory: DirectoryId([(index % 3) as u8; 16]), name_hash })
+}
+
+fn list_slots(store: &HeadStore) -> BTreeMap<LogId, Slot> {
+    let mut slots = BTreeMap::new();
+    for shard in SHARDS {
+        let mut page = store.list_shard(shard, None, 100);
+        while let Some(last_log) = page.last().map(|head| head.log) {
+            slots.extend(page.iter().map(|head| (head.log, head.slot)));
+            page = store.list_shard(shard, Some(last_log), 100);
+        }
+    }
+    slots
+}
+
+#[test]
+fn pull_gives_the_higher_slot_of_every_log_after_crashes() {
+    for seed in 0..8 {
+        let fixture = Fixture::new(seed);
+        let simulation = &fixture.simulation;
+        let [source, puller] = [SOURCE, PULLER].map(|peer| {
+            let store = fixture.start_store(peer);
+            for _ in 0..simulation.draw_range(0..4000) {
+                let index = simulation.draw_range(0..4000);
+                let log = match index {
+                    0..20 => LogId::Control(SHARDS[index as usize % SHARDS.len()]),
+                    // These share the last position, so their range never splits.
+                    20..400 => {
+                        let name_hash = NameHash((u128::MAX - u128::from(index)).to_be_bytes());
+                        LogId::File(FileKey { directory: DirectoryId::ROOT, name_hash })
+                    }
+                    _ => create_log(index),
+                };
+                store.add_verified_record(fixture.certify_record(log, simulation.draw_range(1..4)));
+            }
+            fixture.start_store(peer)
+        });
+        let mut expected = list_slots(&puller);
+        for (log, slot) in list_slots(&source) {
+            expected.insert(log, slot.max(puller.get_slot(log)));
+        }
+        fixture.measure_pull(&puller);
+        assert_eq!(list_slots(&puller), expected, "seed {seed}");
+        assert_eq!(puller.get_fingerprint().head_count, expected.len() as u64);
+    }
+}
+
+#[test]
+fn cost_of_a_pull_follows_the_difference() {
+    let fixture = Fixture::new(0);
+    let [source, puller] = [SOURCE, PULLER].map(|peer| fixture.start_store(peer));
+    for index in 0..20_000 {
+        source.add_verified_record(fixture.certify_record(create_log(index), 1));
+    }
+    fixture.measure_pull(&puller);
+    assert_eq!(fixture.measure_pull(&puller)[0], 2);
+    source.add_verified_record(fixture.certify_record(create_log(7), 2));
+    let [message_count, byte_count] = fixture.measure_pull(&puller);
+    assert!(message_count <= 8 && byte_count < 4000, "{message_count} messages, {byte_count} bytes");
+    assert_eq!(puller.get_fingerprint(), source.get_fingerprint());
+}
+
+#[test]
+fn invalid_and_older_records_are_not_stored() {
+    let fixture = Fixture::new(0);
+    let store = fixture.start_store(PULLER);
+    let add_record = |record| fixture.simulation.block_on(store.add_record(record, SOURCE));
+    let log = create_log(0);
+    assert!(add_record(fixture.certify_record(log, 2)).unwrap());
+    assert!(!add_record(fixture.certify_record(log, 1)).unwrap());
+    let mut minority_record = fixture.certify_record(log, 3);
+    Arc::make_mut(&mut minority_record).votes.pop();
+    assert!(matches!(add_record(minority_record), Err(HeadError::Verification(_))));
+    for log in [LogId::Roster, LogId::Control(ShardId(2))] {
+        assert!(matches!(add_record(fixture.certify_record(log, 1)), Err(HeadError::UnsupportedLog(_))));
+    }
+    assert_eq!(list_slots(&store), BTreeMap::from([(log, 2)]));
+}
