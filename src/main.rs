@@ -1,3 +1,27 @@
-//! The `meshdrive` command.
+//! The `meshdrive` command. `serve` runs a peer; the file and membership commands are clients of its HTTP API.
 
-fn main() {}
+mod arguments;
+mod base_versions;
+mod cluster;
+mod commands;
+mod failure;
+mod locations;
+mod peer_selection;
+mod session;
+mod signals;
+mod terminal;
+mod transfer;
+mod tree;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+fn main() -> ExitCode {
+    let arguments = arguments::Arguments::parse();
+    let format = arguments.options.get_output_format();
+    match commands::run_command(arguments.command, &arguments.options) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => failure::report_failure(&error, format).into(),
+    }
+}

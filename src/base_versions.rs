@@ -1,0 +1,135 @@
+//! Remembers which version of a drive file each local copy came from.
+//!
+//! `put` sends that version as its base, so it cannot overwrite a save that the local copy does not contain. Each
+//! local copy has its own entry: fetching a newer version to another name does not advance an older copy's base.
+
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meshdrive_drive::DrivePath;
+use parking_lot::Mutex;
+use rusqlite::{Connection, OptionalExtension, params};
+
+/// How long to wait for another `meshdrive` process that is writing to the database.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+
+// `synchronous = NORMAL` can lose the newest entries in a power cut. An older base only causes a refusal.
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL;
+    CREATE TABLE IF NOT EXISTS base_versions_v1 (
+        remote_key BLOB NOT NULL,
+        local_key BLOB NOT NULL,
+        etag TEXT NOT NULL,
+        content_hash BLOB NOT NULL,
+        PRIMARY KEY (remote_key, local_key)
+    ) WITHOUT ROWID;";
+
+/// The version that a local copy was fetched from or saved as.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BaseVersion {
+    pub etag: String,
+    /// Hash of that version's content, which shows whether the copy has been edited since.
+    pub content_hash: blake3::Hash,
+}
+
+/// The user's base versions for one drive. Paths are stored as hashes, so the database holds no file names.
+pub struct BaseVersionStore {
+    connection: Mutex<Connection>,
+    drive_id: String,
+}
+
+impl BaseVersionStore {
+    /// Opens the database, creating it if needed.
+    pub fn open(database_path: &Path, drive_id: String) -> Result<Self> {
+        let connection = open_database(database_path)
+            .with_context(|| format!("cannot open the base version database {}", database_path.display()))?;
+        Ok(Self { connection: Mutex::new(connection), drive_id })
+    }
+
+    /// Returns the base of the copy at the canonical `local_path`.
+    pub fn get_base(&self, remote_path: &DrivePath, local_path: &Path) -> Result<Option<BaseVersion>> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare_cached(
+            "SELECT etag, content_hash FROM base_versions_v1 WHERE remote_key = ?1 AND local_key = ?2",
+        )?;
+        let base = statement
+            .query_row(params![self.hash_remote_path(remote_path), hash_local_path(local_path)], |row| {
+                Ok(BaseVersion { etag: row.get(0)?, content_hash: blake3::Hash::from_bytes(row.get(1)?) })
+            });
+        Ok(base.optional()?)
+    }
+
+    /// Records that the copy at the canonical `local_path` now equals `base`.
+    pub fn set_base(&self, remote_path: &DrivePath, local_path: &Path, base: &BaseVersion) -> Result<()> {
+        let connection = self.connection.lock();
+        connection.prepare_cached("INSERT OR REPLACE INTO base_versions_v1 VALUES (?1, ?2, ?3, ?4)")?.execute(
+            params![
+                self.hash_remote_path(remote_path),
+                hash_local_path(local_path),
+                base.etag,
+                base.content_hash.as_bytes()
+            ],
+        )?;
+        Ok(())
+    }
+
+    /// Forgets every copy of a path that this user deleted or moved away, so that the next `put` creates it again.
+    pub fn remove_bases(&self, remote_path: &DrivePath) -> Result<()> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare_cached("DELETE FROM base_versions_v1 WHERE remote_key = ?1")?;
+        statement.execute([self.hash_remote_path(remote_path)])?;
+        Ok(())
+    }
+
+    fn hash_remote_path(&self, remote_path: &DrivePath) -> [u8; 32] {
+        blake3::hash(format!("{}/{}", self.drive_id, remote_path.fold()).as_bytes()).into()
+    }
+}
+
+fn hash_local_path(local_path: &Path) -> [u8; 32] {
+    blake3::hash(local_path.as_os_str().as_encoded_bytes()).into()
+}
+
+fn open_database(database_path: &Path) -> Result<Connection> {
+    let directory = database_path.parent().context("the path has no parent directory")?;
+    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    // SQLite does not apply the busy timeout when two processes switch a new database to WAL at once.
+    let directory_lock = std::fs::File::open(directory)?;
+    directory_lock.lock()?;
+    let connection = Connection::open(database_path)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    // A checkpoint at exit would add two fsyncs to every command.
+    connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.execute_batch(SCHEMA)?;
+    Ok(connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_base(version: u64) -> BaseVersion {
+        BaseVersion { etag: format!("\"{version}\""), content_hash: blake3::hash(b"content") }
+    }
+
+    #[test]
+    fn each_local_copy_and_each_drive_has_its_own_base() {
+        let directory = tempfile::tempdir().unwrap();
+        let database_path = directory.path().join("bases.sqlite");
+        let store = BaseVersionStore::open(&database_path, "first".into()).unwrap();
+        let (remote_path, old_copy, new_copy) = ("Plan.DWG".parse().unwrap(), Path::new("/old"), Path::new("/new"));
+        store.set_base(&remote_path, old_copy, &create_base(1)).unwrap();
+        store.set_base(&remote_path, new_copy, &create_base(2)).unwrap();
+
+        assert_eq!(store.get_base(&"plan.dwg".parse().unwrap(), old_copy).unwrap(), Some(create_base(1)));
+        assert_eq!(store.get_base(&remote_path, new_copy).unwrap(), Some(create_base(2)));
+        let other_drive = BaseVersionStore::open(&database_path, "second".into()).unwrap();
+        assert_eq!(other_drive.get_base(&remote_path, old_copy).unwrap(), None);
+
+        store.remove_bases(&remote_path).unwrap();
+        assert_eq!(store.get_base(&remote_path, new_copy).unwrap(), None);
+    }
+}

@@ -1,0 +1,110 @@
+//! `init`, `join` and `keygen`: the commands that create a data directory.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use meshdrive_core::roster::{LinkClass, Site};
+use meshdrive_provision::{DriveOptions, PeerOptions, parse_byte_count};
+use serde_json::json;
+
+use crate::arguments::{GlobalOptions, create_variant_parser};
+use crate::failure::create_usage_error;
+use crate::locations::SYSTEM_DATA_DIRECTORY;
+use crate::terminal::{OutputFormat, print_line, quote_argument};
+
+#[derive(Args)]
+pub struct InitArguments {
+    /// The name of the new drive
+    drive: String,
+    /// The first member, who becomes the admin
+    #[arg(long, value_name = "NAME")]
+    member: String,
+    #[command(flatten)]
+    new_peer: NewPeerArguments,
+    /// The most bytes in one chunk, from 4KiB to 1MiB [default: 1MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_byte_count)]
+    chunk_size: Option<u64>,
+    /// The number of shards [default: 256]
+    #[arg(long, value_name = "N")]
+    shard_count: Option<u16>,
+    /// How long a superseded version stays readable [default: 30d]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
+    /// How long a server may be unreachable before others take over its shards and replicas
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    repair_delay: Option<Duration>,
+}
+
+#[derive(Args)]
+struct NewPeerArguments {
+    /// The name of this peer [default: the host name]
+    #[arg(long)]
+    name: Option<String>,
+    /// The site of this peer: peers of one site share a LAN
+    #[arg(long)]
+    site: String,
+    /// A new site's link to the internet, which guides placement
+    #[arg(long, default_value = "fibre", ignore_case = true)]
+    #[arg(value_parser = create_variant_parser::<LinkClass>(&["fibre", "starlink", "lte", "geo"]))]
+    link: LinkClass,
+    /// A new site is behind NAT, so other sites cannot dial its peers
+    #[arg(long)]
+    no_inbound: bool,
+    /// The failure domain: peers with the same host may fail together [default: the peer's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// The UDP address on which this peer accepts other peers
+    #[arg(long, default_value = "0.0.0.0:7400", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// The address that other peers dial [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+}
+
+impl NewPeerArguments {
+    fn into_options(self, options: &GlobalOptions) -> Result<PeerOptions> {
+        let Self { name, site, link, no_inbound, host, listen, advertise } = self;
+        let name = name.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
+        let api = options.selection.api.as_deref().map(|address| {
+            address.parse().map_err(|_| create_usage_error(format!("invalid --api {address:?}: expected IP:PORT")))
+        });
+        let site = Site { name: site, link, inbound: !no_inbound };
+        Ok(PeerOptions { name, site, host, listen, advertise, api: api.transpose()? })
+    }
+}
+
+pub fn initialize_drive(arguments: InitArguments, options: &GlobalOptions) -> Result<()> {
+    let InitArguments { drive: name, member, new_peer, chunk_size, shard_count, retention, repair_delay } = arguments;
+    let drive = DriveOptions { name, chunk_size, shard_count, retention, repair_delay };
+    let (data_directory, peer) = (options.selection.get_data_directory()?, new_peer.into_options(options)?);
+    meshdrive_provision::initialize_drive(&data_directory, &drive, &member, &peer)?;
+    let format = options.get_output_format();
+    format.print_result(
+        &json!({"drive": drive.name, "member": member, "name": peer.name, "site": peer.site.name, "kind": "server"}),
+        format!("Founded the drive {} with the server {} and the admin {member}.", drive.name, peer.name),
+    )?;
+    if format == OutputFormat::Text {
+        print_start_command(&data_directory)?;
+        let invite_command = format!("meshdrive invite {} --kind server --uses 5", quote_argument(&member));
+        print_line(format!(
+            "Saving needs 4 servers, and 6 to go on through two crashes. Add them with: {invite_command}"
+        ))?;
+    }
+    Ok(())
+}
+
+pub fn generate_keys(options: &GlobalOptions) -> Result<()> {
+    let public_key = meshdrive_provision::generate_identity(&options.selection.get_data_directory()?)?;
+    Ok(options.get_output_format().print_result(&json!({"public_key": public_key}), &public_key)?)
+}
+
+fn print_start_command(data_directory: &Path) -> Result<()> {
+    if data_directory == SYSTEM_DATA_DIRECTORY {
+        return Ok(print_line("Start the peer with: systemctl enable --now meshdrive")?);
+    }
+    let data_directory = quote_argument(&data_directory.to_string_lossy());
+    Ok(print_line(format!("Start the peer with: meshdrive serve --data-dir {data_directory}"))?)
+}

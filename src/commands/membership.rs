@@ -1,0 +1,174 @@
+//! `invite`, `member` and `peer`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use meshdrive_drive::{
+    Administration, DriveError, DriveResult, InvitationRequest, KeyRotation, PeerInfo, PeerKind, RemovalRequest, Role,
+};
+
+use crate::arguments::create_variant_parser;
+use crate::session::Session;
+use crate::terminal::{OutputFormat, format_count, format_variant, print_diagnostic};
+
+const ROLE_NAMES: &[&str] = &["reader", "writer", "admin"];
+/// How often a slow key rotation reports what it waits for.
+const REPORT_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct InviteArguments {
+    /// The member who will own the new peers: an existing one, or a new name
+    member: String,
+    /// The role of a new member [default: writer]
+    #[arg(long, ignore_case = true, value_parser = create_variant_parser::<Role>(ROLE_NAMES))]
+    role: Option<Role>,
+    /// A server is always on, stores replicas and votes; a laptop comes and goes
+    #[arg(long, default_value = "laptop", ignore_case = true)]
+    #[arg(value_parser = create_variant_parser::<PeerKind>(&["laptop", "server"]))]
+    kind: PeerKind,
+    /// How many peers may join with the ticket
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    uses: u32,
+    /// How long the ticket is valid
+    #[arg(long, default_value = "24h", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    ttl: Duration,
+}
+
+#[derive(Subcommand)]
+pub enum MemberCommand {
+    /// List the members
+    #[command(alias = "ls")]
+    List,
+    /// Remove members with all their peers, and rotate the drive key
+    #[command(alias = "rm")]
+    Remove {
+        /// The members to remove in one key rotation
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Also remove this peer of another member in the same rotation
+        #[arg(long = "and-peer", value_name = "NAME")]
+        peers: Vec<String>,
+    },
+    /// Change a member's role
+    #[command(alias = "role")]
+    SetRole {
+        /// The member
+        name: String,
+        /// The new role
+        #[arg(ignore_case = true, value_parser = create_variant_parser::<Role>(ROLE_NAMES))]
+        role: Role,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum PeerCommand {
+    /// List the peers
+    #[command(alias = "ls")]
+    List,
+    /// Remove peers, such as a stolen laptop, and rotate the drive key
+    #[command(alias = "rm")]
+    Remove {
+        /// The peers to remove in one key rotation
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Declare that these servers will never run again, so that the others stop waiting for them
+        #[arg(long)]
+        lost: bool,
+    },
+    /// Move a server's shards and replicas to other servers
+    Drain {
+        /// The server
+        name: String,
+        /// Let the server take shards and replicas again
+        #[arg(long)]
+        cancel: bool,
+    },
+}
+
+pub async fn create_invitation(session: &Session, arguments: InviteArguments) -> Result<()> {
+    let InviteArguments { member, role, kind, uses, ttl } = arguments;
+    let terms = format!("{} of {member}", format_count(uses.into(), &format_variant(kind)));
+    let request = InvitationRequest { member, role, kind, max_uses: uses, ttl_seconds: ttl.as_secs() };
+    let invitation = session.drive.create_invitation(request, session.timeout).await?;
+    if session.format == OutputFormat::Text {
+        print_diagnostic(format!("This secret ticket admits {terms} within {}.", humantime::format_duration(ttl)));
+        print_diagnostic("On the new machine, run: meshdrive join TICKET --site SITE");
+    }
+    Ok(session.format.print_result(&invitation, &invitation.ticket)?)
+}
+
+pub async fn run_member_command(session: &Session, command: MemberCommand) -> Result<()> {
+    match command {
+        MemberCommand::List => {
+            let members = session.drive.list_members().await?;
+            Ok(session.format.print_list(&members, ["MEMBER", "ROLE", "PEERS"], |member| {
+                [member.name.clone(), format_variant(member.role), member.peers.join(", ")]
+            })?)
+        }
+        MemberCommand::Remove { names, peers } => {
+            remove_access(session, RemovalRequest { members: names, peers, lost: false }).await
+        }
+        MemberCommand::SetRole { name, role } => {
+            let rotation = wait_for_rotation(session, session.drive.set_role(&name, role, session.timeout)).await?;
+            Ok(session.format.print_result(&rotation, format!("{name} now has the role {}", format_variant(role)))?)
+        }
+    }
+}
+
+pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result<()> {
+    match command {
+        PeerCommand::List => {
+            let heading = ["PEER", "MEMBER", "SITE", "KIND", "ADDRESS", "SHARDS", "STATE"];
+            Ok(session.format.print_list(&session.drive.list_peers().await?, heading, format_peer)?)
+        }
+        PeerCommand::Remove { names, lost } => {
+            remove_access(session, RemovalRequest { peers: names, lost, ..Default::default() }).await
+        }
+        PeerCommand::Drain { name, cancel } => {
+            session.drive.set_draining(&name, !cancel, session.timeout).await?;
+            let state = if cancel { "no longer draining" } else { "draining; `meshdrive status` shows the progress" };
+            let result = serde_json::json!({"peer": name, "draining": !cancel});
+            Ok(session.format.print_result(&result, format!("{name} is {state}"))?)
+        }
+    }
+}
+
+fn format_peer(peer: &PeerInfo) -> [String; 7] {
+    let PeerInfo { name, member, site, kind, address, shard_count, .. } = peer.clone();
+    let liveness = peer.live.map_or("-", |is_live| if is_live { "reachable" } else { "unreachable" });
+    let state = format!("{liveness}{}", if peer.draining { ", draining" } else { "" });
+    [name, member, site, format_variant(kind), address, shard_count.to_string(), state]
+}
+
+async fn remove_access(session: &Session, request: RemovalRequest) -> Result<()> {
+    let names = [&request.members[..], &request.peers].concat().join(", ");
+    let rotation = wait_for_rotation(session, session.drive.remove_access(request, session.timeout)).await?;
+    let text = format!("removed {names}; the drive key is now at version {}", rotation.key_version);
+    Ok(session.format.print_result(&rotation, text)?)
+}
+
+async fn wait_for_rotation(
+    session: &Session,
+    rotation: impl Future<Output = DriveResult<KeyRotation>>,
+) -> Result<KeyRotation> {
+    let result = tokio::select! {
+        result = rotation => result,
+        never = report_problems(session), if session.format == OutputFormat::Text => never,
+    };
+    match result {
+        Err(DriveError::OutcomeUnknown) => result.context(
+            "the change is not confirmed; once recorded it completes by itself: see `meshdrive status`, or repeat the command",
+        ),
+        result => Ok(result?),
+    }
+}
+
+async fn report_problems(session: &Session) -> ! {
+    loop {
+        tokio::time::sleep(REPORT_INTERVAL).await;
+        for problem in session.drive.get_status().await.iter().flat_map(|status| &status.problems) {
+            print_diagnostic(format!("waiting: {}", problem.detail));
+        }
+    }
+}

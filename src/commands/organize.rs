@@ -1,0 +1,75 @@
+//! `mkdir` and `mv`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use meshdrive_client::retry_write;
+use meshdrive_drive::{Drive, DriveError, DrivePath, MoveRequest, WriteOptions};
+
+use crate::arguments::parse_drive_path;
+use crate::session::{Session, allow_missing};
+
+#[derive(Args)]
+pub struct MkdirArguments {
+    /// Directories on the drive
+    #[arg(required = true, value_name = "PATH", value_parser = parse_drive_path)]
+    paths: Vec<DrivePath>,
+}
+
+#[derive(Args)]
+pub struct MoveArguments {
+    /// The file or directory to move
+    #[arg(value_parser = parse_drive_path)]
+    from: DrivePath,
+    /// Its new path, or a directory to move it into
+    to: String,
+    /// Replace an existing file; its content stays in the history
+    #[arg(long, short)]
+    force: bool,
+}
+
+pub async fn create_directories(session: &Session, arguments: MkdirArguments) -> Result<()> {
+    for path in arguments.paths {
+        let directory = session.create_directory(path).await?;
+        session.format.print_result(&directory, format!("created {}/", directory.path))?;
+    }
+    Ok(())
+}
+
+pub async fn move_entry(session: &Session, MoveArguments { from, to: to_text, force }: MoveArguments) -> Result<()> {
+    let source = session.get_version(&from, None).await.context(from.clone())?;
+    let mut to = parse_drive_path(&to_text)?;
+    // A change of letter case names the source itself, not a directory to move it into.
+    if let Some((_, name)) = source.path.split_last()
+        && to.fold() != from.fold()
+        && session.is_directory_destination(&to_text, &to).await?
+    {
+        to = to.join(name)?;
+    }
+    let replaced = if force { allow_missing(session.get_version(&to, None).await)? } else { None };
+    let request = MoveRequest {
+        from_etag: Some(source.etag),
+        to_etag: replaced.map(|info| info.etag),
+        from_lease_epoch: session.get_lease_epoch(&from),
+        to_lease_epoch: session.get_lease_epoch(&to),
+        from: from.clone(),
+        to,
+    };
+    let bases = session.open_base_versions().await?;
+    let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+    let result = retry_write(options, |options| session.drive.move_entry(request.clone(), options)).await;
+    let moved = result.map_err(explain_existing_destination).context(from.clone())?;
+    if moved.path.fold() != from.fold() {
+        bases.remove_bases(&from)?;
+    }
+    Ok(session.format.print_result(&moved, format!("moved {from} to {}", moved.path))?)
+}
+
+fn explain_existing_destination(error: DriveError) -> DriveError {
+    match error {
+        DriveError::PreconditionRequired(existing) => DriveError::PathConflict(format!(
+            "{} exists as version {}, saved by {}: add --force to replace it",
+            existing.path, existing.version, existing.member
+        )),
+        error => error,
+    }
+}
