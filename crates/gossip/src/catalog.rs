@@ -1,6 +1,7 @@
 //! The versions that this peer exposes.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use prometheus_client::registry::Registry;
 use crate::context::{Context, FileSignals};
 use crate::dissemination::Disseminator;
 use crate::events::{ChangeFeed, EventPublisher};
-use crate::gate::{Gate, Verdict, iterate_other_parts};
+use crate::gate::{Gate, Verdict, get_highest_version, iterate_other_parts};
 use crate::hedging::Hedger;
 use crate::laptop::LaptopSource;
 use crate::messages::Change;
@@ -30,6 +31,8 @@ use crate::{Exposure, ReadError, ReadPolicy, ServerLiveness};
 
 /// Time between a waiting read's checks of what no push announces, such as a holder's return.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+type EntryResult = Result<Option<Entry>, ReadError>;
 
 /// Reads, lists and watches entries through the readiness gate.
 pub struct Catalog {
@@ -90,37 +93,39 @@ impl Catalog {
         self.read_entry(file_key, Read::begin(&self.context.environment, policy)).await
     }
 
-    async fn read_entry(&self, file_key: FileKey, read: Read) -> Result<Option<Entry>, ReadError> {
+    async fn read_entry(&self, file_key: FileKey, read: Read) -> EntryResult {
         let environment = &self.context.environment;
-        let min_version = read.policy.min_version;
-        let mut coverage = self.refresh_file(file_key, read).await?;
-        let mut is_refreshed = true;
         loop {
             let change = self.signals.get_signal(file_key).listen();
-            let cause = match self.evaluate_file(file_key, coverage, read).await {
-                Verdict::Absent if min_version == 0 => return Ok(None),
-                Verdict::Exposed(entry) if entry.version >= min_version => return Ok(Some(entry)),
-                Verdict::Blocked(entry, blocker) if entry.version >= min_version => {
-                    let cause = format!("version {} is unavailable: {blocker}", entry.version);
-                    if read.is_offline() {
-                        return Err(ReadError::Unavailable(cause));
-                    }
-                    cause
-                }
-                _ => format!("version {min_version} has not reached this peer"),
-            };
-            let remaining_time = environment.get_remaining_time(read.deadline);
-            if remaining_time.is_zero() {
-                return Err(ReadError::Unavailable(cause));
+            let coverage = self.refresh_file(file_key, read).await?;
+            if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
+                return result;
             }
+            let _ = environment
+                .run_with_timeout(environment.get_remaining_time(read.deadline).min(RECHECK_INTERVAL), change)
+                .await;
             // A pushed head is evaluated at once. Only if it is not enough does a laptop subscribe again.
-            if is_refreshed {
-                let _ = environment.run_with_timeout(remaining_time.min(RECHECK_INTERVAL), change).await;
-            } else {
-                coverage = self.refresh_file(file_key, read).await?;
+            if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
+                return result;
             }
-            is_refreshed = !is_refreshed;
         }
+    }
+
+    /// Answers `read` from the local head, unless it should wait.
+    async fn attempt_read(&self, file_key: FileKey, coverage: Coverage, read: Read) -> ControlFlow<EntryResult> {
+        let min_version = read.policy.min_version;
+        let has_expired = || self.context.environment.get_time() >= read.deadline;
+        ControlFlow::Break(match self.evaluate_file(file_key, coverage, read).await {
+            Verdict::Absent if min_version == 0 => Ok(None),
+            Verdict::Exposed(entry) if entry.version >= min_version => Ok(Some(entry)),
+            Verdict::Blocked(entry, blocker) if read.is_offline() || has_expired() => {
+                Err(ReadError::Unavailable(format!("version {} is unavailable: {blocker}", entry.version)))
+            }
+            _ if has_expired() => {
+                Err(ReadError::Unavailable(format!("version {min_version} has not reached this peer")))
+            }
+            _ => return ControlFlow::Continue(()),
+        })
     }
 
     /// Makes the head of `file_key` fit for `read`, and returns its coverage.
@@ -140,8 +145,11 @@ impl Catalog {
         }
     }
 
+    /// Passes the local head through the gate. One below the read's `min_version` counts as absent: its checks could
+    /// outlast the awaited version's arrival.
     pub(crate) async fn evaluate_file(&self, file_key: FileKey, coverage: Coverage, read: Read) -> Verdict {
         let head = self.context.heads.get_head(LogId::File(file_key));
+        let head = head.filter(|head| get_highest_version(head) >= read.policy.min_version);
         self.gate.evaluate_heads(head.as_slice(), coverage, read).await.pop().unwrap_or(Verdict::Absent)
     }
 

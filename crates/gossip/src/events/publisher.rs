@@ -28,6 +28,8 @@ const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a file waits for what may never come: the commit of an intent, or the record of a parent.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a version waits for the skipped versions before it.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Most versions of one file that become events after an outage. Older ones are skipped.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
 
@@ -40,6 +42,8 @@ struct Backlog {
     /// A version that a transaction has added or may add, and that only the gate can read from the head.
     awaited_version: Version,
     last_change_time: MonotonicTime,
+    /// When the wait for the skipped versions ends.
+    history_deadline: Option<MonotonicTime>,
 }
 
 impl Backlog {
@@ -154,7 +158,8 @@ impl EventPublisher {
     /// Sends the versions of `backlog` that pass the gate, and drops the ones that those supersede.
     async fn publish_versions(&self, file_key: FileKey, backlog: &mut Backlog) {
         let Catalog { context, gate, feed, .. } = &*self.catalog;
-        let is_abandoned = context.environment.get_time() > backlog.last_change_time + ABANDONMENT_TIMEOUT;
+        let now = context.environment.get_time();
+        let is_abandoned = now > backlog.last_change_time + ABANDONMENT_TIMEOUT;
         let ancestors = match self.collect_ancestors(file_key).await {
             Some(ancestors) => ancestors,
             None if is_abandoned => BTreeSet::new(),
@@ -167,7 +172,9 @@ impl EventPublisher {
         if is_abandoned {
             backlog.awaited_version = 0;
         }
-        if !self.complete_backlog(file_key, backlog).await && !is_abandoned {
+        if self.complete_backlog(file_key, backlog).await {
+            backlog.history_deadline = None;
+        } else if now < *backlog.history_deadline.get_or_insert(now + HISTORY_TIMEOUT) {
             return;
         }
         let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();

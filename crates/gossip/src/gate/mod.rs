@@ -19,8 +19,8 @@ use meshdrive_core::ids::{FileKey, TransactionId, Version};
 use meshdrive_core::record::{LogId, Record};
 
 use self::floors::{Floor, Floors};
-pub(crate) use self::transactions::iterate_other_parts;
 use self::transactions::{LocalVersion, Transactions};
+pub(crate) use self::transactions::{get_highest_version, iterate_other_parts};
 use crate::Exposure;
 use crate::context::Context;
 use crate::policy::Read;
@@ -28,6 +28,10 @@ use crate::source::{Coverage, HeadSource};
 
 /// Longest wait for a version's dependencies before a read falls back. It is two of the longest round trips.
 const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Indexes into the result of [`Gate::rank_choices`].
+const PREFERRED: usize = 0;
+const FALLBACK: usize = 1;
 
 /// Why a version does not pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,7 +55,7 @@ pub(crate) enum Verdict {
     Blocked(Entry, Blocker),
 }
 
-/// A file's newest version before the checks.
+/// A file's newest version on its way through the checks.
 struct Candidate<'a> {
     file_key: FileKey,
     entry: &'a Entry,
@@ -60,6 +64,8 @@ struct Candidate<'a> {
     is_proven: bool,
     /// `false` if an intent may have replaced `entry`.
     is_settled: bool,
+    /// The exposed version, or what blocks `entry`.
+    result: Result<Entry, Blocker>,
 }
 
 pub(crate) struct Gate {
@@ -79,41 +85,35 @@ impl Gate {
     pub async fn evaluate_heads(&self, heads: &[Arc<CertifiedRecord>], coverage: Coverage, read: Read) -> Vec<Verdict> {
         let intents = heads.iter().filter_map(|head| head.get_intent()).collect();
         self.transactions.refresh_primaries(intents, self.limit_wait(read)).await;
-        let candidates =
+        let mut candidates =
             join_all(heads.iter().map(|head| self.find_candidate(head, coverage, self.limit_wait(read)))).await;
-        let block_candidate = |candidate: &Candidate| Verdict::Blocked(candidate.entry.clone(), Blocker::Outcome);
-        let mut verdicts: Vec<Verdict> =
-            candidates.iter().map(|candidate| candidate.as_ref().map_or(Verdict::Absent, block_candidate)).collect();
-        for choice_index in 0..2 {
-            let choices: Vec<(&Candidate, &Entry, &mut Verdict)> = (candidates.iter().zip(&mut verdicts))
-                .filter(|(_, verdict)| matches!(verdict, Verdict::Blocked(..)))
-                .filter_map(|(candidate, verdict)| {
-                    let candidate = candidate.as_ref()?;
-                    Some((candidate, self.rank_choices(candidate, read)[choice_index]?, verdict))
-                })
-                .collect();
-            let versions: Vec<_> = choices.iter().map(|(candidate, entry, _)| (candidate.file_key, *entry)).collect();
-            let results = self.check_versions(&versions, read).await;
-            for ((candidate, entry, verdict), result) in choices.into_iter().zip(results) {
-                let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
-                match result {
-                    Ok(()) => {
-                        if read.policy.exposure != Exposure::Peek {
-                            self.raise_floors(
-                                candidate.file_key,
-                                entry,
-                                &candidate.floor,
-                                is_newest && candidate.is_proven,
-                            );
-                        }
-                        *verdict = Verdict::Exposed(entry.clone());
-                    }
-                    Err(blocker) if is_newest => *verdict = Verdict::Blocked(entry.clone(), blocker),
-                    Err(_) => {}
-                }
+        for rank in [PREFERRED, FALLBACK] {
+            let undecided = candidates.iter_mut().flatten().filter(|candidate| candidate.result.is_err());
+            self.expose_choices(undecided.collect(), rank, read).await;
+        }
+        let build_verdict = |Candidate { entry, result, .. }| match result {
+            Ok(exposed) => Verdict::Exposed(exposed),
+            Err(blocker) => Verdict::Blocked(entry.clone(), blocker),
+        };
+        candidates.into_iter().map(|candidate| candidate.map_or(Verdict::Absent, build_verdict)).collect()
+    }
+
+    /// Exposes each candidate's choice of `rank` if it passes.
+    async fn expose_choices(&self, candidates: Vec<&mut Candidate<'_>>, rank: usize, read: Read) {
+        let choices: Vec<(Entry, &mut Candidate)> = (candidates.into_iter())
+            .filter_map(|candidate| Some((self.rank_choices(candidate, read)[rank]?.clone(), candidate)))
+            .collect();
+        let versions: Vec<_> = choices.iter().map(|(entry, candidate)| (candidate.file_key, entry)).collect();
+        let results = self.check_versions(&versions, read).await;
+        for ((entry, candidate), result) in choices.into_iter().zip(results) {
+            let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
+            if result.is_ok() && read.policy.exposure != Exposure::Peek {
+                self.raise_floors(candidate.file_key, &entry, &candidate.floor, is_newest && candidate.is_proven);
+            }
+            if result.is_ok() || is_newest {
+                candidate.result = result.map(|()| entry);
             }
         }
-        verdicts
     }
 
     /// Shortens the deadline of one step of `read`, so that time is left for a fallback.
@@ -138,7 +138,14 @@ impl Gate {
         };
         // An offline read ignores a pending intent without confirming the primary head.
         let is_proven = coverage == Coverage::Current && !(read.is_offline() && head.get_intent().is_some());
-        Some(Candidate { file_key, entry, floor: self.floors.get_floor(file_key), is_proven, is_settled })
+        Some(Candidate {
+            file_key,
+            entry,
+            floor: self.floors.get_floor(file_key),
+            is_proven,
+            is_settled,
+            result: Err(Blocker::Outcome),
+        })
     }
 
     /// Returns the versions that `read` may show without going backward, the preferred one first.
@@ -251,9 +258,11 @@ impl Gate {
     /// Raises the floor of `file_key` to `entry`, which has passed the gate.
     pub fn record_shown(&self, file_key: FileKey, entry: &Entry) {
         let is_proven = self.transactions.source.get_coverage(file_key) == Coverage::Current
-            && self.context.heads.get_head(LogId::File(file_key)).is_some_and(|head| {
-                head.get_intent().map_or(head.get_version(), |intent| intent.entry.version) == entry.version
-            });
+            && self
+                .context
+                .heads
+                .get_head(LogId::File(file_key))
+                .is_some_and(|head| get_highest_version(&head) == entry.version);
         self.raise_floors(file_key, entry, &self.floors.get_floor(file_key), is_proven);
     }
 

@@ -22,6 +22,11 @@ pub(crate) fn iterate_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKe
     entry.transaction.iter().flat_map(|transaction| transaction.other_parts.iter().copied())
 }
 
+/// Returns the version of `head` if its intent, where it has one, takes effect.
+pub(crate) fn get_highest_version(head: &Record) -> Version {
+    head.get_intent().map_or(head.get_version(), |intent| intent.entry.version)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LocalOutcome {
     /// Holds whether the transaction committed.
