@@ -122,6 +122,11 @@ impl AcceptorSet {
         self.acceptors.len() / 2 + 1
     }
 
+    /// Returns whether `is_counted` holds for a majority of the acceptors.
+    pub fn has_quorum(&self, is_counted: impl Fn(PeerId) -> bool) -> bool {
+        self.acceptors.iter().filter(|&&acceptor| is_counted(acceptor)).count() >= self.get_quorum_size()
+    }
+
     /// Returns the index of `peer` in `acceptors`.
     pub fn find_index(&self, peer: PeerId) -> Option<usize> {
         self.acceptors.iter().position(|&acceptor| acceptor == peer)
@@ -141,6 +146,11 @@ impl Shard {
     /// Returns the number of the newest generation.
     pub fn get_generation(&self) -> Generation {
         (self.generations.len() - 1) as Generation
+    }
+
+    /// Returns the newest generation, preceded by the previous one until the handover is complete.
+    pub fn get_active_sets(&self) -> &[AcceptorSet] {
+        &self.generations[self.complete_generation as usize..]
     }
 
     /// Returns the acceptors of the newest generation.

@@ -35,6 +35,8 @@ pub trait Administration: Send + Sync {
 pub struct Status {
     /// The drive's name.
     pub drive: String,
+    /// The drive's random identifier, in hexadecimal.
+    pub drive_id: String,
     /// This peer's name.
     pub peer: String,
     /// The member who owns this peer.

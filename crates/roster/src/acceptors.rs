@@ -10,24 +10,25 @@ pub const ACCEPTOR_COUNT: usize = 5;
 /// The most acceptors that a shard can lose and keep its quorum.
 const TOLERATED_FAILURE_COUNT: usize = ACCEPTOR_COUNT / 2;
 
-/// Returns the preferred acceptors of `shard` among the servers that are not draining, in ascending order.
+/// Returns the preferred acceptors of `shard` among the eligible servers that are not draining, in ascending order.
 ///
-/// In order of importance, it avoids absent servers, shared hosts, a quorum that depends on one site, slow sites and
+/// In order of importance, it avoids shared hosts, a quorum that depends on one site, slow sites and
 /// shared sites. Rendezvous hashing breaks ties, so the load is even, every server computes the same result, and a
 /// new server takes over only its own share.
-pub fn select_acceptors(roster: &Roster, shard: ShardId, is_absent: &dyn Fn(PeerId) -> bool) -> Vec<PeerId> {
-    let mut candidates: Vec<(&Peer, bool, u64)> = iterate_candidates(roster)
-        .map(|server| (server, is_absent(server.id), compute_rendezvous_weight(&shard, &server.id)))
+pub fn select_acceptors(roster: &Roster, shard: ShardId, is_eligible: impl Fn(PeerId) -> bool) -> Vec<PeerId> {
+    let mut candidates: Vec<(&Peer, u64)> = iterate_candidates(roster)
+        .filter(|server| is_eligible(server.id))
+        .map(|server| (server, compute_rendezvous_weight(&shard, &server.id)))
         .collect();
     let mut selected: Vec<&Peer> = Vec::new();
     while selected.len() < ACCEPTOR_COUNT {
         let best_index = (0..candidates.len()).min_by_key(|&index| {
-            let (server, is_absent, weight) = candidates[index];
+            let (server, weight) = candidates[index];
             let site = roster.get_site(server);
             let host_count = selected.iter().filter(|other| other.host == server.host).count();
             let site_count = selected.iter().filter(|other| other.site == server.site).count();
             let link_cost = (site.link, !site.inbound);
-            (is_absent, host_count, site_count / TOLERATED_FAILURE_COUNT, link_cost, site_count, Reverse(weight))
+            (host_count, site_count / TOLERATED_FAILURE_COUNT, link_cost, site_count, Reverse(weight))
         });
         let Some(index) = best_index else { break };
         selected.push(candidates.swap_remove(index).0);
@@ -44,8 +45,8 @@ pub(crate) fn iterate_candidates(roster: &Roster) -> impl Iterator<Item = &Peer>
 
 /// Returns the shards that still need `server`: it is an acceptor, or was one before an incomplete handover.
 pub fn list_served_shards(roster: &Roster, server: PeerId) -> Vec<ShardId> {
-    let served_shards = roster.iterate_shards().filter(|(_, shard)| {
-        shard.generations[shard.complete_generation as usize..].iter().any(|set| set.acceptors.contains(&server))
-    });
+    let served_shards = roster
+        .iterate_shards()
+        .filter(|(_, shard)| shard.get_active_sets().iter().any(|set| set.acceptors.contains(&server)));
     served_shards.map(|(id, _)| id).collect()
 }

@@ -176,7 +176,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         );
         roster.members[member.0 as usize].roles = vec![(1, Some(*role))];
     }
-    let assign_shard = |roster: &Roster, shard| create_shard(select_acceptors(roster, shard, &|_| false));
+    let assign_shard = |roster: &Roster, shard| create_shard(select_acceptors(roster, shard, |_| true));
     roster.shards = (0..spec.shard_count).map(|index| assign_shard(&roster, ShardId(index))).collect();
     roster.roster_shard = assign_shard(&roster, ShardId::ROSTER);
     Ok(roster)

@@ -50,7 +50,7 @@ fn absent_server_changes_only_its_own_positions() {
     let roster = create_roster(9, 9);
     for (id, shard) in roster.iterate_shards() {
         let current = &shard.get_acceptor_set().acceptors;
-        let selected = select_acceptors(&roster, id, &|server| server == PeerId(7));
+        let selected = select_acceptors(&roster, id, |server| server != PeerId(7));
         assert_eq!(selected.len(), 5);
         assert!(current.iter().all(|server| selected.contains(server) == (*server != PeerId(7))));
     }

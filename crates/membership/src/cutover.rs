@@ -1,0 +1,56 @@
+//! Drives a key cutover in every shard and tracks its progress.
+
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use meshdrive_core::environment::wait_until;
+use meshdrive_core::ids::{KeyVersion, ShardId};
+use meshdrive_core::roster::Roster;
+use meshdrive_drive::{DriveError, DriveResult, KeyRotation};
+
+use crate::service::{BACKGROUND_TIMEOUT, Membership};
+
+/// The mean pause before a shard's cutover is driven again.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+impl Membership {
+    /// Waits until no record under a key older than that of `roster` can be decided.
+    ///
+    /// After `timeout` without a finished shard the outcome is unknown, and the cutover continues in the background.
+    pub(crate) async fn wait_for_cutover(
+        self: &Arc<Self>,
+        roster: &Roster,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation> {
+        let key_version = roster.key_version;
+        if let Entry::Vacant(entry) = self.cutovers.lock().entry(key_version) {
+            let shards: Vec<ShardId> = roster.iterate_file_shards().map(|(id, _)| id).collect();
+            entry.insert(shards.iter().copied().collect());
+            self.environment.spawn(self.clone().drive_cutovers(key_version, shards));
+        }
+        let count_shards = || self.cutovers.lock().get(&key_version).map_or(0, |shards| shards.len());
+        let mut shard_count = count_shards();
+        while shard_count > 0 {
+            let progress =
+                wait_until(&self.cutover_progress, || Some(count_shards()).filter(|&count| count != shard_count));
+            shard_count =
+                self.environment.run_with_timeout(timeout, progress).await.or(Err(DriveError::OutcomeUnknown))?;
+        }
+        Ok(KeyRotation { key_version })
+    }
+
+    async fn drive_cutovers(self: Arc<Self>, key_version: KeyVersion, shards: Vec<ShardId>) {
+        join_all(shards.into_iter().map(|shard| self.drive_shard_cutover(key_version, shard))).await;
+    }
+
+    async fn drive_shard_cutover(&self, key_version: KeyVersion, shard: ShardId) {
+        while let Err(error) = self.consensus.drive_cutover(shard, key_version, BACKGROUND_TIMEOUT).await {
+            tracing::debug!(%shard, key_version, %error, "the cutover is incomplete");
+            self.environment.sleep(self.environment.draw_jitter(RETRY_DELAY)).await;
+        }
+        self.cutovers.lock().entry(key_version).or_default().remove(&shard);
+        self.cutover_progress.notify(usize::MAX);
+    }
+}

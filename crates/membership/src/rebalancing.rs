@@ -1,0 +1,86 @@
+//! Moves shards onto new servers, and away from draining and absent ones, without an admin.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::roster::Roster;
+use meshdrive_drive::DriveResult;
+use meshdrive_roster::{RosterChange, find_peer};
+
+use crate::planning::{HealthTracker, ServerHealth};
+use crate::service::{BACKGROUND_TIMEOUT, Membership, describe_unknown_name};
+
+/// How often an acceptor of the roster samples the servers' liveness.
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(500);
+/// How long an acceptor of the roster leaves the next change to each live acceptor before it.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+
+impl Membership {
+    /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
+    pub async fn set_draining(&self, peer: &str, is_draining: bool, timeout: Duration) -> DriveResult<()> {
+        let build_change = |roster: &Roster| {
+            self.check_admin(roster)?;
+            let peer = find_peer(roster, peer).ok_or_else(|| describe_unknown_name("peer", peer))?;
+            Ok((peer.is_draining != is_draining).then(|| RosterChange::SetDraining(vec![peer.id], is_draining)))
+        };
+        self.commit_change(timeout, build_change).await.map(drop)
+    }
+
+    pub(crate) fn is_roster_acceptor(&self) -> bool {
+        self.roster.get_roster().roster_shard.get_acceptor_set().acceptors.contains(&self.environment.peer_id)
+    }
+
+    pub(crate) async fn rebalance_continuously(self: Arc<Self>) {
+        loop {
+            let version = self.roster.get_roster().version;
+            self.rebalance_while_acceptor().await;
+            self.roster.wait_for_version(version + 1).await;
+        }
+    }
+
+    async fn rebalance_while_acceptor(&self) {
+        let environment = &self.environment;
+        let mut tracker = HealthTracker::default();
+        // Planning costs milliseconds in a large drive, so it is repeated only when its inputs change.
+        let (mut planned_inputs, mut due_time) = (None, None);
+        while self.is_roster_acceptor() {
+            let (roster, now) = (self.roster.get_roster(), environment.get_time());
+            let inputs = self.observe_servers(&mut tracker, &roster).map(|health| (roster.version, health));
+            if inputs != planned_inputs {
+                let health = inputs
+                    .as_ref()
+                    .map(|(_, health)| health)
+                    .filter(|health| !health.plan_generations(&roster).is_empty());
+                due_time = health.map(|health| now + TAKEOVER_DELAY * self.count_preceding_acceptors(&roster, health));
+                planned_inputs = inputs;
+            }
+            if due_time.is_some_and(|due_time| now >= due_time) {
+                self.begin_generations(&mut tracker).await;
+            }
+            _ = environment
+                .run_with_timeout(OBSERVATION_INTERVAL, self.roster.wait_for_version(roster.version + 1))
+                .await;
+        }
+    }
+
+    fn observe_servers(&self, tracker: &mut HealthTracker, roster: &Roster) -> Option<ServerHealth> {
+        let get_boot_id = |server| self.liveness.get_boot_id(server);
+        tracker.observe_servers(roster, self.environment.get_time(), get_boot_id, |server| self.roster.is_lost(server))
+    }
+
+    fn count_preceding_acceptors(&self, roster: &Roster, health: &ServerHealth) -> u32 {
+        let acceptors = roster.roster_shard.get_acceptor_set().acceptors.iter();
+        acceptors.filter(|&&server| server < self.environment.peer_id && health.is_live(server)).count() as u32
+    }
+
+    async fn begin_generations(&self, tracker: &mut HealthTracker) {
+        let build_change = |roster: &Roster| {
+            let plan = self.observe_servers(tracker, roster).map(|health| health.plan_generations(roster));
+            Ok(plan.filter(|plan| !plan.is_empty()).map(RosterChange::BeginGenerations))
+        };
+        match self.commit_change(BACKGROUND_TIMEOUT, build_change).await {
+            Ok(roster) => tracing::info!(roster_version = roster.version, "shards are moving to new acceptors"),
+            Err(error) => tracing::warn!(%error, "cannot move shards to new acceptors"),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The service, and the commit of one roster change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use event_listener::Event;
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::{KeyVersion, RequestId, ShardId};
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Roster;
+use meshdrive_drive::{DriveError, DriveResult};
+use meshdrive_lease::{BuildContext, CommitError, CommitRequest, Consensus, ConsensusError, Draft, LeaseClaim};
+use meshdrive_roster::{RosterChange, RosterError, RosterStore, check_admin};
+use parking_lot::Mutex;
+
+use crate::removal::ReplicaCensus;
+
+/// The timeout of one step of background work: several round trips on the slowest link.
+pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The membership operations of one peer.
+pub struct Membership {
+    pub(crate) environment: Environment,
+    pub(crate) roster: Arc<RosterStore>,
+    pub(crate) consensus: Arc<Consensus>,
+    pub(crate) liveness: Arc<dyn Liveness>,
+    pub(crate) replica_census: OnceLock<Arc<dyn ReplicaCensus>>,
+    /// For each cutover that this peer drives, the shards that have not finished it.
+    pub(crate) cutovers: Mutex<BTreeMap<KeyVersion, BTreeSet<ShardId>>>,
+    pub(crate) cutover_progress: Event,
+}
+
+impl Membership {
+    /// Starts the service. While this peer is an acceptor of the roster, it also rebalances the shards.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        consensus: Arc<Consensus>,
+        liveness: Arc<dyn Liveness>,
+    ) -> Arc<Self> {
+        let membership = Arc::new(Self {
+            environment,
+            roster,
+            consensus,
+            liveness,
+            replica_census: OnceLock::new(),
+            cutovers: Mutex::default(),
+            cutover_progress: Event::new(),
+        });
+        membership.environment.spawn(membership.clone().rebalance_continuously());
+        membership.environment.spawn(membership.clone().finish_removals_continuously());
+        membership
+    }
+
+    /// Commits the change that `build_change` derives from the newest roster, if any, and returns the resulting roster.
+    pub(crate) async fn commit_change(
+        &self,
+        timeout: Duration,
+        mut build_change: impl FnMut(&Roster) -> DriveResult<Option<RosterChange>> + Send,
+    ) -> DriveResult<Arc<Roster>> {
+        let request = CommitRequest {
+            log: LogId::Roster,
+            request_id: RequestId(self.environment.draw_bytes()),
+            batched_request_ids: Vec::new(),
+            claim: LeaseClaim::Ignored,
+            timeout,
+        };
+        // `Err(None)` ends the commit because there is nothing to change.
+        let build_draft = |context: &BuildContext| -> Result<Draft, Option<DriveError>> {
+            let change = build_change(&context.roster)?.ok_or(None)?;
+            match self.roster.validate_change(&change) {
+                // If the roster has moved on, the slot is already decided and the commit builds another draft.
+                Err(error) if self.roster.get_roster().version == context.roster.version => {
+                    Err(Some(convert_roster_error(error)))
+                }
+                _ => Ok(Draft::Control(change.encode())),
+            }
+        };
+        match self.consensus.commit_with(request, build_draft).await {
+            Ok(_) | Err(CommitError::Refused(None)) => Ok(self.roster.get_roster()),
+            Err(CommitError::Refused(Some(error))) => Err(error),
+            Err(CommitError::Consensus(error)) => Err(convert_consensus_error(error)),
+        }
+    }
+
+    /// Returns the roster as a quorum has it, provided that this peer belongs to an admin there.
+    pub(crate) async fn read_roster_as_admin(&self, timeout: Duration) -> DriveResult<Arc<Roster>> {
+        self.consensus.read_latest(LogId::Roster, timeout).await.map_err(convert_consensus_error)?;
+        let roster = self.roster.get_roster();
+        self.check_admin(&roster).map(|()| roster)
+    }
+
+    pub(crate) fn check_admin(&self, roster: &Roster) -> DriveResult<()> {
+        check_admin(roster, self.environment.peer_id).map_err(convert_roster_error)
+    }
+
+    pub(crate) fn get_current_key(&self, roster: &Roster) -> DriveResult<SecretKey> {
+        let key = self.roster.get_drive_key(roster.key_version);
+        key.ok_or_else(|| {
+            DriveError::Forbidden(format!("this peer has no grant of key version {}", roster.key_version))
+        })
+    }
+}
+
+/// Reports that the drive has no member or peer, as `category` says, called `name`.
+pub(crate) fn describe_unknown_name(category: &str, name: &str) -> DriveError {
+    DriveError::NotFound { detail: format!("the drive has no {category} {name:?}"), version: None }
+}
+
+pub(crate) fn convert_roster_error(error: RosterError) -> DriveError {
+    match error {
+        RosterError::Forbidden(detail) => DriveError::Forbidden(detail),
+        RosterError::Unavailable(detail) => DriveError::Unavailable(detail),
+        _ => DriveError::InvalidRequest(error.to_string()),
+    }
+}
+
+fn convert_consensus_error(error: ConsensusError) -> DriveError {
+    match error {
+        ConsensusError::Forbidden(detail) => DriveError::Forbidden(detail),
+        ConsensusError::NoSpace => DriveError::NoSpace(error.to_string()),
+        ConsensusError::OutcomeUnknown => DriveError::OutcomeUnknown,
+        _ => DriveError::Unavailable(error.to_string()),
+    }
+}

@@ -1,0 +1,99 @@
+//! Removal of members, with and without servers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::roster::Role;
+use meshdrive_drive::DriveError;
+use meshdrive_membership::ReplicaCensus;
+
+use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER, create_request};
+
+#[test]
+fn removal_needs_an_admin_and_can_be_repeated() {
+    let drive = Drive::start(5);
+    assert!(matches!(drive.remove_members(2, &[WRITER], false), Err(DriveError::Forbidden(_))));
+    assert!(matches!(drive.remove_members(ADMIN, &[WRITER, 99], false), Err(DriveError::NotFound { .. })));
+    assert!(matches!(drive.remove_members(ADMIN, &[ADMIN], false), Err(DriveError::InvalidRequest(_))));
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    assert_eq!(drive.get_membership(2).list_members().len(), 6);
+}
+
+#[test]
+fn only_revoking_write_permission_rotates_the_key() {
+    let drive = Drive::start(5);
+    for (role, expected) in [(Role::Admin, 1), (Role::Reader, 2), (Role::Reader, 2), (Role::Writer, 2)] {
+        let rotation = drive.simulation.block_on(drive.get_membership(ADMIN).set_role("Member-1", role, TIMEOUT));
+        assert_eq!(rotation.unwrap().key_version, expected);
+        assert_eq!(drive.get_membership(ADMIN).list_members()[1].role, role);
+    }
+}
+
+#[test]
+fn members_with_servers_leave_in_one_rotation() {
+    let drive = Drive::start(7);
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER, 2, 3, 4], false), Ok(2));
+    let expected: Vec<_> = (5..9).map(PeerId).collect();
+    assert!(drive.get_roster(ADMIN).iterate_shards().all(|(_, shard)| shard.get_acceptor_set().acceptors == expected));
+}
+
+#[test]
+fn servers_finish_a_removal_after_the_admin_peer_dies() {
+    let drive = Drive::start(7);
+    let admin = drive.get_membership(ADMIN).clone();
+    let _reply = drive
+        .simulation
+        .spawn_on(PeerId(ADMIN), async move { admin.remove_access(create_request(&[2], false), TIMEOUT).await });
+    assert!(drive.simulation.run_until(TIMEOUT, || drive.get_roster(3).version > 1));
+    drive.crash_peer(ADMIN);
+    assert_eq!(drive.list_problem_codes(3), ["removal_pending"]);
+    drive.simulation.run_for(TIMEOUT * 2);
+    assert_eq!(drive.get_roster(WRITER).key_version, 2);
+    assert_eq!(drive.get_membership(3).list_problems(), []);
+}
+
+struct FixedCensus(AtomicU64);
+
+#[async_trait]
+impl ReplicaCensus for FixedCensus {
+    async fn count_remaining_replicas(&self, _servers: &[PeerId], _timeout: Duration) -> Option<u64> {
+        Some(self.0.load(Ordering::Relaxed))
+    }
+}
+
+#[test]
+fn server_is_removed_only_after_its_replicas_are_copied() {
+    let (drive, census) = (Drive::start(6), Arc::new(FixedCensus(AtomicU64::new(1))));
+    (0..8).for_each(|id| drive.get_membership(id).set_replica_census(census.clone()));
+    assert_eq!(drive.remove_members(ADMIN, &[2], false), Err(DriveError::OutcomeUnknown));
+    assert_eq!((drive.count_shards(2), drive.get_roster(ADMIN).key_version), (0, 1));
+    census.0.store(0, Ordering::Relaxed);
+    assert_eq!(drive.remove_members(ADMIN, &[2], false), Ok(2));
+}
+
+#[test]
+fn lost_statement_unblocks_a_cold_start_and_is_refused_for_a_reachable_server() {
+    let mut drive = Drive::start(5);
+    assert!(drive.remove_members(ADMIN, &[6], true).unwrap_err().to_string().contains("is reachable"));
+    (2..7).for_each(|id| drive.crash_peer(id));
+    (2..6).for_each(|id| drive.start_peer(id));
+    assert!(matches!(drive.remove_members(ADMIN, &[6], false), Err(DriveError::Unavailable(_))));
+    assert_eq!(drive.remove_members(ADMIN, &[6], true), Ok(2));
+}
+
+#[test]
+fn removal_reports_the_shards_that_its_cutover_waits_for() {
+    let drive = Drive::start(12);
+    let roster = drive.get_roster(ADMIN);
+    let roster_acceptors = &roster.roster_shard.get_acceptor_set().acceptors;
+    (2..14).filter(|&id| !roster_acceptors.contains(&PeerId(id))).for_each(|id| drive.isolate_peer(id));
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Err(DriveError::OutcomeUnknown));
+    assert_eq!(drive.list_problem_codes(ADMIN), ["no_quorum", "cutover_pending"]);
+    drive.heal_network();
+    drive.simulation.run_for(TIMEOUT * 3);
+    assert_eq!(drive.get_membership(ADMIN).list_problems(), []);
+}
