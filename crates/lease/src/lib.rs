@@ -18,6 +18,8 @@ mod metrics;
 mod proposer;
 mod quorum;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod validation;
 
 pub use consensus::Consensus;

@@ -1,0 +1,212 @@
+//! Commits: latency, contention, outcomes and retries.
+
+use std::time::Duration;
+
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::Request;
+use meshdrive_core::ids::PeerId;
+use meshdrive_simenv::{NetworkFaults, Verdict};
+
+use super::cluster::{Cluster, ROUND_TRIP, is_accept};
+use super::writes::{StaleVersion, create_entry, create_request, create_write};
+use crate::messages::{Accept, Envelope, ReadRecords};
+use crate::{CommitError, CommitRequest, ConsensusError, Draft};
+
+#[test]
+fn commit_takes_two_round_trips_and_a_read_one_even_with_two_acceptors_paused() {
+    let cluster = Cluster::launch(5, 3);
+    for (index, &laptop) in cluster.laptops.iter().enumerate() {
+        let (version, duration) = cluster.measure_duration(|| cluster.append_version(laptop, index as u128));
+        assert_eq!((version, duration.div_duration_f64(ROUND_TRIP).round()), (index as u64 + 1, 2.0));
+        let (_, duration) = cluster.measure_duration(|| cluster.read_latest(cluster.laptops[0]));
+        assert_eq!(duration, ROUND_TRIP);
+        cluster.pause_peer(cluster.servers[index]);
+    }
+}
+
+#[test]
+fn acceptor_that_writes_gets_three_other_replicas_with_two_acceptors_down() {
+    let cluster = Cluster::launch(6, 0);
+    let acceptors = cluster.list_acceptors();
+    acceptors[..2].iter().for_each(|&acceptor| cluster.crash_peer(acceptor));
+    let committed = cluster.run_append(acceptors[2], create_request(1)).unwrap();
+    let expected: Vec<PeerId> = cluster.servers.iter().copied().filter(|id| !acceptors[..3].contains(id)).collect();
+    assert_eq!(committed.replicas, expected);
+}
+
+#[test]
+fn drive_with_three_servers_refuses_a_save_and_says_how_many_are_missing() {
+    let cluster = Cluster::launch(3, 0);
+    let error = cluster.run_append(cluster.servers[0], create_request(1)).unwrap_err();
+    assert!(
+        matches!(error, CommitError::Consensus(ConsensusError::Unavailable(cause)) if cause.contains("add 1 more"))
+    );
+    assert!(cluster.read_latest(cluster.servers[1]).head.is_none());
+}
+
+#[test]
+fn exactly_one_of_ten_writers_racing_from_one_base_wins() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 5, 10, 1);
+        cluster.start_all_peers();
+        cluster.set_network_faults(NetworkFaults {
+            jitter: ROUND_TRIP,
+            loss_probability: 0.05,
+            duplication_probability: 0.05,
+            ..NetworkFaults::default()
+        });
+        let spawn = |&laptop: &PeerId| cluster.spawn_overwrite(laptop, create_request(laptop.0.into()), 0);
+        let mut winners = Vec::new();
+        for commit in cluster.laptops.iter().map(spawn).collect::<Vec<_>>() {
+            match cluster.wait_for_result(commit) {
+                Ok(committed) => winners.push(u128::from(committed.record.writer.0)),
+                Err(error) => assert_eq!(error, CommitError::Refused(StaleVersion(1)), "seed {seed}"),
+            }
+        }
+        assert_eq!(winners.len(), 1, "seed {seed}");
+        assert_eq!(cluster.read_history(cluster.servers[0]), winners, "seed {seed}");
+    }
+}
+
+#[test]
+fn twenty_writers_with_skewed_clocks_take_turns_on_one_file() {
+    const APPEND_COUNT: u128 = 10;
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, 5, 20, 1);
+        cluster.start_all_peers();
+        cluster.set_network_faults(NetworkFaults { jitter: ROUND_TRIP / 10, ..NetworkFaults::default() });
+        cluster.servers[..seed as usize % 3].iter().for_each(|&server| cluster.crash_peer(server));
+        let spawn_writer = |&laptop: &PeerId| {
+            cluster.set_wall_clock_offset(laptop, cluster.draw_range(-60_000_000_000..60_000_000_000));
+            let consensus = cluster.get_peer(laptop);
+            cluster.spawn_on(laptop, async move {
+                let mut versions = vec![0];
+                for index in 0..APPEND_COUNT {
+                    let request = create_request(u128::from(laptop.0) * APPEND_COUNT + index);
+                    let request_id = request.request_id;
+                    let build = |context: &_| Ok::<_, ()>(create_write(create_entry(context, laptop, request_id)));
+                    versions.push(consensus.commit_with(request, build).await.unwrap().record.get_version());
+                }
+                versions
+            })
+        };
+        let start_time = cluster.get_time();
+        for writer in cluster.laptops.iter().map(spawn_writer).collect::<Vec<_>>() {
+            let versions = cluster.block_on(writer).unwrap();
+            assert!(versions.windows(2).all(|pair| pair[1] - pair[0] <= 60), "seed {seed}: starved at {versions:?}");
+        }
+        eprintln!("seed {seed}: 200 appends took {:?} of virtual time", cluster.get_time() - start_time);
+        let mut history = cluster.read_history(cluster.laptops[0]);
+        history.sort_unstable();
+        assert!(history.into_iter().eq(5 * APPEND_COUNT..25 * APPEND_COUNT), "seed {seed}");
+    }
+}
+
+#[test]
+fn distant_writer_gets_through_while_a_near_one_never_stops() {
+    let cluster = Cluster::launch(5, 2);
+    let [near, distant] = [cluster.laptops[0], cluster.laptops[1]];
+    cluster.servers.iter().for_each(|&server| cluster.set_latency(distant, server, Duration::from_millis(350)));
+    let spawn = |number| cluster.spawn_append(near, CommitRequest { timeout: Duration::MAX, ..create_request(number) });
+    let _near_commits: Vec<_> = (1..=200).map(spawn).collect();
+    assert!(cluster.append_version(distant, 0) < 100);
+}
+
+#[test]
+fn lost_votes_give_an_unknown_outcome_and_a_retry_elsewhere_finds_the_first_result() {
+    let cluster = Cluster::launch(5, 2);
+    let [first, second] = [cluster.laptops[0], cluster.laptops[1]];
+    cluster.filter_messages(Verdict::Drop, move |message| {
+        message.destination == first && message.method == Envelope::<Accept>::METHOD
+    });
+    let request = CommitRequest { timeout: Duration::from_millis(500), ..create_request(1) };
+    assert_eq!(cluster.run_append(first, request).unwrap_err(), ConsensusError::OutcomeUnknown.into());
+
+    assert_eq!([2, 3].map(|number| cluster.append_version(second, number)), [2, 3]);
+    let retried = cluster.wait_for_result(cluster.spawn_overwrite(second, create_request(1), 0)).unwrap();
+    assert_eq!((retried.record.get_version(), retried.record.writer, retried.replicas.len()), (1, first, 3));
+    assert_eq!(cluster.read_history(second), [1, 2, 3]);
+}
+
+#[test]
+fn refusal_after_an_accept_has_left_first_fills_the_slot() {
+    let cluster = Cluster::launch(5, 2);
+    let [writer, rival] = [cluster.laptops[0], cluster.laptops[1]];
+    cluster.filter_messages(Verdict::Hold, is_accept);
+    let consensus = cluster.get_peer(writer);
+    let request = create_request(1);
+    let build = move |context: &crate::BuildContext| match context.attempt {
+        0 => Ok(create_write(create_entry(context, writer, request.request_id))),
+        _ => Err(StaleVersion(0)),
+    };
+    let commit = cluster.spawn_on(writer, async move { consensus.commit_with(request, build).await });
+    cluster.run_for(ROUND_TRIP * 2);
+    // The rival's Prepare preempts the writer, and its own refusal leaves the slot empty.
+    cluster.wait_for_result(cluster.spawn_overwrite(rival, create_request(2), 7)).unwrap_err();
+    cluster.clear_message_filter();
+    cluster.release_held_messages();
+
+    assert_eq!(cluster.wait_for_result(commit).unwrap_err(), CommitError::Refused(StaleVersion(0)));
+    let head = cluster.read_latest(rival).head.unwrap();
+    assert_eq!((head.slot, head.get_version()), (1, 0));
+}
+
+#[test]
+fn acceptors_complete_the_slot_of_a_writer_that_died() {
+    let cluster = Cluster::launch(5, 1);
+    let _commit = cluster.spawn_append(cluster.laptops[0], create_request(1));
+    cluster.run_for(ROUND_TRIP * 7 / 4);
+    cluster.crash_peer(cluster.laptops[0]);
+    let has_head = |&server: &PeerId| cluster.get_peer(server).get_head_slot(create_request(1).log) == 1;
+    assert!(cluster.run_until(Duration::from_secs(2), || cluster.servers.iter().all(has_head)));
+    assert_eq!(cluster.read_history(cluster.servers[0]), [1]);
+}
+
+#[test]
+fn request_is_found_when_most_of_the_quorum_has_only_a_later_head() {
+    let cluster = Cluster::launch(5, 2);
+    let servers = &cluster.servers;
+    cluster.filter_messages(Verdict::Drop, |message| message.is_request::<ReadRecords>());
+    cluster.partition_network(&servers[..2], &cluster.laptops[..1]);
+    let head = (1..=4).map(|number| cluster.run_append(cluster.laptops[0], create_request(number)).unwrap().head);
+    let head = head.max_by_key(|head| head.slot).unwrap();
+    // Gossip delivers only the newest head to the two acceptors that missed the commits.
+    servers[..2].iter().for_each(|&server| assert!(cluster.get_peer(server).heads.add_verified_record(head.clone())));
+    servers[3..].iter().for_each(|&server| cluster.crash_peer(server));
+
+    assert_eq!(cluster.append_version(cluster.laptops[1], 2), 2);
+    assert_eq!(cluster.read_history(servers[0]), [1, 2, 3, 4]);
+
+    cluster.clear_message_filter();
+    let has_no_gaps = || cluster.get_peer(servers[0]).history.find_shard_with_gaps(0).is_none();
+    assert!(cluster.run_until(Duration::from_secs(300), has_no_gaps));
+}
+
+#[test]
+fn batched_request_is_decided_once() {
+    let cluster = Cluster::launch(5, 2);
+    let [owner, batcher] = [cluster.laptops[0], cluster.laptops[1]];
+    cluster.append_version(owner, 1);
+    let [first_id, second_id, third_id] = [1, 2, 3].map(|number| create_request(number).request_id);
+    let request = CommitRequest { batched_request_ids: vec![first_id, second_id], ..create_request(3) };
+    let consensus = cluster.get_peer(batcher);
+    let commit = consensus.commit_with(request, |context| {
+        assert!(context.decided_batched.iter().map(|entry| entry.request_id).eq([first_id]));
+        let second = create_entry(context, owner, second_id);
+        let third = Entry { version: 3, lease_epoch: 3, ..create_entry(context, batcher, third_id) };
+        Ok::<_, ()>(Draft::Write { entries: vec![second, third], receipts: Vec::new() })
+    });
+    assert_eq!(cluster.block_on(commit).unwrap().record.lease_epoch, 3);
+    assert_eq!(cluster.append_version(owner, 4), 4);
+    assert_eq!(cluster.run_append(owner, create_request(2)).unwrap().record.slot, 2);
+    assert_eq!(cluster.read_history(owner), [1, 2, 3, 4]);
+}
+
+#[test]
+fn full_disks_refuse_a_commit_until_there_is_space() {
+    let cluster = Cluster::launch(5, 1);
+    cluster.servers[..3].iter().for_each(|&server| cluster.set_disk_full(server, true));
+    assert_eq!(cluster.run_append(cluster.laptops[0], create_request(1)).unwrap_err(), ConsensusError::NoSpace.into());
+    cluster.set_disk_full(cluster.servers[0], false);
+    assert_eq!(cluster.append_version(cluster.laptops[0], 2), 1);
+}

@@ -1,0 +1,120 @@
+//! Replacement of acceptors, the roster log's included.
+
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::roster::{PeerKind, Role};
+use meshdrive_core::signing::Signer;
+use meshdrive_roster::testing::create_peer_spec;
+use meshdrive_roster::{Enrolment, Grant, JoinRequest, RosterChange, TicketTerms};
+use meshdrive_simenv::{FakeSigner, Verdict};
+
+use super::cluster::{ADMIN, Cluster, ROUND_TRIP, TIMEOUT, is_accept};
+use super::writes::{FILE, StaleVersion, create_request};
+use crate::CommitError;
+use crate::messages::Decided;
+
+fn enrol_server(cluster: &mut Cluster, server: PeerId) {
+    let (store, drive_id) = (cluster.get_peer(ADMIN).roster.clone(), cluster.get_roster().drive_id);
+    let signer = FakeSigner::new(server);
+    let peer = create_peer_spec(server, server.0 as u16, PeerKind::Server, signer.get_public_key());
+    let terms = TicketTerms {
+        ticket_key: signer.get_public_key(),
+        member: peer.member.clone(),
+        role: Role::Writer,
+        kind: PeerKind::Server,
+        max_uses: 1,
+        expires_at: i64::MAX,
+        key_version: 1,
+        issuer: ADMIN,
+    };
+    let grant = Grant::seal(drive_id, 1, &store.get_drive_key(1).unwrap(), &peer.grant_key).unwrap();
+    let request = JoinRequest::sign(drive_id, terms.sign(drive_id, &FakeSigner::new(ADMIN)), peer, &signer);
+    cluster.change_roster(&RosterChange::Enrol(Box::new(Enrolment { request, grant })));
+    cluster.genesis = store.export_genesis(store.get_roster().version).unwrap();
+    cluster.servers.push(server);
+    cluster.start_peers(&[server]);
+}
+
+#[test]
+fn drive_grows_from_one_acceptor_to_five_and_shrinks_again() {
+    let mut cluster = Cluster::launch(1, 0);
+    for server in (1..5).map(PeerId) {
+        enrol_server(&mut cluster, server);
+        cluster.begin_handover(&cluster.servers);
+        cluster.wait_for_handover();
+        cluster.start_all_peers();
+    }
+    for acceptor_count in (1..5).rev() {
+        cluster.append_version(ADMIN, acceptor_count as u128);
+        cluster.begin_handover(&cluster.servers[5 - acceptor_count..]);
+        cluster.wait_for_handover();
+    }
+    assert_eq!(cluster.read_history(ADMIN), [4, 3, 2, 1]);
+}
+
+#[test]
+fn disjoint_generation_inherits_votes_history_and_request_ids() {
+    let cluster = Cluster::launch(10, 2);
+    let (old_acceptors, [writer, reader]) = (cluster.list_acceptors(), [cluster.laptops[0], cluster.laptops[1]]);
+    let new_acceptors: Vec<_> = cluster.servers.iter().copied().filter(|id| !old_acceptors.contains(id)).collect();
+    // The last version exists only as votes.
+    cluster.filter_messages(Verdict::Drop, move |message| message.source == writer && message.is_request::<Decided>());
+    (1..=3).for_each(|number| _ = cluster.append_version(writer, number));
+    cluster.begin_handover(&new_acceptors);
+    cluster.wait_for_handover();
+    cluster.run_for(TIMEOUT);
+
+    for &acceptor in &old_acceptors {
+        assert!(cluster.get_peer(acceptor).history.get_record(FILE, 1).is_none(), "retired history is deleted");
+        cluster.crash_peer(acceptor);
+    }
+    assert_eq!(cluster.append_version(reader, 1), 1);
+    assert_eq!(cluster.read_history(reader), [1, 2, 3]);
+}
+
+#[test]
+fn accept_of_the_old_generation_is_refused_after_the_handover() {
+    let cluster = Cluster::launch(6, 2);
+    let [late, current] = [cluster.laptops[0], cluster.laptops[1]];
+    cluster.filter_messages(Verdict::Hold, move |message| message.source == late && is_accept(message));
+    let late_write = cluster.spawn_overwrite(late, create_request(1), 0);
+    cluster.run_for(ROUND_TRIP * 2);
+    cluster.begin_handover(&cluster.servers[1..]);
+    assert_eq!(cluster.append_version(current, 2), 1);
+    cluster.clear_message_filter();
+    cluster.release_held_messages();
+    assert_eq!(cluster.wait_for_result(late_write).unwrap_err(), CommitError::Refused(StaleVersion(1)));
+}
+
+#[test]
+fn acceptor_that_missed_the_handover_inherits_the_state_from_the_new_generation() {
+    let mut cluster = Cluster::launch(10, 1);
+    let (old_acceptors, writer) = (cluster.list_acceptors(), cluster.laptops[0]);
+    let mut new_acceptors: Vec<_> = cluster.servers.iter().copied().filter(|id| !old_acceptors.contains(id)).collect();
+    new_acceptors.reverse();
+    (1..=2).for_each(|number| _ = cluster.append_version(writer, number));
+    cluster.pause_peer(new_acceptors[0]);
+    cluster.wipe_disk(new_acceptors[1]);
+    cluster.begin_handover(&new_acceptors);
+    cluster.wait_for_handover();
+    cluster.run_for(TIMEOUT);
+
+    cluster.resume_peer(new_acceptors[0]);
+    cluster.start_peers(&new_acceptors[1..2]);
+    cluster.wait_for_catch_up();
+    for &acceptor in &new_acceptors[..2] {
+        assert!(cluster.get_peer(acceptor).history.find_request(FILE, create_request(1).request_id).is_some());
+    }
+}
+
+#[test]
+fn handover_of_256_shards_completes_with_one_roster_record() {
+    let mut cluster = Cluster::new(1, 6, 0, 256);
+    cluster.start_all_peers();
+    cluster.append_version(ADMIN, 1);
+    let ((), duration) = cluster.measure_duration(|| {
+        cluster.begin_handover(&cluster.servers[..5]);
+        cluster.wait_for_handover();
+    });
+    eprintln!("{duration:?} of virtual time");
+    assert_eq!(cluster.get_roster().version, 3);
+}

@@ -1,0 +1,145 @@
+//! Invalid records and malformed messages change nothing, and stop nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::{Method, Priority};
+use meshdrive_core::ids::{BootId, ObjectId, PeerId, RecordHash, Signature};
+use meshdrive_core::record::{Lease, Record, RecordKind};
+use meshdrive_core::signing::Signer;
+use meshdrive_simenv::{FakeSigner, Message, Verdict};
+use parking_lot::Mutex;
+
+use super::cluster::{Cluster, ROUND_TRIP, SHARD, TIMEOUT};
+use super::writes::{FILE, LEASE_TTL, create_request};
+use crate::Draft;
+use crate::messages::{Accept, Proposal, Rejection, Vote};
+
+/// The number of message types of the protocol.
+const METHOD_COUNT: usize = 13;
+
+fn get_entry(record: &mut Record) -> &mut Entry {
+    record.entry.as_mut().unwrap()
+}
+
+/// Commits a first version with content, and returns a valid second one with its receipts.
+fn create_valid_successor(cluster: &Cluster) -> (Record, Vec<Signature>) {
+    let (drive_id, root) = (cluster.get_roster().drive_id, TreeRoot { id: ObjectId([1; 32]), height: 0 });
+    let holders = [0, 1, 2].map(|id| Holder { peer: PeerId(id), boot_id: BootId(1), stripes: StripeSet::ALL });
+    let sign_receipt =
+        |holder: Holder| FakeSigner::new(holder.peer).sign(&holder.compute_receipt_digest(drive_id, FILE, root));
+    let receipts = holders.map(sign_receipt);
+    let commit = cluster.spawn_commit(cluster.laptops[0], create_request(1), move |entry| {
+        let entry = Entry { content: Some(Content { root, holders: holders.to_vec() }), ..entry };
+        Ok(Draft::Write { entries: vec![entry], receipts: receipts.to_vec() })
+    });
+    let head = cluster.wait_for_result(commit).unwrap().record.record;
+    let mut record = Record { slot: 2, previous_hash: head.compute_hash(), lease_epoch: 2, ..head };
+    let entry = get_entry(&mut record);
+    (entry.version, entry.lease_epoch) = (2, 2);
+    (record, receipts.to_vec())
+}
+
+#[test]
+fn acceptor_votes_only_for_a_valid_successor() {
+    let cluster = Cluster::launch(5, 1);
+    let (valid_record, valid_receipts) = create_valid_successor(&cluster);
+    let writer = cluster.get_peer(cluster.laptops[0]);
+    let request_vote = |change: fn(&mut Record, &mut Vec<Signature>)| {
+        let (mut record, mut receipts) = (valid_record.clone(), valid_receipts.clone());
+        change(&mut record, &mut receipts);
+        let record = record.sign(cluster.get_roster().drive_id, &*writer.environment.signer);
+        let ballot = writer.ballot_clock.draw_ballot(0, Duration::ZERO);
+        let request =
+            Accept { vote: Vote { ballot, proposal: Arc::new(Proposal { record, receipts }) }, heads: vec![] };
+        cluster.block_on(writer.call_acceptor(&writer.get_newest_group(SHARD).unwrap(), PeerId(0), request)).map(drop)
+    };
+    let assert_refused = |expected_cause: &str, change| {
+        let result = request_vote(change);
+        assert!(matches!(&result, Err(Rejection::Forbidden(cause)) if cause.contains(expected_cause)), "{result:?}");
+    };
+    assert_refused("does not follow the head", |record, _| record.previous_hash = RecordHash::EMPTY_LOG);
+    assert_refused("signature of peer 1", |record, _| record.writer = PeerId(1));
+    assert_refused("do not continue", |record, _| get_entry(record).version = 3);
+    assert_refused("do not continue", |record, _| record.kind = RecordKind::Noop);
+    assert_refused("do not continue", |record, _| record.entry = None);
+    assert_refused("does not follow epoch", |record, _| record.lease_epoch = 1);
+    assert_refused("does not follow epoch", |record, _| {
+        record.lease = Some(Lease { holder: record.writer, ttl_ms: 1 })
+    });
+    assert_refused("key version", |record, _| record.key_version = 2);
+    assert_refused("key version", |record, _| get_entry(record).manifest.key_version = 0);
+    assert_refused("writer role", |record, _| get_entry(record).author = PeerId(99));
+    assert_refused("receipt of peer 0", |_, receipts| receipts.reverse());
+    assert_refused("receipt of peer 2", |_, receipts| receipts.truncate(2));
+    let result = request_vote(|record, _| get_entry(record).author = PeerId(0));
+    assert!(result.unwrap_err().to_string().contains("2 servers besides its author"));
+    assert_eq!(request_vote(|record, _| record.slot = 3), Err(Rejection::Outdated));
+    assert_eq!(request_vote(|_, _| {}), Ok(()));
+}
+
+/// Runs every part of the protocol, and returns the requests that it sent.
+fn record_requests(cluster: &mut Cluster) -> Vec<Vec<Message>> {
+    let requests: Arc<Mutex<BTreeMap<Method, Vec<Message>>>> = Arc::default();
+    let recorded = requests.clone();
+    cluster.set_message_filter(move |message| {
+        if !message.is_reply && (300..400).contains(&message.method.0) {
+            recorded.lock().entry(message.method).or_default().push(message.clone());
+        }
+        Verdict::Deliver
+    });
+    cluster.start_all_peers();
+    let writer = cluster.laptops[0];
+    assert_eq!([1, 2, 1].map(|number| cluster.append_version(writer, number)), [1, 2, 1]);
+    let epoch = cluster.acquire_lease(writer, 100);
+    cluster.block_on(cluster.get_peer(writer).renew_lease(FILE, epoch, TIMEOUT)).unwrap();
+    cluster.remove_member(cluster.laptops[1]);
+    cluster.wait_for_cutover();
+    cluster.wipe_disk(PeerId(1));
+    cluster.start_peers(&[PeerId(1)]);
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.read_history(writer), [1, 2]);
+    cluster.clear_message_filter();
+    requests.lock().values().cloned().collect()
+}
+
+fn mutate_payload(cluster: &Cluster, payload: &mut Vec<u8>) {
+    const MAX_U64: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
+    const MAX_U32: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0x0f];
+    const MAX_U16: &[u8] = &[0xff, 0xff, 0x03];
+    let start = cluster.draw_range(0..=payload.len());
+    let random_byte = [cluster.draw_range(0..=u8::MAX)];
+    // Replacing a whole variable-length integer keeps most messages decodable, so they reach the handlers.
+    let integer_end = payload[start..].iter().position(|&byte| byte < 0x80).map_or(start, |length| start + length + 1);
+    let (end, replacement) = match cluster.draw_range(0..10) {
+        0 => (payload.len(), &[][..]),
+        1..=4 => (payload.len().min(start + 1), &random_byte[..]),
+        choice => (integer_end, [MAX_U64, MAX_U32, MAX_U16, &[0], &[1]][choice - 5]),
+    };
+    payload.splice(start..end, replacement.iter().copied());
+}
+
+#[test]
+fn mutated_requests_neither_panic_nor_change_the_log_nor_block_it() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, 5, 2, 1);
+        let requests = record_requests(&mut cluster);
+        assert_eq!(requests.len(), METHOD_COUNT);
+        for messages in requests.iter().cycle().take(METHOD_COUNT * 1500) {
+            let message = &messages[cluster.draw_range(0..messages.len())];
+            let mut payload = message.payload.to_vec();
+            (0..cluster.draw_range(1..3)).for_each(|_| mutate_payload(&cluster, &mut payload));
+            let (transport, destination) =
+                (&cluster.get_peer(message.source).environment.transport, cluster.draw_range(0..6));
+            transport.notify(PeerId(destination), message.method, Priority::Control, payload.into());
+            cluster.run_for(ROUND_TRIP / 60);
+        }
+        cluster.run_for(TIMEOUT * 4 + LEASE_TTL);
+        cluster.wait_for_catch_up();
+        assert_eq!(cluster.append_version(cluster.laptops[0], 3), 3, "seed {seed}");
+        assert_eq!(cluster.read_history(cluster.laptops[0]), [1, 2, 3], "seed {seed}");
+    }
+}
