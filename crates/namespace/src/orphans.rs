@@ -1,0 +1,179 @@
+//! Keeps every saved file reachable when its creation races the removal of its directory.
+//!
+//! The two writes go to different logs, so both can succeed. The acceptors of either log notice the result. They
+//! recreate the directory or, if its name is taken, move its entries to `lost+found`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use event_listener::Event;
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::environment::{Table, wait_until};
+use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
+use meshdrive_core::record::{LogId, Record};
+use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, WriteOptions};
+use meshdrive_gossip::ReadPolicy;
+use meshdrive_heads::HeadStore;
+
+use crate::reads::MAX_PAGE_LENGTH;
+use crate::resolution::Directory;
+use crate::{BaseRule, FileVersion, Namespace, PendingWrite};
+
+/// Directories that may have entries although no path leads to them. Stored, so that a restart resumes the check.
+const SUSPECTED_DIRECTORIES: Table = Table(70);
+/// Mean delay before a check. It lets records that are in flight arrive, and lets one acceptor act before the others.
+const CHECK_DELAY: Duration = Duration::from_secs(1);
+const LOST_AND_FOUND: &str = "lost+found";
+
+pub(crate) struct OrphanRecovery {
+    namespace: Arc<Namespace>,
+    heads: Arc<HeadStore>,
+    suspicions: Event,
+}
+
+impl OrphanRecovery {
+    pub fn start(namespace: Arc<Namespace>, heads: Arc<HeadStore>) {
+        let recovery = Arc::new(Self { namespace, heads, suspicions: Event::new() });
+        let observer = Arc::downgrade(&recovery);
+        recovery.heads.add_observer(Box::new(move |record| {
+            if let Some(recovery) = observer.upgrade() {
+                recovery.inspect_record(record);
+            }
+        }));
+        recovery.namespace.environment.clone().spawn(recovery.run_checks());
+    }
+
+    fn inspect_record(&self, record: &Record) {
+        let (Some(file_key), Some(entry)) = (record.get_file_key(), &record.entry) else { return };
+        let Namespace { environment, roster, .. } = &*self.namespace;
+        let roster = roster.get_roster();
+        let shard = roster.get_shard(roster.get_log_shard(record.log));
+        if shard.and_then(|shard| shard.get_acceptor_set().find_index(environment.peer_id)).is_none() {
+            return;
+        }
+        let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
+        let removed = entry.directory_id.filter(|_| entry.kind != EntryKind::Directory);
+        for directory_id in parent.into_iter().chain(removed).filter(|&directory_id| !self.is_linked(directory_id)) {
+            environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
+            self.suspicions.notify(1);
+        }
+    }
+
+    /// Returns whether the local heads show a directory with this ID.
+    fn is_linked(&self, directory_id: DirectoryId) -> bool {
+        let is_link = |file_key| {
+            let head = self.heads.get_head(LogId::File(file_key));
+            let entry = head.as_ref().and_then(|head| head.entry.as_ref());
+            entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
+        };
+        directory_id == DirectoryId::ROOT || self.heads.find_directory_logs(directory_id).into_iter().any(is_link)
+    }
+
+    async fn run_checks(self: Arc<Self>) {
+        let environment = &self.namespace.environment;
+        let iterate_suspects = || environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new());
+        loop {
+            wait_until(&self.suspicions, || iterate_suspects().next()).await;
+            environment.sleep(environment.draw_jitter(CHECK_DELAY)).await;
+            for (_, directory_id) in iterate_suspects() {
+                if let Err(error) = self.check_directory(directory_id).await {
+                    tracing::debug!(%directory_id, %error, "the check for orphaned entries will be repeated");
+                }
+            }
+        }
+    }
+
+    async fn check_directory(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        if self.has_local_orphans(directory_id) {
+            return self.recover_entries(directory_id).await;
+        }
+        let database = &self.namespace.environment.database;
+        database.delete_value(SUSPECTED_DIRECTORIES, directory_id.0);
+        // A record that arrived after the first test has just had its suspicion deleted.
+        if self.has_local_orphans(directory_id) {
+            database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
+        }
+        Ok(())
+    }
+
+    fn has_local_orphans(&self, directory_id: DirectoryId) -> bool {
+        let mut cursor = None;
+        while !self.is_linked(directory_id) {
+            let heads = self.heads.list_directory(directory_id, cursor, MAX_PAGE_LENGTH);
+            if heads.iter().filter_map(|head| head.entry.as_ref()).any(|entry| entry.kind != EntryKind::Tombstone) {
+                return true;
+            }
+            let Some(last) = heads.last().and_then(|head| head.get_file_key()) else { break };
+            cursor = Some(last.name_hash);
+        }
+        false
+    }
+
+    async fn recover_entries(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+        // The owner is read before the entries, so entries that preceded a later removal do not undo that removal.
+        let owner = match self.find_owner(directory_id).await? {
+            None => self.find_owner_in_all_shards(directory_id).await?,
+            owner => owner,
+        };
+        if owner.as_ref().is_some_and(|owner| owner.get_directory_id().is_some()) {
+            return Ok(());
+        }
+        let page = self.namespace.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await?;
+        if let Some(tombstone) = owner.filter(|owner| owner.is_tombstone() && !page.entries.is_empty()) {
+            return self.recreate_directory(&tombstone).await;
+        }
+        for listed in page.entries {
+            self.move_to_lost_and_found(&self.namespace.open_version(listed.file_key, listed.entry)?).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` only if no log names `directory_id`, which happens when another directory was moved onto its name.
+    async fn find_owner_in_all_shards(&self, directory_id: DirectoryId) -> DriveResult<Option<FileVersion>> {
+        let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+        let shards: Vec<ShardId> = self.namespace.roster.get_roster().iterate_file_shards().map(|(id, _)| id).collect();
+        let last_move = self.namespace.read_version(FileKey::DIRECTORY_MOVES, policy).await?;
+        let is_synced = self.namespace.consensus.sync_shards(&shards, DEFAULT_TIMEOUT).await.len() == shards.len();
+        let owner = self.find_owner(directory_id).await?;
+        // The shards are synced at different instants, so a directory that moved meanwhile could be missed.
+        if !is_synced || last_move != self.namespace.read_version(FileKey::DIRECTORY_MOVES, policy).await? {
+            return Err(DriveError::Unavailable("the shards could not be synced between two directory moves".into()));
+        }
+        Ok(owner)
+    }
+
+    /// Returns the newest version of the path that has, or retains, `directory_id`.
+    async fn find_owner(&self, directory_id: DirectoryId) -> DriveResult<Option<FileVersion>> {
+        self.namespace.find_directory(directory_id, ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT)).await
+    }
+
+    async fn recreate_directory(&self, tombstone: &FileVersion) -> DriveResult<()> {
+        let write = self.begin_write_on(tombstone)?;
+        let build_draft = |state| {
+            write.check_base(&state)?;
+            write.build_write_draft(
+                &state,
+                self.namespace.draft_version(&state, EntryKind::Directory, &write.location.name),
+            )
+        };
+        write.commit_draft(write.build_request(), build_draft).await.map(drop)
+    }
+
+    async fn move_to_lost_and_found(&self, orphan: &FileVersion) -> DriveResult<()> {
+        // The version separates files that were created under one name at different times.
+        let directory = format!("{LOST_AND_FOUND}/{:.16}-{}", orphan.file_key.directory, orphan.entry.version);
+        let path = directory.parse::<DrivePath>()?.join(&orphan.manifest.name)?;
+        let destination =
+            self.namespace.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await?;
+        self.namespace.commit_move(self.begin_write_on(orphan)?, destination).await.map(drop)
+    }
+
+    /// Begins a write that is based on `base`, to which no path leads.
+    fn begin_write_on(&self, base: &FileVersion) -> DriveResult<PendingWrite<'_>> {
+        let directory = Directory { id: base.file_key.directory, path: DrivePath::ROOT };
+        let location = self.namespace.locate_child(&directory, &base.manifest.name)?;
+        let options = WriteOptions { base_etag: Some(base.get_etag()), ..WriteOptions::default() };
+        Ok(self.namespace.begin_write_at(location, BaseRule::RequiredIfExists, options))
+    }
+}
