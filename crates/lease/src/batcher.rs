@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, join_all};
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::PeerId;
 use parking_lot::Mutex;
 
-use crate::messages::Rejection;
+use crate::consensus::STEP_TIMEOUT;
+use crate::messages::{AcceptorRequest, Envelope, EnvelopeBatch, Rejection, Response};
 
 /// The most items in one batch. All shards of a default drive fit.
 pub const MAX_BATCH_LENGTH: usize = 512;
@@ -68,4 +70,16 @@ impl<I: Send + 'static, O: Send + 'static> Batcher<I, O> {
             let _ = sender.send(result);
         }
     }
+}
+
+/// Sends the concurrent requests of type `R` to one acceptor as one message.
+pub type RequestBatcher<R> = Batcher<Envelope<R>, Response<<R as AcceptorRequest>::Value>>;
+
+pub fn create_request_batcher<R: AcceptorRequest>(environment: Environment) -> Arc<RequestBatcher<R>> {
+    let caller = environment.clone();
+    let send_requests = move |peer, requests| {
+        let reply = caller.call(peer, &EnvelopeBatch(requests), STEP_TIMEOUT);
+        async move { reply.await.map_err(Rejection::from_transient) }.boxed()
+    };
+    Batcher::new(environment, Box::new(send_requests))
 }

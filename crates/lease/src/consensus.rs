@@ -13,9 +13,9 @@ use meshdrive_roster::RosterStore;
 
 use crate::acceptor::Acceptor;
 use crate::ballots::BallotClock;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, RequestBatcher, create_request_batcher};
 use crate::history::History;
-use crate::messages::{Envelope, Rejection, Response, ShardQueries, ShardQuery, ShardReport};
+use crate::messages::{AwaitCutover, Rejection, ShardQuery};
 use crate::metrics::Metrics;
 use crate::proposer::LogLocks;
 
@@ -31,7 +31,8 @@ pub struct Consensus {
     pub(crate) history: History,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) commit_locks: LogLocks,
-    pub(crate) shard_queries: Arc<Batcher<Envelope<ShardQuery>, Response<ShardReport>>>,
+    pub(crate) shard_queries: Arc<RequestBatcher<ShardQuery>>,
+    pub(crate) cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
     pub(crate) head_pulls: Arc<Batcher<ShardId, ()>>,
     pub(crate) publisher: OnceLock<HeadObserver>,
     pub(crate) metrics: Metrics,
@@ -45,7 +46,8 @@ impl Consensus {
             history: History::new(environment.database.clone(), roster.clone(), heads.clone()),
             ballot_clock: BallotClock::new(environment.clone()),
             commit_locks: LogLocks::default(),
-            shard_queries: create_query_batcher(environment.clone()),
+            shard_queries: create_request_batcher(environment.clone()),
+            cutover_requests: create_request_batcher(environment.clone()),
             head_pulls: create_pull_batcher(environment.clone(), heads.clone()),
             publisher: OnceLock::new(),
             metrics: Metrics::default(),
@@ -92,15 +94,6 @@ pub fn get_slot(head: &Option<Arc<CertifiedRecord>>) -> Slot {
 /// Returns the record of `head`.
 pub fn get_record(head: &Option<Arc<CertifiedRecord>>) -> Option<&Record> {
     head.as_ref().map(|head| &head.signed.record)
-}
-
-fn create_query_batcher(environment: Environment) -> Arc<Batcher<Envelope<ShardQuery>, Response<ShardReport>>> {
-    let caller = environment.clone();
-    let send_queries = move |peer, queries| {
-        let reply = caller.call(peer, &ShardQueries(queries), STEP_TIMEOUT);
-        async move { reply.await.map_err(Rejection::from_transient) }.boxed()
-    };
-    Batcher::new(environment, Box::new(send_queries))
 }
 
 fn create_pull_batcher(environment: Environment, heads: Arc<HeadStore>) -> Arc<Batcher<ShardId, ()>> {

@@ -46,6 +46,15 @@ impl<R: AcceptorRequest> Request for Envelope<R> {
     type Reply = Response<R::Value>;
 }
 
+/// The concurrent requests of one peer to another about different shards.
+#[derive(Serialize, Deserialize)]
+pub struct EnvelopeBatch<R>(pub Vec<Envelope<R>>);
+
+impl<R: AcceptorRequest> Request for EnvelopeBatch<R> {
+    const METHOD: Method = Method(R::METHOD.0 + 50);
+    type Reply = Vec<Response<R::Value>>;
+}
+
 /// Why one acceptor, or a whole round, gave no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
@@ -242,10 +251,6 @@ define_acceptor_requests! {
     305: AwaitCutover => Arc<CertifiedRecord>;
 }
 
-/// The concurrent queries of one peer to another.
-#[derive(Serialize, Deserialize)]
-pub struct ShardQueries(pub Vec<Envelope<ShardQuery>>);
-
 /// Announces a certified record to its acceptors.
 #[derive(Serialize, Deserialize)]
 pub struct Decided(pub Arc<CertifiedRecord>);
@@ -305,7 +310,6 @@ macro_rules! define_requests {
 }
 
 define_requests! {
-    310, Control: ShardQueries => Vec<Response<ShardReport>>;
     311, Control: Decided => ();
     312, Control: SyncHead => Result<(), Rejection>;
     313, Control: Abandon => ();

@@ -1,6 +1,7 @@
 //! Asks a shard's acceptors and counts their answers. Every quorum of the protocol is counted here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -13,6 +14,7 @@ use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 
 use crate::Consensus;
+use crate::batcher::RequestBatcher;
 use crate::consensus::STEP_TIMEOUT;
 use crate::messages::{AcceptorRequest, Envelope, Rejection, Response};
 
@@ -94,8 +96,20 @@ impl Consensus {
         self.open_response(group, acceptor, response.await.map_err(Rejection::from_transient)?).await
     }
 
+    /// Like [`Self::call_acceptor`], but in one message with the other shards' requests to `acceptor`.
+    pub(crate) async fn call_in_batch<R: AcceptorRequest>(
+        &self,
+        batcher: &Arc<RequestBatcher<R>>,
+        group: &Group,
+        acceptor: PeerId,
+        body: R,
+    ) -> Result<Answer<R::Value>, Rejection> {
+        let response = batcher.submit_item(acceptor, self.build_envelope(group, body)).await?;
+        self.open_response(group, acceptor, response).await
+    }
+
     /// Fetches the acceptor's roster first, so whoever has a quorum also has the quorum's newest roster.
-    pub(crate) async fn open_response<T>(
+    async fn open_response<T>(
         &self,
         group: &Group,
         acceptor: PeerId,

@@ -1,42 +1,17 @@
 //! The acceptor's side of catch-up, handover, quorum sync and cutover: queries about a whole shard.
 
-use futures::future::join_all;
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::codec::encode;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 
 use crate::Consensus;
-use crate::batcher::MAX_BATCH_LENGTH;
-use crate::messages::{Envelope, Outcome, Rejection, Response, ShardAction, ShardQuery, ShardReport};
+use crate::messages::{Envelope, Outcome, Rejection, ShardAction, ShardQuery, ShardReport};
 use crate::validation::require;
 
 /// A page of votes ends with the vote that reaches this size.
 const VOTE_PAGE_BYTES: usize = 64 << 10;
-/// The reports of a batch after this size are replaced by rejections, and the sender asks for them again.
-const BATCH_REPLY_BYTES: usize = 1 << 20;
 
 impl Consensus {
-    pub(super) async fn handle_queries(
-        &self,
-        sender: PeerId,
-        queries: Vec<Envelope<ShardQuery>>,
-    ) -> Vec<Response<ShardReport>> {
-        let answer_query = async |query: Envelope<ShardQuery>| {
-            self.check_envelope(sender, &query).await?;
-            self.handle_query(sender, query).await
-        };
-        let results = join_all(queries.into_iter().take(MAX_BATCH_LENGTH).map(answer_query)).await;
-        let mut byte_count = 0;
-        let limit_size = |result: Outcome<ShardReport>| {
-            if byte_count >= BATCH_REPLY_BYTES {
-                return Err(Rejection::from_transient("its reply is full"));
-            }
-            byte_count += encode(&result).len();
-            result
-        };
-        results.into_iter().map(limit_size).map(|result| self.build_response(result)).collect()
-    }
-
     pub(super) async fn handle_query(&self, sender: PeerId, query: Envelope<ShardQuery>) -> Outcome<ShardReport> {
         if let Some(incarnation) = query.body.incarnation {
             self.store_incarnation((query.shard, query.generation), sender, incarnation)?;

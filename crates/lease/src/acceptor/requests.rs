@@ -3,20 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use meshdrive_core::codec::encode;
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::record::LogId;
 
 use crate::Consensus;
+use crate::batcher::MAX_BATCH_LENGTH;
 use crate::consensus::STEP_TIMEOUT;
 use crate::messages::{
-    Abandon, AcceptorRequest, Decided, Envelope, KnownIncarnations, Outcome, Rejection, RequiredState, Response,
-    ShardQueries, SyncHead,
+    Abandon, AcceptorRequest, Decided, Envelope, EnvelopeBatch, KnownIncarnations, Outcome, Rejection, RequiredState,
+    Response, SyncHead,
 };
 use crate::validation::require;
 
 /// How long a request waits for the end of a catch-up or handover. Most take less, and the sender need not poll.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The answers of a batch after this size are replaced by rejections, and the sender asks for them again.
+const BATCH_REPLY_BYTES: usize = 1 << 20;
 
 impl Consensus {
     pub(crate) fn serve_acceptor_requests(self: &Arc<Self>) {
@@ -25,12 +30,10 @@ impl Consensus {
         self.serve_envelopes(|this, _, request| async move { this.handle_read(&request) });
         self.serve_envelopes(|this, sender, request| async move { this.handle_renew(sender, request).await });
         self.serve_envelopes(|this, sender, request| async move { this.handle_query(sender, request).await });
-        self.serve_envelopes(|this, _, request| async move { this.handle_await_cutover(request).await });
+        self.serve_batches(|this, sender, request| async move { this.handle_query(sender, request).await });
+        self.serve_batches(|this, _, request| async move { this.handle_await_cutover(request).await });
 
         let environment = &self.environment;
-        environment.serve(self, |this, sender, ShardQueries(queries)| async move {
-            this.handle_queries(sender, queries).await
-        });
         environment.serve(self, |this, sender, Decided(record)| async move {
             if let Err(cause) = this.adopt_head(record, sender).await {
                 tracing::debug!(%sender, %cause, "ignored a decided record");
@@ -70,8 +73,32 @@ impl Consensus {
         });
     }
 
+    fn serve_batches<R, F>(self: &Arc<Self>, handle_request: fn(Arc<Self>, PeerId, Envelope<R>) -> F)
+    where
+        R: AcceptorRequest,
+        F: Future<Output = Outcome<R::Value>> + Send + 'static,
+    {
+        self.environment.serve(self, move |this, sender, EnvelopeBatch(requests)| async move {
+            let this = &this;
+            let answer_request = |request| async move {
+                this.check_envelope(sender, &request).await?;
+                handle_request(this.clone(), sender, request).await
+            };
+            let results = join_all(requests.into_iter().take(MAX_BATCH_LENGTH).map(answer_request)).await;
+            let mut byte_count = 0;
+            let limit_size = |result| {
+                if byte_count >= BATCH_REPLY_BYTES {
+                    return Err(Rejection::from_transient("its reply is full"));
+                }
+                byte_count += encode(&result).len();
+                result
+            };
+            results.into_iter().map(limit_size).map(|result| this.build_response(result)).collect()
+        });
+    }
+
     /// Fetches the sender's roster, and checks that the sender is a member and that the shard exists.
-    pub(super) async fn check_envelope<R>(&self, sender: PeerId, request: &Envelope<R>) -> Result<(), Rejection> {
+    async fn check_envelope<R>(&self, sender: PeerId, request: &Envelope<R>) -> Result<(), Rejection> {
         let roster = self.roster.fetch_version(request.roster_version, sender, STEP_TIMEOUT).await;
         let roster = roster.map_err(Rejection::from_transient)?;
         require!(roster.get_role_at(sender, roster.version).is_some(), "peer {sender} is not a member of the drive");
@@ -96,7 +123,7 @@ impl Consensus {
     }
 
     /// The roster version is read last, so it covers everything in `result`.
-    pub(super) fn build_response<T>(&self, result: Outcome<T>) -> Response<T> {
+    fn build_response<T>(&self, result: Outcome<T>) -> Response<T> {
         Response { roster_version: self.roster.get_roster().version, result }
     }
 }

@@ -15,12 +15,14 @@ use super::{Cutover, ListedRecord};
 use crate::consensus::{STEP_TIMEOUT, get_record};
 use crate::messages::{AwaitCutover, Envelope, Outcome, Rejection, RequiredState, ShardAction, ShardQuery};
 use crate::proposer::Retry;
-use crate::quorum::Group;
+use crate::quorum::{Group, Round};
 use crate::recovery::MAX_CONCURRENT_COMPLETIONS;
 use crate::{CommitError, Consensus, ConsensusError, Draft};
 
 /// Each acceptor leaves the one before it this long to finish the cutover. Concurrent drivers are safe.
-const DRIVER_STAGGER: Duration = Duration::from_millis(600);
+const DRIVER_STAGGER: Duration = Duration::from_millis(450);
+/// How long an acceptor holds a request for a cutover. A stalled shard delays the others in its batch by this much.
+const CUTOVER_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Consensus {
@@ -50,7 +52,9 @@ impl Consensus {
         }
         // The answer rests on certified records only, so one acceptor's is enough.
         let group = Group { quorum_size: 1, ..self.get_newest_group(shard)? };
-        for answer in self.call_quorum(&group, &request, timeout).await? {
+        let send_request = |acceptor| self.call_in_batch(&self.cutover_requests, &group, acceptor, request);
+        let answers = Round::new(&self.environment, &group, send_request).collect_quorum(timeout).await?;
+        for answer in answers {
             self.adopt_head(answer.value, answer.acceptor).await?;
         }
         Ok(())
@@ -59,7 +63,7 @@ impl Consensus {
     pub(crate) async fn handle_await_cutover(&self, request: Envelope<AwaitCutover>) -> Outcome<Arc<CertifiedRecord>> {
         let incarnations = self.admit_request(&request, RequiredState::Active)?.incarnations;
         let cutover = self.wait_for_cutover(request.shard, request.body);
-        let head = self.environment.run_with_timeout(STEP_TIMEOUT, cutover).await.ok();
+        let head = self.environment.run_with_timeout(CUTOVER_WAIT_TIMEOUT, cutover).await.ok();
         let head = head.and_then(|()| self.get_head(LogId::Control(request.shard)));
         Ok((incarnations, head.ok_or_else(|| Rejection::from_transient("its cutover is not complete"))?))
     }

@@ -14,10 +14,8 @@ use crate::quorum::{Answer, Group};
 pub type Source = Answer<ShardReport>;
 
 impl Consensus {
-    /// Sends `query` in one message with the other shards' queries to `acceptor`.
     async fn send_query(&self, group: &Group, acceptor: PeerId, query: ShardQuery) -> Result<Source, Rejection> {
-        let response = self.shard_queries.submit_item(acceptor, self.build_envelope(group, query)).await?;
-        self.open_response(group, acceptor, response).await
+        self.call_in_batch(&self.shard_queries, group, acceptor, query).await
     }
 
     /// Returns the status of `acceptor` with all of its votes.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshdrive_core::certificate::{CertifiedRecord, Incarnation, VerificationError};
 use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority};
@@ -79,6 +80,32 @@ fn acceptor_votes_only_for_a_valid_successor() {
     assert!(result.unwrap_err().to_string().contains("2 servers besides its author"));
     assert_eq!(request_vote(|record, _| record.slot = 3), Err(Rejection::Outdated));
     assert_eq!(request_vote(|_, _| {}), Ok(()));
+}
+
+#[test]
+fn certificate_needs_a_quorum_of_distinct_current_signed_votes() {
+    let cluster = Cluster::launch(5, 1);
+    let (roster, laptop) = (cluster.get_roster(), cluster.laptops[0]);
+    let head = cluster.run_append(laptop, create_request(1)).unwrap().head;
+    let verify_changed = |change: &dyn Fn(&mut CertifiedRecord)| {
+        let mut record = CertifiedRecord::clone(&head);
+        change(&mut record);
+        record.verify(&roster, &FakeSigner::new(laptop))
+    };
+    assert_eq!(verify_changed(&|_| {}), Ok(head.compute_hash()));
+    let no_quorum = Err(VerificationError::NoQuorum);
+    assert_eq!(verify_changed(&|record| record.votes.truncate(2)), no_quorum);
+    assert_eq!(verify_changed(&|record| record.votes[2] = record.votes[0].clone()), no_quorum);
+    assert_eq!(verify_changed(&|record| record.votes[0].acceptor = laptop), no_quorum);
+    let later_incarnation = Incarnation { counter: 9, nonce: 0 };
+    assert_eq!(verify_changed(&|record| record.votes[2].incarnations.fill(later_incarnation)), no_quorum);
+    let invalid_vote = Err(VerificationError::InvalidSignature(head.votes[0].acceptor));
+    assert_eq!(verify_changed(&|record| record.ballot.counter += 1), invalid_vote);
+    assert_eq!(
+        verify_changed(&|record| record.signed.record.slot = 2),
+        Err(VerificationError::InvalidSignature(laptop))
+    );
+    assert_eq!(verify_changed(&|record| record.ballot.generation = 1), Err(VerificationError::RosterTooOld));
 }
 
 /// Runs every part of the protocol, and returns the requests that it sent.
