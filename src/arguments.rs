@@ -12,6 +12,9 @@ use crate::failure::EXIT_CODE_HELP;
 use crate::peer_selection::PeerSelection;
 use crate::terminal::OutputFormat;
 
+/// The path argument that means standard input or output.
+pub const STANDARD_STREAM: &str = "-";
+
 /// A peer-to-peer encrypted shared drive.
 ///
 /// Run `meshdrive cluster up` to try it on this machine.

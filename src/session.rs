@@ -64,7 +64,7 @@ impl Session {
     }
 
     pub async fn open_base_versions(&self) -> Result<BaseVersionStore> {
-        BaseVersionStore::open(&get_base_version_database()?, self.drive.get_status().await?.drive)
+        BaseVersionStore::open(&get_base_version_database()?, self.drive.get_status().await?.drive_id)
     }
 
     /// Asks a quorum for `version` of `path`, or else for its newest version.

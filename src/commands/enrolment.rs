@@ -1,5 +1,6 @@
 //! `init`, `join` and `keygen`: the commands that create a data directory.
 
+use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -7,13 +8,16 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use meshdrive_core::roster::{LinkClass, Site};
-use meshdrive_provision::{DriveOptions, PeerOptions, parse_byte_count};
+use meshdrive_provision::{DriveOptions, JoinedPeer, PeerOptions, parse_byte_count};
 use serde_json::json;
 
-use crate::arguments::{GlobalOptions, create_variant_parser};
+use crate::arguments::{GlobalOptions, STANDARD_STREAM, create_variant_parser};
 use crate::failure::create_usage_error;
 use crate::locations::SYSTEM_DATA_DIRECTORY;
-use crate::terminal::{OutputFormat, print_line, quote_argument};
+use crate::terminal::{OutputFormat, format_variant, print_line, quote_argument};
+
+/// Far above the length of any ticket.
+const MAX_TICKET_BYTES: u64 = 64 << 10;
 
 #[derive(Args)]
 pub struct InitArguments {
@@ -36,6 +40,14 @@ pub struct InitArguments {
     /// How long a server may be unreachable before others take over its shards and replicas
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     repair_delay: Option<Duration>,
+}
+
+#[derive(Args)]
+pub struct JoinArguments {
+    /// The ticket; "-" reads it from standard input, which keeps it out of the shell's history
+    ticket: String,
+    #[command(flatten)]
+    new_peer: NewPeerArguments,
 }
 
 #[derive(Args)]
@@ -94,6 +106,20 @@ pub fn initialize_drive(arguments: InitArguments, options: &GlobalOptions) -> Re
         ))?;
     }
     Ok(())
+}
+
+pub async fn join_drive(JoinArguments { ticket, new_peer }: JoinArguments, options: &GlobalOptions) -> Result<()> {
+    let ticket =
+        if ticket == STANDARD_STREAM { io::read_to_string(io::stdin().take(MAX_TICKET_BYTES))? } else { ticket };
+    let (data_directory, peer) = (options.selection.get_data_directory()?, new_peer.into_options(options)?);
+    let joined = meshdrive_provision::join_drive(&data_directory, ticket.trim(), &peer).await?;
+    let JoinedPeer { drive, member, name, site, kind } = &joined;
+    let format = options.get_output_format();
+    format.print_result(
+        &joined,
+        format!("Joined {drive} as {name}, a {} of {member} at {site}.", format_variant(kind)),
+    )?;
+    if format == OutputFormat::Text { print_start_command(&data_directory) } else { Ok(()) }
 }
 
 pub fn generate_keys(options: &GlobalOptions) -> Result<()> {

@@ -10,7 +10,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_drive::{Drive, DrivePath, FileKind};
 
-use crate::arguments::{VersionSelection, parse_drive_path};
+use crate::arguments::{STANDARD_STREAM, VersionSelection, parse_drive_path};
 use crate::failure::{SilentExit, create_usage_error};
 use crate::session::Session;
 use crate::signals::ShutdownSignals;
@@ -18,7 +18,6 @@ use crate::terminal::format_size;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::canonicalize_parent;
 use crate::transfer::download::Downloader;
-use crate::transfer::local_content::STANDARD_STREAM;
 use crate::transfer::progress::create_progress_bar;
 use crate::tree::{TreeEntry, list_tree};
 

@@ -10,6 +10,7 @@ mod pin;
 mod put;
 mod remove;
 mod status;
+mod web;
 
 use std::io::{self, Write};
 
@@ -29,6 +30,8 @@ pub enum Command {
     Client(ClientCommand),
     /// Found a new drive, with this machine as its first server
     Init(enrolment::InitArguments),
+    /// Create a peer's keys on this machine, and enrol it with a ticket from `invite`
+    Join(enrolment::JoinArguments),
     /// Create a peer's keys and print the public key, for a fleet file
     Keygen,
     /// Run a drive on this machine, or provision a fleet
@@ -77,6 +80,8 @@ pub enum ClientCommand {
     Unpin(pin::UnpinArguments),
     /// Show the health of this peer and of the drive
     Status,
+    /// Serve the web page on this machine, and print its link
+    Web(web::WebArguments),
     /// Issue a ticket with which a new peer joins the drive
     Invite(membership::InviteArguments),
     /// List and remove members, and change their roles
@@ -92,6 +97,7 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
     match command {
         Command::Client(command) => block_on(run_client_command(command, &Session::open(options)?)),
         Command::Init(arguments) => enrolment::initialize_drive(arguments, options),
+        Command::Join(arguments) => block_on(enrolment::join_drive(arguments, options)),
         Command::Keygen => enrolment::generate_keys(options),
         Command::Cluster(command) => block_on(run_cluster_command(command, options)),
         Command::Completions { shell } => {
@@ -127,6 +133,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Pin(arguments) => pin::add_or_list_pins(session, arguments).await,
         ClientCommand::Unpin(arguments) => pin::remove_pin(session, arguments).await,
         ClientCommand::Status => status::show_status(session).await,
+        ClientCommand::Web(arguments) => web::serve_web_page(session, arguments).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Member(command) => membership::run_member_command(session, command).await,
         ClientCommand::Peer(command) => membership::run_peer_command(session, command).await,

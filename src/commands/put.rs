@@ -10,13 +10,13 @@ use meshdrive_client::retry_write;
 use meshdrive_drive::{Drive, DrivePath, MAX_FILE_SET_PARTS, VersionInfo, WriteMode};
 use walkdir::WalkDir;
 
-use crate::arguments::parse_drive_path;
+use crate::arguments::{STANDARD_STREAM, parse_drive_path};
 use crate::failure::create_usage_error;
 use crate::session::Session;
 use crate::terminal::format_size;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::canonicalize_parent;
-use crate::transfer::local_content::{LocalContent, STANDARD_STREAM};
+use crate::transfer::local_content::LocalContent;
 use crate::transfer::progress::create_progress_bar;
 use crate::transfer::upload::{BasePolicy, UploadItem, Uploader};
 

@@ -13,8 +13,8 @@ use indicatif::ProgressBar;
 use meshdrive_drive::{Attributes, Body, DriveError};
 use tokio::sync::mpsc;
 
-/// The path argument that means standard input or output.
-pub const STANDARD_STREAM: &str = "-";
+use crate::arguments::STANDARD_STREAM;
+
 /// The size of one read.
 const BLOCK_BYTES: u64 = 1 << 20;
 /// How many blocks are read ahead of the connection.

@@ -1,26 +1,46 @@
 //! Access control of the TCP listener. The Unix socket relies on its file mode instead.
 
+use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, header};
-use axum::middleware::Next;
-use axum::response::Response;
+use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
 use meshdrive_drive::DriveError;
 
+use crate::web::{LinkSigner, create_download_link, render_page};
 use crate::wire::ApiResult;
 
-/// The hash of the API token. BLAKE3 hashes compare in constant time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct ApiToken(blake3::Hash);
-
-impl ApiToken {
-    pub fn new(token: &str) -> Self {
-        Self(blake3::hash(token.trim().as_bytes()))
-    }
+#[derive(Clone, Copy)]
+struct Credentials {
+    /// BLAKE3 hashes compare in constant time.
+    token_hash: blake3::Hash,
+    link_signer: LinkSigner,
 }
 
-/// Passes on only a request that has the token and does not come from another web origin.
-pub async fn authorize_request(State(token): State<ApiToken>, request: Request, next: Next) -> ApiResult<Response> {
-    if get_bearer_token(request.headers()) != Some(token) {
+/// Adds the web page to `router`, and puts every route behind `token`.
+pub fn protect_router(router: Router, token: &str) -> Router {
+    let credentials = Credentials { token_hash: hash_token(token), link_signer: LinkSigner::generate() };
+    router
+        .route("/", get(render_page))
+        .route("/web/download-links/{*path}", post(create_download_link).with_state(credentials.link_signer))
+        .layer(middleware::from_fn_with_state(credentials, authorize_request))
+}
+
+async fn authorize_request(
+    State(credentials): State<Credentials>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let has_token = get_bearer_token(request.headers()).map(hash_token) == Some(credentials.token_hash);
+    let is_authorized =
+        has_token || request.method() == Method::GET && credentials.link_signer.is_valid_link(request.uri());
+    if !is_authorized && is_page_navigation(&request) {
+        // A browser shows the body of this refusal, which asks for the token.
+        let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
+        return Ok((StatusCode::UNAUTHORIZED, challenge, render_page().await).into_response());
+    }
+    if !is_authorized {
         let detail = "send \"Authorization: Bearer TOKEN\" with the content of the data directory's api-token file";
         return Err(DriveError::Unauthorized(detail.to_owned()).into());
     }
@@ -30,9 +50,18 @@ pub async fn authorize_request(State(token): State<ApiToken>, request: Request, 
     Ok(next.run(request).await)
 }
 
-fn get_bearer_token(headers: &HeaderMap) -> Option<ApiToken> {
+fn hash_token(token: &str) -> blake3::Hash {
+    blake3::hash(token.trim().as_bytes())
+}
+
+fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.trim().split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| ApiToken::new(token))
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
+}
+
+fn is_page_navigation(request: &Request) -> bool {
+    let accepted_types = request.headers().get(header::ACCEPT).and_then(|value| value.to_str().ok());
+    request.uri().path() == "/" && accepted_types.is_some_and(|types| types.contains("text/html"))
 }
 
 fn is_cross_origin(headers: &HeaderMap) -> bool {

@@ -12,6 +12,7 @@ mod openapi;
 mod routes;
 mod server;
 mod socket;
+mod web;
 pub mod wire;
 
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use meshdrive_drive::{Administration, Drive};
 
 pub use openapi::generate_openapi;
 pub use routes::create_router;
-pub use server::ApiServer;
+pub use server::{ApiServer, serve_tcp};
 pub use socket::SocketPath;
 
 /// The peer behind the routes.

@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 use crate::wire::ApiResult;
 
-/// The most requests that wait for their status line at once.
+/// The most requests of one listener that wait for their status line at once.
 pub const MAX_CONCURRENT_REQUESTS: usize = 4096;
 /// How long the rest of a refused upload is read before its connection is closed.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::SocketPath;
-use crate::authorization::{ApiToken, authorize_request};
+use crate::authorization::protect_router;
 use crate::limits::{MAX_CONCURRENT_REQUESTS, discard_unread_body, limit_concurrency};
 
 /// Above [`MAX_CONCURRENT_REQUESTS`], so that an overloaded peer still accepts connections in order to refuse them.
@@ -31,7 +31,7 @@ const TCP_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct ApiServer {
     unix_listener: UnixListener,
     tcp_listener: Option<TcpListener>,
-    token: ApiToken,
+    token: String,
     _socket_file: SocketFile,
 }
 
@@ -56,23 +56,25 @@ impl ApiServer {
         let socket_path = SocketPath::resolve(data_directory)?;
         let unix_listener = bind_private_socket(socket_path.as_path())
             .map_err(|error| add_address(error, format_args!("api.sock in {}", data_directory.display())))?;
-        Ok(Self { unix_listener, tcp_listener, token: ApiToken::new(token), _socket_file: SocketFile(socket_path) })
+        Ok(Self { unix_listener, tcp_listener, token: token.to_owned(), _socket_file: SocketFile(socket_path) })
     }
 
     /// Serves `router` until the returned future is dropped, which also closes every connection.
     pub async fn serve(self, router: Router) -> Infallible {
-        let request_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
-        let router = router.layer(middleware::from_fn_with_state(request_slots, limit_concurrency));
-        let tcp_router = router.clone().layer(middleware::from_fn_with_state(self.token, authorize_request));
-        let serve_unix = accept_connections(self.unix_listener, router, None);
+        let serve_unix = accept_connections(self.unix_listener, router.clone(), None);
         let Some(tcp_listener) = self.tcp_listener else { return serve_unix.await };
-        // Setting the option fails only on a connection that is already closed.
-        let tcp_listener = tcp_listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         tokio::select! {
             never = serve_unix => never,
-            never = accept_connections(tcp_listener, tcp_router, Some(TCP_IDLE_TIMEOUT)) => never,
+            never = serve_tcp(tcp_listener, &self.token, router) => never,
         }
     }
+}
+
+/// Serves `router` and the web page to clients that present `token`, until the returned future is dropped.
+pub async fn serve_tcp(listener: TcpListener, token: &str, router: Router) -> Infallible {
+    // Setting the option fails only on a connection that is already closed.
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    accept_connections(listener, protect_router(router, token), Some(TCP_IDLE_TIMEOUT)).await
 }
 
 fn add_address(error: io::Error, address: impl std::fmt::Display) -> io::Error {
@@ -91,6 +93,8 @@ fn bind_private_socket(path: &Path) -> io::Result<UnixListener> {
 }
 
 async fn accept_connections(mut listener: impl Listener, router: Router, idle_timeout: Option<Duration>) -> Infallible {
+    let request_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+    let router = router.layer(middleware::from_fn_with_state(request_slots, limit_concurrency));
     // `with_state` builds each route's service once, instead of for each request.
     let service = TowerToHyperService::new(router.layer(middleware::from_fn(discard_unread_body)).with_state::<()>(()));
     let mut builder = http1::Builder::new();
