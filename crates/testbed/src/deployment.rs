@@ -1,6 +1,7 @@
 //! The drive that a run drives: a fleet started on this machine, or the peers of an inventory.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,13 +11,15 @@ use meshdrive_wan::{LinkClass, Profile, WanConfig};
 use serde::Serialize;
 
 use crate::client::Client;
-use crate::fleet::{Fleet, FleetSpec, LaunchOptions, Peer, PeerKind, PeerSpec};
+use crate::fleet::{ADMIN_MEMBER, Fleet, FleetSpec, LaunchOptions, Peer, PeerKind, PeerSpec};
 use crate::inventory::{Inventory, InventoryPeer};
 
 /// The `fibre` profile's uplink of one peer, in bytes a second.
 const FIBRE_UPLOAD_LIMIT: u64 = 50_000_000;
 /// A member has two laptops, so that a write can be retried through another peer.
 const LAPTOPS_PER_MEMBER: usize = 2;
+/// Above the ports of provisioned peers, and below the ephemeral range.
+const FIRST_SPARE_PORT: u16 = 31_000;
 
 /// The network between the sites.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -83,6 +86,10 @@ pub struct DeploymentOptions {
     /// Seeds the load, the faults and packet loss.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The number of servers that a local fleet reserves for joining later.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub spare_count: u16,
 }
 
 /// A peer as its clients see it.
@@ -145,8 +152,16 @@ impl DeploymentOptions {
             return Ok(Deployment { endpoints, fleet: None, output_directory });
         }
 
-        let fleet = self.provision_fleet(output_directory.clone())?;
+        let mut fleet = self.provision_fleet(output_directory.clone())?;
         fleet.start_all().await?;
+        for index in 0..self.spare_count {
+            let template = fleet.peers[usize::from(index)].spec.clone();
+            let listen = SocketAddr::new(template.listen.parse::<SocketAddr>()?.ip(), FIRST_SPARE_PORT + index);
+            let (name, member) = (format!("spare-{index}"), ADMIN_MEMBER.to_owned());
+            let spec =
+                PeerSpec { name, member, kind: PeerKind::Server, listen: listen.to_string(), api: None, ..template };
+            fleet.peers.push(fleet.adopt_peer(spec)?);
+        }
         let endpoints = fleet.peers.iter().map(|peer| {
             let PeerSpec { name, member, site, kind, .. } = peer.spec.clone();
             let link = fleet.sites.iter().find(|spec| spec.name == site).map_or(LinkClass::Fibre, |spec| spec.link);

@@ -115,7 +115,7 @@ pub enum Request {
     AcquireLease { path: String, ttl_ms: u64 },
     RenewLease { path: String, lease_epoch: u64 },
     ReleaseLease { path: String, lease_epoch: u64 },
-    RemoveMember { member: String, peers: Vec<String> },
+    Remove { member: Option<String>, peers: Vec<String> },
     ReceiveEvent,
 }
 

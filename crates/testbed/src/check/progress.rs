@@ -28,7 +28,7 @@ pub(super) fn count_replies(index: &Index<'_>) -> BTreeMap<&'static str, BTreeMa
             Request::List { .. } => "listing",
             Request::History { .. } => "history",
             Request::AcquireLease { .. } | Request::RenewLease { .. } | Request::ReleaseLease { .. } => "lease",
-            Request::RemoveMember { .. } => "removal",
+            Request::Remove { .. } => "removal",
             Request::ReceiveEvent => "event",
         };
         *counts.entry(kind).or_default().entry(call.reply.get_code().to_owned()).or_default() += 1;

@@ -12,7 +12,7 @@ struct Removal<'a> {
 
 pub(super) fn check_removals(index: &Index<'_>, violations: &mut Violations) {
     for &call in &index.calls {
-        if let (Request::RemoveMember { peers, .. }, &Reply::Rotation { key_version }) = (&call.request, &call.reply) {
+        if let (Request::Remove { peers, .. }, &Reply::Rotation { key_version }) = (&call.request, &call.reply) {
             for (path, file) in &index.files {
                 check_file(&Removal { call, peers, key_version }, path, file, violations);
             }

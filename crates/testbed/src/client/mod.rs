@@ -149,6 +149,35 @@ impl Client {
         self.build_call(Method::POST, "/v1/moves").with_json(&body)
     }
 
+    /// Saves several files as one. Each is a path, the etag of its base if it exists, and its content.
+    pub fn save_file_set<'a>(
+        &self,
+        files: impl IntoIterator<Item = (&'a str, Option<&'a str>, Vec<u8>)>,
+    ) -> Call<Page<Version>> {
+        let parts = files.into_iter().flat_map(|(path, base_etag, content)| {
+            let header = json!({"path": path, "base_etag": base_etag, "size": content.len()});
+            [format!("{header}\n").into_bytes(), content]
+        });
+        self.build_call(Method::POST, "/v1/file-sets").with_body(parts.collect::<Vec<_>>().concat())
+    }
+
+    /// Issues a single-use `ticket` with which a server of `member` can join.
+    pub fn invite_server(&self, member: &str) -> Call<Value> {
+        let terms = json!({"member": member, "kind": "server", "max_uses": 1, "ttl_seconds": 3600});
+        self.build_call(Method::POST, "/v1/invitations").with_json(&terms)
+    }
+
+    /// Removes single peers, after draining the servers among them, and rotates the drive key.
+    pub fn remove_peers(&self, names: &[String]) -> Call<Rotation> {
+        self.build_call(Method::POST, "/v1/removals").with_json(&json!({"peers": names}))
+    }
+
+    /// Starts or cancels the draining of a server.
+    pub fn set_draining(&self, name: &str, is_draining: bool) -> Call<Value> {
+        let method = if is_draining { Method::PUT } else { Method::DELETE };
+        self.build_path_call(method, "peers", &format!("{name}/drain"))
+    }
+
     /// Removes a member and rotates the drive key.
     pub fn remove_member(&self, name: &str) -> Call<Rotation> {
         self.build_path_call(Method::DELETE, "members", name)

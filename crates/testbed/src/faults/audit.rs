@@ -34,7 +34,7 @@ struct Auditor<'a> {
 
 /// Appends to every file, has every peer list directories, destroys two servers, and reads every version of every file.
 pub(super) async fn run_audit(workload: &Workload, injector: &Injector<'_>, max_lost_peers: usize) -> Result<()> {
-    let endpoints = find_ready_endpoints(workload.list_member_endpoints(), max_lost_peers).await?;
+    let endpoints = find_ready_endpoints(workload.list_active_endpoints(), max_lost_peers).await?;
     let start = Timestamp::now();
     eprintln!("{start} final audit");
     workload.recorder.append_entry(&Entry::AuditStart(start));

@@ -11,8 +11,8 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::FaultOptions;
+use super::membership::{drain_temporarily, remove_two_members, replace_server};
 use super::plan::{FaultKind, PlannedFault, Planner};
-use super::removal::remove_two_members;
 use super::workload::Workload;
 use crate::fleet::{Fleet, Peer};
 use crate::record::{Entry, Fault, Timestamp};
@@ -33,7 +33,10 @@ impl<'a> Injector<'a> {
         let has_wan = deployment.fleet.as_ref().is_some_and(|fleet| fleet.wan.is_some());
         let kinds = if options.only.is_empty() { FaultKind::value_variants() } else { &options.only };
         let kinds = kinds.iter().filter(|kind| has_wan || !kind.needs_wan()).flat_map(|&kind| {
-            let is_drive_wide = matches!(kind, FaultKind::RestartAll | FaultKind::RemoveMembers);
+            let is_drive_wide = matches!(
+                kind,
+                FaultKind::RestartAll | FaultKind::RemoveMembers | FaultKind::Drain | FaultKind::ReplaceServer
+            );
             std::iter::repeat_n(kind, if is_drive_wide { 1 } else { PEER_FAULT_WEIGHT })
         });
         let peer_kinds = deployment.endpoints.iter().map(|endpoint| endpoint.kind).collect();
@@ -50,9 +53,11 @@ impl<'a> Injector<'a> {
             self.workload.recorder.append_entry(&Entry::Fault(fault));
             return Ok(());
         };
+        let list_candidates =
+            || (0..fleet.peers.len()).filter(|&index| self.workload.is_active(&fleet.peers[index].spec.name)).collect();
+        self.planner.redraw_state_loss_servers(list_candidates());
         while Timestamp::now() < end {
-            let candidates = (0..fleet.peers.len()).filter(|&index| !self.is_removed(&fleet.peers[index]));
-            let round = self.planner.draw_round(candidates.collect());
+            let round = self.planner.draw_round(list_candidates());
             ensure!(!round.is_empty(), "no fault in --only applies to this profile");
             // Every fault runs to its recovery, even if another one fails.
             join_all(round.iter().map(|fault| self.run_fault(fleet, fault)))
@@ -71,16 +76,14 @@ impl<'a> Injector<'a> {
         victims.map(|peer| peer.wipe_disk().map(|()| peer.spec.name.as_str())).collect()
     }
 
-    fn is_removed(&self, peer: &Peer) -> bool {
-        self.workload.removed_members.lock().contains(&peer.spec.member)
-    }
-
     async fn run_fault(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {
         sleep(fault.delay).await;
         let target = &fleet.peers[fault.target];
         let affected: Vec<_> = match fault.kind {
-            FaultKind::RestartAll => fleet.peers.iter().collect(),
-            FaultKind::RemoveMembers => Vec::new(),
+            FaultKind::RestartAll => {
+                fleet.peers.iter().filter(|peer| self.workload.is_active(&peer.spec.name)).collect()
+            }
+            FaultKind::RemoveMembers | FaultKind::Drain => Vec::new(),
             kind if kind.needs_wan() => fleet.peers.iter().filter(|peer| peer.spec.site == target.spec.site).collect(),
             _ => vec![target],
         };
@@ -89,7 +92,7 @@ impl<'a> Injector<'a> {
         eprintln!("{start} {kind} for {:.1?}: {:.100}", fault.duration, peers.join(" "));
         let result = async {
             affected.iter().try_for_each(|peer| peer.ensure_not_crashed())?;
-            self.inject_and_undo(fleet, fault).await?;
+            self.inject_and_undo(target, &affected, fault).await?;
             try_join_all(affected.iter().map(|peer| self.wait_until_ready_or_removed(peer))).await
         };
         let result = result.await;
@@ -99,7 +102,7 @@ impl<'a> Injector<'a> {
 
     async fn wait_until_ready_or_removed(&self, peer: &Peer) -> Result<()> {
         let wait_until_removed = async {
-            while !self.is_removed(peer) {
+            while self.workload.is_active(&peer.spec.name) {
                 sleep(crate::wait::POLL_INTERVAL).await;
             }
         };
@@ -109,8 +112,7 @@ impl<'a> Injector<'a> {
         }
     }
 
-    async fn inject_and_undo(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {
-        let peer = &fleet.peers[fault.target];
+    async fn inject_and_undo(&self, peer: &Peer, affected: &[&Peer], fault: &PlannedFault) -> Result<()> {
         let mut rng = SmallRng::seed_from_u64(fault.seed);
         let hold = async |inject: &dyn Fn() -> Result<()>, undo: &dyn Fn() -> Result<()>| {
             block_in_place(inject)?;
@@ -134,7 +136,8 @@ impl<'a> Injector<'a> {
                 Ok(())
             }
             FaultKind::RestartAll => {
-                block_in_place(|| fleet.kill_all().and_then(|()| fleet.peers.iter().try_for_each(Peer::start)))
+                block_in_place(|| affected.iter().try_for_each(|peer| peer.kill()))?;
+                block_in_place(|| affected.iter().try_for_each(|peer| peer.start()))
             }
             FaultKind::IsolateSite | FaultKind::OneWayPartition => {
                 let (wan, site) = peer.get_wan_site().expect("network faults are planned only with a WAN");
@@ -147,6 +150,8 @@ impl<'a> Injector<'a> {
                 wan.heal_partitions();
                 Ok(())
             }
+            FaultKind::Drain => drain_temporarily(self.workload, peer, fault.duration).await,
+            FaultKind::ReplaceServer => replace_server(self.workload, peer).await,
             FaultKind::RemoveMembers => remove_two_members(self.workload, &mut rng).await,
         }
     }

@@ -2,8 +2,8 @@
 
 mod audit;
 mod injector;
+mod membership;
 mod plan;
-mod removal;
 mod workload;
 
 use std::sync::Arc;
@@ -19,8 +19,10 @@ use injector::Injector;
 use plan::FaultKind;
 use workload::Workload;
 
-/// Makes most of the load's small files span several chunks.
-const CHUNK_SIZE_SETTING: &str = "chunk_size=4096";
+/// Most of the load's small files span several chunks, and the longer faults get a server replaced.
+const DEFAULT_SETTINGS: [&str; 2] = ["chunk_size=4096", "repair_delay='15s'"];
+/// Enough for an hour of faults.
+const SPARE_SERVER_COUNT: u16 = 32;
 
 /// The arguments of `faults`.
 #[derive(Clone, Debug, clap::Args)]
@@ -47,7 +49,8 @@ pub struct FaultOptions {
 /// Runs the fault test and prints the checker's report. Fails on any violation.
 pub async fn run_faults(options: &FaultOptions) -> Result<()> {
     let mut deployment = options.deployment.clone();
-    deployment.fleet.settings.insert(0, CHUNK_SIZE_SETTING.to_owned());
+    deployment.fleet.settings.splice(..0, DEFAULT_SETTINGS.map(String::from));
+    deployment.spare_count = SPARE_SERVER_COUNT;
     deployment.run_with_deployment(async |deployment| test_deployment(options, deployment).await).await
 }
 

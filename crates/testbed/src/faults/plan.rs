@@ -33,6 +33,10 @@ pub(super) enum FaultKind {
     OneWayPartition,
     /// Two members are removed, one right after the other.
     RemoveMembers,
+    /// A server is drained, and the drain is cancelled.
+    Drain,
+    /// A new server joins, and an old one is removed and wiped.
+    ReplaceServer,
 }
 
 impl FaultKind {
@@ -71,15 +75,12 @@ pub(super) struct Planner {
 impl Planner {
     pub fn new(seed: u64, kinds: Vec<FaultKind>, peer_kinds: Vec<PeerKind>, max_duration: Duration) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
-        let mut planner =
-            Self { rng, kinds, undrawn_kinds: Vec::new(), peer_kinds, max_duration, state_loss_servers: Vec::new() };
-        planner.redraw_state_loss_servers();
-        planner
+        Self { rng, kinds, undrawn_kinds: Vec::new(), peer_kinds, max_duration, state_loss_servers: Vec::new() }
     }
 
     /// Call only when every chunk has all of its replicas.
-    pub fn redraw_state_loss_servers(&mut self) {
-        let servers = (0..self.peer_kinds.len()).filter(|&index| self.peer_kinds[index] == PeerKind::Server);
+    pub fn redraw_state_loss_servers(&mut self, candidates: Vec<usize>) {
+        let servers = candidates.into_iter().filter(|&index| self.peer_kinds[index] == PeerKind::Server);
         self.state_loss_servers = servers.sample(&mut self.rng, MAX_STATE_LOSSES);
     }
 
@@ -93,12 +94,14 @@ impl Planner {
             }
             let is_compatible = |kind: &mut FaultKind| {
                 !round.iter().any(|other| {
-                    [*kind, other.kind].contains(&FaultKind::RestartAll) || (kind.needs_wan() && other.kind.needs_wan())
+                    [*kind, other.kind].contains(&FaultKind::RestartAll)
+                        || (kind.needs_wan() && other.kind.needs_wan())
+                        || [*kind, other.kind] == [FaultKind::ReplaceServer; 2]
                 })
             };
             let Some(kind) = self.undrawn_kinds.pop_if(is_compatible) else { break };
             let get_weight = |index: &usize| match self.peer_kinds[*index] {
-                PeerKind::Laptop => 1,
+                PeerKind::Laptop => usize::from(!matches!(kind, FaultKind::Drain | FaultKind::ReplaceServer)),
                 PeerKind::Server if !kind.loses_state() => 6,
                 PeerKind::Server => candidates.len() * usize::from(self.state_loss_servers.contains(index)),
             };
@@ -124,6 +127,7 @@ mod tests {
     fn draw_rounds(seed: u64) -> Vec<Vec<PlannedFault>> {
         let peer_kinds = [[PeerKind::Server; 6], [PeerKind::Laptop; 6]].concat();
         let mut planner = Planner::new(seed, FaultKind::value_variants().to_vec(), peer_kinds, Duration::from_secs(9));
+        planner.redraw_state_loss_servers((0..12).collect());
         (0..500).map(|_| planner.draw_round((0..12).collect())).collect()
     }
 

@@ -1,6 +1,6 @@
 //! The fault test's load: every kind of write and read, through any peer, whether or not it is healthy.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ const DIRECTORIES_PER_GENERATION: usize = 24;
 const FILES_PER_GENERATION: usize = 192;
 /// Leases avoid the files below this rank, so that the hottest files stay contended.
 const FIRST_LEASED_RANK: usize = 16;
+const FILE_SET_SIZE: usize = 3;
 const LEASE_TTL: Duration = Duration::from_secs(4);
 /// Longer than a pause and the peer's timeout together.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -43,6 +44,7 @@ enum Operation {
     Write,
     Lease,
     Move,
+    FileSet,
 }
 
 /// How a write's first attempt is sent.
@@ -59,8 +61,8 @@ enum Delivery {
     Duplicated,
 }
 
-const OPERATION_MIX: [(Operation, f64); 3] =
-    [(Operation::Write, 95.0), (Operation::Lease, 1.0), (Operation::Move, 4.0)];
+const OPERATION_MIX: [(Operation, f64); 4] =
+    [(Operation::Write, 92.0), (Operation::Lease, 1.0), (Operation::Move, 4.0), (Operation::FileSet, 3.0)];
 const DELIVERY_MIX: [(Delivery, f64); 5] = [
     (Delivery::Normal, 80.0),
     (Delivery::Delayed, 5.0),
@@ -72,8 +74,8 @@ const DELIVERY_MIX: [(Delivery, f64); 5] = [
 pub(super) struct Workload {
     pub deployment: Arc<Deployment>,
     pub recorder: Recorder,
-    /// Members whose removal has returned. Their peers get no new operations.
-    pub removed_members: Mutex<HashSet<String>>,
+    /// The names of peers that have not joined yet, or whose removal has returned. They get no new operations.
+    pub inactive_peers: Mutex<HashSet<String>>,
     start: Timestamp,
 }
 
@@ -85,21 +87,28 @@ fn sample_delay(rng: &mut SmallRng) -> Duration {
 impl Workload {
     pub fn new(deployment: Arc<Deployment>) -> Result<Self> {
         let recorder = Recorder::new(&deployment.output_directory, CLIENT_TIMEOUT)?;
-        Ok(Self { deployment, recorder, removed_members: Mutex::default(), start: Timestamp::now() })
+        let spares =
+            deployment.fleet.iter().flat_map(|fleet| &fleet.peers).filter(|peer| !peer.data_directory.exists());
+        let inactive_peers = Mutex::new(spares.map(|peer| peer.spec.name.clone()).collect());
+        Ok(Self { deployment, recorder, inactive_peers, start: Timestamp::now() })
     }
 
-    pub fn list_member_endpoints(&self) -> Vec<&Endpoint> {
-        let removed_members = self.removed_members.lock();
-        self.deployment.endpoints.iter().filter(|endpoint| !removed_members.contains(&endpoint.member)).collect()
+    pub fn is_active(&self, peer_name: &str) -> bool {
+        !self.inactive_peers.lock().contains(peer_name)
+    }
+
+    pub fn list_active_endpoints(&self) -> Vec<&Endpoint> {
+        self.deployment.endpoints.iter().filter(|endpoint| self.is_active(&endpoint.name)).collect()
     }
 
     fn sample_endpoint(&self, rng: &mut SmallRng) -> &Endpoint {
-        self.list_member_endpoints().into_iter().choose(rng).expect("the admin is never removed")
+        self.list_active_endpoints().into_iter().choose(rng).expect("the admin is never removed")
     }
 
-    pub fn sample_endpoint_of_member(&self, rng: &mut SmallRng, member: &str) -> &Endpoint {
-        let endpoints = self.deployment.endpoints.iter().filter(|endpoint| endpoint.member == member);
-        endpoints.choose(rng).expect("each member has a peer")
+    /// Draws a peer of the member of `endpoint`.
+    fn sample_sibling<'a>(&'a self, rng: &mut SmallRng, endpoint: &'a Endpoint) -> &'a Endpoint {
+        let siblings = self.list_active_endpoints().into_iter().filter(|other| other.member == endpoint.member);
+        siblings.choose(rng).unwrap_or(endpoint)
     }
 
     fn get_generation(&self) -> u64 {
@@ -148,6 +157,7 @@ impl Workload {
                     self.run_write(&mut rng, writer, write).await;
                 }
                 Operation::Lease => self.run_lease_contest(&mut rng, writer).await,
+                Operation::FileSet => self.run_file_set(&mut rng, writer).await,
                 Operation::Move => self.run_move(&mut rng, writer).await,
             }
         };
@@ -189,8 +199,7 @@ impl Workload {
                 && Timestamp::now() < deadline
             {
                 sleep(sample_delay(rng)).await;
-                reply =
-                    self.recorder.send_call(self.sample_endpoint_of_member(rng, &writer.member), request.clone()).await;
+                reply = self.recorder.send_call(self.sample_sibling(rng, writer), request.clone()).await;
             }
         }
         if let Reply::Versions(versions) = &reply
@@ -222,7 +231,7 @@ impl Workload {
             Delivery::ShortTimeout => self.recorder.send_call_with_timeouts(writer, request, Some(delay), None).await,
             Delivery::Disconnected => self.recorder.send_call_with_timeouts(writer, request, None, Some(delay)).await,
             Delivery::Duplicated => {
-                let duplicate = send_delayed(self.sample_endpoint_of_member(rng, &writer.member), request.clone());
+                let duplicate = send_delayed(self.sample_sibling(rng, writer), request.clone());
                 tokio::join!(self.recorder.send_call(writer, request), duplicate).0
             }
         }
@@ -280,6 +289,14 @@ impl Workload {
             self.run_write(rng, writer, Write { id: self.recorder.allocate_write_id(), parts, lease_epoch: None })
                 .await;
         }
+    }
+
+    async fn run_file_set(&self, rng: &mut SmallRng, writer: &Endpoint) {
+        let paths: BTreeSet<_> = (0..FILE_SET_SIZE).map(|_| self.sample_path(rng)).collect();
+        let writes =
+            paths.into_iter().map(|path| self.recorder.build_write(path, WriteKind::Overwrite, MEAN_SIZE as u64));
+        let parts = writes.flat_map(|write| write.parts).collect();
+        self.run_write(rng, writer, Write { id: self.recorder.allocate_write_id(), parts, lease_epoch: None }).await;
     }
 
     /// Records the events of some peers, resubscribing after each failure, until the set is shut down.

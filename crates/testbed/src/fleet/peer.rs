@@ -90,6 +90,29 @@ impl Peer {
         Ok(())
     }
 
+    /// Runs `meshdrive join` at the peer's site, which creates its data directory.
+    pub fn join_drive(&self, ticket: &str) -> Result<()> {
+        let PeerSpec { name, site, listen, .. } = &self.spec;
+        let mut command = self.spawner.build_command();
+        command.args([
+            "join",
+            ticket,
+            "--name",
+            name,
+            "--host",
+            name,
+            "--site",
+            site,
+            "--listen",
+            listen,
+            "--data-dir",
+        ]);
+        command.arg(&self.data_directory).stdout(Stdio::null()).stderr(Stdio::piped());
+        let output = self.spawner.spawn(&mut command)?.wait_with_output()?;
+        ensure!(output.status.success(), "{name} cannot join: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
     /// Sends SIGKILL and waits for the exit. Does nothing if the peer is not started.
     pub fn kill(&self) -> Result<()> {
         let process = self.process.lock().take();

@@ -33,8 +33,10 @@ pub(super) async fn send_request(client: &Client, request: &Request, run_name: &
         Request::ReleaseLease { path, lease_epoch } => {
             client.release_lease(path, *lease_epoch).with_timeout(timeout).await.map(|_| Reply::Done)
         }
-        Request::RemoveMember { member, .. } => {
-            let rotation = client.remove_member(member).with_timeout(timeout).await;
+        Request::Remove { member, peers } => {
+            let call =
+                member.as_ref().map_or_else(|| client.remove_peers(peers), |member| client.remove_member(member));
+            let rotation = call.with_timeout(timeout).await;
             rotation.map(|rotation| Reply::Rotation { key_version: rotation.key_version })
         }
         Request::ReceiveEvent => unreachable!("events are pushed by the peer"),
@@ -48,26 +50,29 @@ async fn send_write(
     run_name: &str,
     timeout: Duration,
 ) -> Result<Vec<Version>, ClientError> {
+    let idempotency_key = format!("{run_name}-{}", write.id);
     let call = match &write.parts[..] {
-        [part] => build_single_write(client, part),
-        [source, target] => client.move_path(
-            &source.path,
-            get_etag(source),
-            &target.path,
-            target.base.as_ref().map(|base| base.etag.as_str()),
-        ),
-        _ => unreachable!("a write has one part, or two if it is a move"),
+        [part] => write.lease_epoch.into_iter().fold(build_single_write(client, part), Call::with_lease),
+        [source, target @ WritePart { change: Change::Move(_), .. }] => {
+            client.move_path(&source.path, get_etag(source).unwrap_or_default(), &target.path, get_etag(target))
+        }
+        parts => {
+            let call = client.save_file_set(parts.iter().map(|part| match &part.change {
+                Change::Put(content) => (part.path.as_str(), get_etag(part), generate_body(content)),
+                _ => unreachable!("a file set only creates and overwrites"),
+            }));
+            return Ok(call.with_idempotency_key(idempotency_key).with_timeout(timeout).await?.items);
+        }
     };
-    let call = write.lease_epoch.into_iter().fold(call, Call::with_lease);
-    Ok(vec![call.with_idempotency_key(format!("{run_name}-{}", write.id)).with_timeout(timeout).await?])
+    Ok(vec![call.with_idempotency_key(idempotency_key).with_timeout(timeout).await?])
 }
 
-fn get_etag(part: &WritePart) -> &str {
-    part.base.as_ref().map_or("", |base| &base.etag)
+fn get_etag(part: &WritePart) -> Option<&str> {
+    part.base.as_ref().map(|base| base.etag.as_str())
 }
 
 fn build_single_write(client: &Client, part: &WritePart) -> Call<Version> {
-    let (path, etag) = (&part.path, get_etag(part));
+    let (path, etag) = (&part.path, get_etag(part).unwrap_or_default());
     match &part.change {
         Change::Put(content) if part.base.is_none() => client.create(path, generate_body(content)),
         Change::Put(content) => client.overwrite(path, etag, generate_body(content)),

@@ -100,7 +100,7 @@ impl RecordBuilder {
 
     /// Adds the removal of `reader`'s member, which introduces key 2.
     pub fn add_removal(&mut self) -> &mut Self {
-        let request = Request::RemoveMember { member: "removed".to_owned(), peers: vec!["reader".to_owned()] };
+        let request = Request::Remove { member: Some("removed".to_owned()), peers: vec!["reader".to_owned()] };
         self.add_call("admin", request, Reply::Rotation { key_version: 2 })
     }
 
