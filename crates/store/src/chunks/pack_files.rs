@@ -1,0 +1,121 @@
+//! Reads, writes and syncs pack files, which are objects back to back with no framing.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use hashlink::LruCache;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{create_durable_directory, sync_directory};
+
+/// Descriptors kept open between operations.
+const MAX_IDLE_FILES: usize = 6;
+/// Carries the format version of the packs and of their index tables.
+const FILE_SUFFIX: &str = ".pack1";
+
+/// Rises with each new pack, so it orders packs by age.
+pub(super) type PackId = u64;
+
+/// The bytes of one object within a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub pack: PackId,
+    pub offset: u64,
+    pub length: u64,
+}
+
+pub(super) struct PackFile {
+    file: File,
+    directory: Arc<Path>,
+    /// Calls of `sync` so far.
+    request_count: AtomicU64,
+    /// The calls that completed syncs cover. A failure is permanent: the kernel may have discarded the dirty pages.
+    synced_request_count: Arc<tokio::sync::Mutex<Result<u64, io::ErrorKind>>>,
+}
+
+impl PackFile {
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    /// Makes the file's name and all completed writes durable. Concurrent calls share one disk sync.
+    pub async fn sync(self: Arc<Self>) -> io::Result<()> {
+        let earlier_request_count = self.request_count.fetch_add(1, Ordering::SeqCst);
+        let mut outcome = self.synced_request_count.clone().lock_owned().await;
+        let synced_request_count = (*outcome)?;
+        if synced_request_count > earlier_request_count {
+            return Ok(());
+        }
+        blocking::unblock(move || {
+            let request_count = self.request_count.load(Ordering::SeqCst);
+            let sync_name = |()| if synced_request_count == 0 { sync_directory(&self.directory) } else { Ok(()) };
+            let result = self.file.sync_data().and_then(sync_name);
+            *outcome = result.as_ref().map(|()| request_count).map_err(io::Error::kind);
+            result
+        })
+        .await
+    }
+}
+
+pub(super) struct PackFiles {
+    directory: Arc<Path>,
+    open_files: Mutex<LruCache<PackId, Arc<PackFile>>>,
+}
+
+impl PackFiles {
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        create_durable_directory(directory)?;
+        Ok(Self { directory: directory.into(), open_files: Mutex::new(LruCache::new(MAX_IDLE_FILES)) })
+    }
+
+    /// Returns the length of each pack file.
+    pub fn list_lengths(&self) -> io::Result<BTreeMap<PackId, u64>> {
+        let mut lengths = BTreeMap::new();
+        for entry in std::fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if let Some(Ok(pack)) = entry.file_name().to_string_lossy().strip_suffix(FILE_SUFFIX).map(str::parse) {
+                lengths.insert(pack, entry.metadata()?.len());
+            }
+        }
+        Ok(lengths)
+    }
+
+    fn get_path(&self, pack: PackId) -> PathBuf {
+        self.directory.join(format!("{pack:010}{FILE_SUFFIX}"))
+    }
+
+    pub fn open_pack(&self, pack: PackId, may_create: bool) -> io::Result<Arc<PackFile>> {
+        let mut open_files = self.open_files.lock();
+        if let Some(file) = open_files.get(&pack) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(PackFile {
+            file: File::options().read(true).write(true).create(may_create).open(self.get_path(pack))?,
+            directory: self.directory.clone(),
+            request_count: AtomicU64::new(0),
+            synced_request_count: Arc::new(Ok(0).into()),
+        });
+        open_files.insert(pack, file.clone());
+        Ok(file)
+    }
+
+    pub fn read_extent(&self, extent: Extent) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; extent.length as usize];
+        self.open_pack(extent.pack, false)?.file.read_exact_at(&mut bytes, extent.offset)?;
+        Ok(bytes)
+    }
+
+    pub fn delete_pack(&self, pack: PackId) -> io::Result<()> {
+        let result = std::fs::remove_file(self.get_path(pack));
+        // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
+        let file = self.open_files.lock().remove(&pack);
+        drop(file);
+        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+}

@@ -1,0 +1,130 @@
+//! The SQL schema and statements, and the checksum of each row.
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use meshdrive_core::environment::{Row, StorageError};
+use rusqlite::types::{FromSqlError, Type};
+use rusqlite::{ErrorCode, OptionalExtension, ffi};
+
+use super::overlay::{KeyRange, Overlay};
+use crate::OpenError;
+
+const FORMAT_VERSION: i32 = 1;
+/// "mshd": tells this program's databases from others.
+const APPLICATION_ID: i32 = 0x6d73_6864;
+/// A large transaction grows the write-ahead log; the next checkpoint shrinks it to this size.
+const LOG_SIZE_LIMIT_BYTES: usize = 32 << 20;
+/// `EX_IOERR` of sysexits.h.
+const FAILURE_EXIT_CODE: i32 = 74;
+
+/// Ends the process. A peer that cannot trust its metadata must neither vote nor answer, and a restart is always safe.
+pub(super) fn stop_peer(error: &OpenError) -> ! {
+    eprintln!("meshdrive: {error}");
+    std::process::exit(FAILURE_EXIT_CODE)
+}
+
+fn convert_error(path: &Path, error: rusqlite::Error) -> OpenError {
+    let path = path.into();
+    match error.sqlite_error().map(|error| (error.code, error.extended_code.get())) {
+        Some((ErrorCode::DiskFull, _) | (_, ffi::SQLITE_IOERR_SHMSIZE)) => {
+            OpenError::Storage { path, cause: StorageError::NoSpace }
+        }
+        // An error that is not SQLite's own is a row of the wrong type or checksum.
+        None | Some((ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown, _)) => {
+            OpenError::Corrupt { path, cause: error.to_string() }
+        }
+        Some(_) => OpenError::Storage { path, cause: StorageError::Io(error.to_string()) },
+    }
+}
+
+/// Covers the key too, so that a damaged index cannot return another key's value.
+fn compute_checksum(key: &[u8], value: &[u8]) -> i32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize().cast_signed()
+}
+
+fn parse_row(row: &rusqlite::Row<'_>) -> rusqlite::Result<Row> {
+    let (key, value, checksum): (Vec<u8>, Vec<u8>, i32) = row.try_into()?;
+    if checksum != compute_checksum(&key, &value) {
+        let cause = FromSqlError::Other("the row does not match its checksum".into());
+        return Err(rusqlite::Error::FromSqlConversionFailure(1, Type::Blob, cause.into()));
+    }
+    Ok((key, value.into()))
+}
+
+pub(super) struct Connection {
+    sqlite: rusqlite::Connection,
+    path: PathBuf,
+}
+
+impl Connection {
+    pub fn open(path: &Path, page_cache_bytes: usize) -> Result<Self, OpenError> {
+        // With `synchronous = NORMAL` a commit does not sync. The writer syncs the log itself when a caller waits.
+        let settings = format!(
+            "PRAGMA cache_size = -{}; PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON;
+             PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY;
+             PRAGMA journal_size_limit = {LOG_SIZE_LIMIT_BYTES};",
+            page_cache_bytes / 1024
+        );
+        let sqlite =
+            rusqlite::Connection::open(path).and_then(|sqlite| sqlite.execute_batch(&settings).map(|()| sqlite));
+        Ok(Self { sqlite: sqlite.map_err(|error| convert_error(path, error))?, path: path.into() })
+    }
+
+    fn run_sql<T>(&self, run: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<T>) -> Result<T, OpenError> {
+        run(&self.sqlite).map_err(|error| convert_error(&self.path, error))
+    }
+
+    /// Creates the schema in an empty database, or checks the format of an existing one.
+    pub fn initialize_schema(&self) -> Result<(), OpenError> {
+        let query = "SELECT * FROM pragma_application_id, pragma_user_version, (SELECT count(*) FROM sqlite_schema)";
+        let header = self.run_sql(|sqlite| sqlite.query_one(query, (), |row| <(i32, i32, i32)>::try_from(row)))?;
+        // Not WITHOUT ROWID: there a row above about 1 KB, such as a certified record, takes a whole overflow page.
+        let schema = format!(
+            "PRAGMA journal_mode = WAL; BEGIN;
+             PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION};
+             CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, checksum INTEGER NOT NULL); COMMIT;"
+        );
+        let path = self.path.clone();
+        match header {
+            (0, 0, 0) => self.run_sql(|sqlite| sqlite.execute_batch(&schema)),
+            (APPLICATION_ID, FORMAT_VERSION, _) => Ok(()),
+            (APPLICATION_ID, found, _) => Err(OpenError::UnsupportedFormat { path, found, supported: FORMAT_VERSION }),
+            _ => Err(OpenError::Corrupt { path, cause: "its application ID is not meshdrive's".into() }),
+        }
+    }
+
+    pub fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, OpenError> {
+        let query = "SELECT key, value, checksum FROM entries WHERE key = ?";
+        let row = self.run_sql(|sqlite| sqlite.prepare_cached(query)?.query_row([key], parse_row).optional())?;
+        Ok(row.map(|(_, value)| value))
+    }
+
+    pub fn read_rows(&self, range: &KeyRange, limit: usize) -> Result<Vec<Row>, OpenError> {
+        let query = "SELECT key, value, checksum FROM entries WHERE key >= ? AND key < ? ORDER BY key";
+        self.run_sql(|sqlite| {
+            sqlite.prepare_cached(query)?.query_map((&range.start, &range.end), parse_row)?.take(limit).collect()
+        })
+    }
+
+    /// Applies all of `changes` or none.
+    pub fn commit_changes(&self, changes: &Overlay) -> Result<(), OpenError> {
+        self.run_sql(|sqlite| {
+            let transaction = sqlite.unchecked_transaction()?;
+            let mut delete = sqlite.prepare_cached("DELETE FROM entries WHERE key = ?")?;
+            let mut upsert = sqlite.prepare_cached(
+                "INSERT INTO entries VALUES (?1, ?2, ?3) ON CONFLICT (key) DO UPDATE SET value = ?2, checksum = ?3",
+            )?;
+            for (key, value) in &changes.rows {
+                match value {
+                    Some(value) => upsert.execute((key, &value[..], compute_checksum(key, value)))?,
+                    None => delete.execute([key])?,
+                };
+            }
+            transaction.commit()
+        })
+    }
+}

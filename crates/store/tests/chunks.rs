@@ -1,0 +1,161 @@
+//! Retention, eviction, reclamation and corruption in the chunk store.
+#![cfg(test)]
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use meshdrive_core::ids::ObjectId;
+use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase, Usage};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+fn open_store(directory: &Path, cache_quota: u64) -> Arc<ChunkStore> {
+    let database = SqliteDatabase::open(&directory.join("database"), 1 << 20).unwrap();
+    let options = ChunkStoreOptions { cache_quota, memory_cache_bytes: 0 };
+    ChunkStore::open(&directory.join("packs"), database, options).unwrap()
+}
+
+fn create_object(number: u64, length: u64) -> (ObjectId, Bytes) {
+    let bytes = number.to_le_bytes().repeat(length as usize / 8);
+    (ObjectId::compute(&bytes), bytes.into())
+}
+
+fn list_ids(numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
+    numbers.map(|number| create_object(number, length).0).collect()
+}
+
+fn put_objects(store: &ChunkStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
+    let objects = numbers.map(|number| create_object(number, length));
+    objects.map(|(id, bytes)| block_on(store.put(id, bytes)).map(|()| id).unwrap()).collect()
+}
+
+fn retain_new_objects(store: &ChunkStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
+    let _protection = store.protect(list_ids(numbers.clone(), length));
+    let ids = put_objects(store, numbers, length);
+    assert_eq!(block_on(futures::FutureExt::boxed(store.retain(Retention::Replica, &ids))), Ok(Vec::new()));
+    ids
+}
+
+fn are_readable(store: &ChunkStore, ids: &[ObjectId]) -> bool {
+    ids.iter()
+        .all(|&id| store.contains(id) && block_on(store.get(id)).is_some_and(|bytes| ObjectId::compute(&bytes) == id))
+}
+
+fn list_packs(directory: &Path) -> Vec<PathBuf> {
+    std::fs::read_dir(directory.join("packs")).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn count_pack_bytes(directory: &Path) -> u64 {
+    list_packs(directory).iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is false at the deadline");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn retentions_are_independent_and_survive_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), u64::MAX);
+    let mut ids = retain_new_objects(&store, 0..5, KIB);
+    ids.sort();
+    let missing_id = create_object(9, KIB).0;
+    assert_eq!(block_on(store.retain(Retention::Pin, &[ids[0], missing_id, ids[0]])), Ok(vec![missing_id]));
+    store.release(Retention::Replica, &ids[..2]);
+    drop(store);
+
+    let store = open_store(directory.path(), u64::MAX);
+    assert_eq!(store.list_retained(Retention::Pin, None, 10), ids[..1]);
+    assert_eq!(store.list_retained(Retention::Replica, None, 2), ids[2..4]);
+    assert_eq!(store.list_retained(Retention::Replica, Some(ids[3]), 2), ids[4..]);
+    assert_eq!(store.get_usage(), Usage { retained_bytes: 4 * KIB, cached_bytes: KIB });
+    assert!(are_readable(&store, &ids));
+}
+
+#[test]
+fn eviction_spares_retained_and_protected_objects() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), MIB);
+    let retained_ids = retain_new_objects(&store, 0..16, 4 * KIB);
+    let scattered_ids = list_ids(1000..2000, 4 * KIB).into_iter().step_by(10);
+    let protected_ids: Vec<_> = list_ids(100..600, 4 * KIB).into_iter().chain(scattered_ids).collect();
+    let protection = store.protect(protected_ids.clone());
+    put_objects(&store, 100..3000, 4 * KIB);
+    wait_until(|| count_pack_bytes(directory.path()) <= 4 * MIB);
+    assert!(are_readable(&store, &protected_ids));
+    drop(protection);
+    wait_until(|| count_pack_bytes(directory.path()) <= MIB + 64 * KIB);
+    assert!(are_readable(&store, &retained_ids));
+}
+
+#[test]
+fn bulk_retention_writes_each_byte_once_and_release_frees_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), 1000 * MIB);
+    let ids = retain_new_objects(&store, 0..20, MIB);
+    assert_eq!(count_pack_bytes(directory.path()), 20 * MIB);
+    store.release(Retention::Replica, &ids[1..]);
+    wait_until(|| count_pack_bytes(directory.path()) == MIB);
+    drop(store);
+    assert!(are_readable(&open_store(directory.path(), 0), &ids[..1]));
+}
+
+#[test]
+fn corrupt_copy_is_neither_served_nor_retained_and_can_be_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), MIB);
+    let (retained_ids, cached_ids) = (retain_new_objects(&store, 0..1, KIB), put_objects(&store, 1..3, KIB));
+    drop(store);
+    for path in list_packs(directory.path()) {
+        std::fs::write(&path, vec![0xee; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let store = open_store(directory.path(), MIB);
+    assert_eq!(block_on(store.get(retained_ids[0])), None);
+    assert_eq!(block_on(store.retain(Retention::Replica, &cached_ids[..1])).unwrap(), cached_ids[..1]);
+    assert_eq!((store.get_corrupt_count(), store.contains(retained_ids[0])), (2, false));
+    assert!(are_readable(&store, &retain_new_objects(&store, 0..3, KIB)));
+}
+
+#[test]
+fn objects_of_a_deleted_pack_get_no_receipt() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = retain_new_objects(&open_store(directory.path(), MIB), 0..1, KIB);
+    std::fs::remove_dir_all(directory.path().join("packs")).unwrap();
+    let store = open_store(directory.path(), MIB);
+    assert!(!store.contains(ids[0]));
+    assert_eq!(block_on(store.retain(Retention::Replica, &ids)), Ok(ids));
+}
+
+#[test]
+fn concurrent_retention_release_and_compaction_lose_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), 256 * KIB);
+    let run_client = |client: u64| {
+        let mut kept_ids = Vec::new();
+        for start in (client * 1000..).step_by(8).take(40) {
+            let ids = retain_new_objects(&store, start..start + 8, 8 * KIB);
+            store.release(Retention::Replica, &ids[1..]);
+            kept_ids.push(ids[0]);
+            assert!(are_readable(&store, &kept_ids));
+        }
+        kept_ids
+    };
+    let kept_ids = std::thread::scope(|scope| {
+        [0, 1, 2, 3].map(|client| scope.spawn(move || run_client(client))).map(|thread| thread.join().unwrap()).concat()
+    });
+    let retained_bytes = kept_ids.len() as u64 * 8 * KIB;
+    wait_until(|| count_pack_bytes(directory.path()) <= retained_bytes * 4 / 3 + 256 * KIB);
+    assert_eq!((store.get_usage().retained_bytes, store.get_corrupt_count()), (retained_bytes, 0));
+    drop(store);
+    assert!(are_readable(&open_store(directory.path(), 0), &kept_ids));
+}

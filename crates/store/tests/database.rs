@@ -1,0 +1,132 @@
+//! The SQLite database behaves like the simulated one, and reports damage.
+#![cfg(test)]
+
+use std::ops::Bound;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use meshdrive_core::environment::{Database, Table, WriteBatch};
+use meshdrive_core::ids::PeerId;
+use meshdrive_simenv::Simulation;
+use meshdrive_store::{OpenError, SqliteDatabase};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+const TABLE: Table = Table(7);
+/// Makes a test act as its own child process, on the database that the variable names.
+const CHILD_VARIABLE: &str = "MESHDRIVE_TEST_DATABASE";
+
+fn open_database(path: &Path) -> Arc<dyn Database> {
+    SqliteDatabase::open(path, 8 << 10).unwrap()
+}
+
+fn run_child(test_name: &str, path: &Path) -> std::process::Output {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args([test_name, "--exact", "--nocapture"]).env(CHILD_VARIABLE, path).output().unwrap()
+}
+
+fn draw_key(random: &mut SmallRng) -> Vec<u8> {
+    (0..random.random_range(0..5)).map(|_| [0, 1, 255][random.random_range(0..3)]).collect()
+}
+
+fn draw_bound(random: &mut SmallRng) -> Bound<Vec<u8>> {
+    [Bound::Included, Bound::Excluded, |_| Bound::Unbounded][random.random_range(0..3)](draw_key(random))
+}
+
+#[test]
+fn random_operations_match_the_simulated_database() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state/database");
+    let (mut random, simulation) = (SmallRng::seed_from_u64(0), Simulation::new(0));
+    let (mut actual, expected) = (open_database(&path), simulation.start_peer(PeerId(0)).database);
+    for step in 1..=10_000 {
+        let (table, key) = (Table([0, 1, 255][random.random_range(0..3)]), draw_key(&mut random));
+        assert_eq!(actual.get(table, &key), expected.get(table, &key), "step {step}");
+        let value = random.random_bool(0.6).then(|| vec![step as u8; random.random_range(0..300)].into());
+        let batch = WriteBatch { changes: vec![(table, key, value)] };
+        actual.write(batch.clone());
+        expected.write(batch);
+
+        let (start, end) = (draw_bound(&mut random), draw_bound(&mut random));
+        let (start, end) = (start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice));
+        let limit = [0, 1, 2, 10, usize::MAX][random.random_range(0..5)];
+        assert_eq!(actual.scan(table, start, end, limit), expected.scan(table, start, end, limit), "step {step}");
+        if step % 2_000 == 0 {
+            drop(actual);
+            actual = open_database(&path);
+        } else if step % 100 == 0 {
+            drop(actual.sync());
+        }
+    }
+}
+
+#[test]
+fn concurrent_readers_see_whole_batches_in_order() {
+    const BATCH_COUNT: u32 = 300;
+    let directory = tempfile::tempdir().unwrap();
+    let database = open_database(&directory.path().join("database"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut newest_value = 0;
+            while newest_value < BATCH_COUNT {
+                let rows = database.scan_prefix::<u32>(TABLE, &[], None, usize::MAX);
+                assert!(rows.iter().all(|(_, value)| *value == rows[0].1 && *value >= newest_value));
+                newest_value = database.get_value(TABLE, &[0]).unwrap_or(0);
+                assert!(rows.iter().all(|(_, value)| *value <= newest_value));
+            }
+        });
+        for value in 1..=BATCH_COUNT {
+            let mut batch = WriteBatch::default();
+            (0..50).for_each(|key| batch.put(TABLE, [key], &value));
+            database.write(batch);
+            block_on(database.sync()).unwrap();
+        }
+    });
+}
+
+#[test]
+fn synced_write_survives_an_exit_without_close() {
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        let database = open_database(path.as_ref());
+        database.put_value(TABLE, "key", &1);
+        block_on(database.sync()).unwrap();
+        std::process::exit(9);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    assert_eq!(run_child("synced_write_survives_an_exit_without_close", &path).status.code(), Some(9));
+    assert_eq!(open_database(&path).get_value(TABLE, b"key"), Some(1));
+}
+
+#[test]
+fn changed_value_stops_the_process_with_instructions() {
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        open_database(path.as_ref()).get(TABLE, b"key");
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    open_database(&path).put_value(TABLE, "key", "marker");
+    let mut bytes = std::fs::read(&path).unwrap();
+    let index = bytes.windows(6).position(|window| window == b"marker").unwrap();
+    bytes[index] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    let output = run_child("changed_value_stops_the_process_with_instructions", &path);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(74));
+    assert!(message.contains("is corrupt") && message.contains("start the peer again"), "{message}");
+}
+
+#[test]
+fn damaged_file_and_newer_format_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    drop(open_database(&path));
+    rusqlite::Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 2").unwrap();
+    assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::UnsupportedFormat { found: 2, .. })));
+    std::fs::write(&path, [7; 8192]).unwrap();
+    assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::Corrupt { .. })));
+    assert_eq!(std::fs::read(&path).unwrap(), [7; 8192]);
+}
