@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use self::index::{Index, LOCATIONS, Location, PINNED_LOCATIONS, WriteClass};
-use self::pack_files::PackFiles;
+use self::pack_files::{IoMode, PackFiles};
 use self::packs::Packs;
 pub use self::protection::Protection;
 use self::reclamation::Reclaimer;
@@ -72,8 +72,26 @@ impl ChunkStore {
         database: Arc<dyn Database>,
         options: ChunkStoreOptions,
     ) -> Result<Arc<Self>, OpenError> {
+        Self::open_with_mode(directory, database, options, IoMode::ThreadPool)
+    }
+
+    /// Like [`ChunkStore::open`], for tests on virtual time: it uses no other thread, and so never reclaims space.
+    pub fn open_synchronous(
+        directory: &Path,
+        database: Arc<dyn Database>,
+        options: ChunkStoreOptions,
+    ) -> Result<Arc<Self>, OpenError> {
+        Self::open_with_mode(directory, database, options, IoMode::CallingThread)
+    }
+
+    fn open_with_mode(
+        directory: &Path,
+        database: Arc<dyn Database>,
+        options: ChunkStoreOptions,
+        io_mode: IoMode,
+    ) -> Result<Arc<Self>, OpenError> {
         let convert_error = |error| OpenError::from_io(directory, error);
-        let files = PackFiles::open(directory).map_err(convert_error)?;
+        let files = PackFiles::open(directory, io_mode).map_err(convert_error)?;
         let file_lengths = files.list_lengths().map_err(convert_error)?;
         let index = Index::load(database.clone(), &file_lengths, options.cache_quota);
         for &orphan in file_lengths.keys().filter(|pack| !index.packs.contains_key(pack)) {
@@ -91,7 +109,9 @@ impl ChunkStore {
             corrupt_count: 0.into(),
             synced_change_count: 0.into(),
         });
-        if has_packs {
+        if io_mode == IoMode::CallingThread {
+            packs.reclaimer.close();
+        } else if has_packs {
             packs.request_reclamation();
         }
         Ok(Arc::new(Self { packs }))

@@ -30,7 +30,24 @@ pub(super) struct Extent {
     pub length: u64,
 }
 
+/// Where disk operations run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IoMode {
+    ThreadPool,
+    CallingThread,
+}
+
+impl IoMode {
+    pub async fn run_operation<T: Send + 'static>(self, operation: impl FnOnce() -> T + Send + 'static) -> T {
+        match self {
+            Self::ThreadPool => blocking::unblock(operation).await,
+            Self::CallingThread => operation(),
+        }
+    }
+}
+
 pub(super) struct PackFile {
+    io_mode: IoMode,
     file: File,
     directory: Arc<Path>,
     /// Calls of `sync` so far.
@@ -52,26 +69,28 @@ impl PackFile {
         if synced_request_count > earlier_request_count {
             return Ok(());
         }
-        blocking::unblock(move || {
-            let request_count = self.request_count.load(Ordering::SeqCst);
-            let sync_name = |()| if synced_request_count == 0 { sync_directory(&self.directory) } else { Ok(()) };
-            let result = self.file.sync_data().and_then(sync_name);
-            *outcome = result.as_ref().map(|()| request_count).map_err(io::Error::kind);
-            result
-        })
-        .await
+        self.io_mode
+            .run_operation(move || {
+                let request_count = self.request_count.load(Ordering::SeqCst);
+                let sync_name = |()| if synced_request_count == 0 { sync_directory(&self.directory) } else { Ok(()) };
+                let result = self.file.sync_data().and_then(sync_name);
+                *outcome = result.as_ref().map(|()| request_count).map_err(io::Error::kind);
+                result
+            })
+            .await
     }
 }
 
 pub(super) struct PackFiles {
+    pub io_mode: IoMode,
     directory: Arc<Path>,
     open_files: Mutex<LruCache<PackId, Arc<PackFile>>>,
 }
 
 impl PackFiles {
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    pub fn open(directory: &Path, io_mode: IoMode) -> io::Result<Self> {
         create_durable_directory(directory)?;
-        Ok(Self { directory: directory.into(), open_files: Mutex::new(LruCache::new(MAX_IDLE_FILES)) })
+        Ok(Self { io_mode, directory: directory.into(), open_files: Mutex::new(LruCache::new(MAX_IDLE_FILES)) })
     }
 
     /// Returns the length of each pack file.
@@ -96,6 +115,7 @@ impl PackFiles {
             return Ok(file.clone());
         }
         let file = Arc::new(PackFile {
+            io_mode: self.io_mode,
             file: File::options().read(true).write(true).create(may_create).open(self.get_path(pack))?,
             directory: self.directory.clone(),
             request_count: AtomicU64::new(0),

@@ -51,7 +51,7 @@ impl Packs {
         operation: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> T {
         let (_permit, packs) = (self.io_permits.acquire().await, self.clone());
-        blocking::unblock(move || operation(&packs)).await
+        self.files.io_mode.run_operation(move || operation(&packs)).await
     }
 
     /// Returns the location of `id` unless its bytes are known to be missing.
