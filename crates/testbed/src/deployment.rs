@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use meshdrive_wan::{LinkClass, Profile, WanConfig};
 use serde::Serialize;
 
@@ -15,7 +16,7 @@ use crate::fleet::{ADMIN_MEMBER, Fleet, FleetSpec, LaunchOptions, Peer, PeerKind
 use crate::inventory::{Inventory, InventoryPeer};
 
 /// The `fibre` profile's uplink of one peer, in bytes a second.
-const FIBRE_UPLOAD_LIMIT: u64 = 50_000_000;
+const FIBRE_UPLOAD_LIMIT: f64 = 50e6;
 /// A member has two laptops, so that a write can be retried through another peer.
 const LAPTOPS_PER_MEMBER: usize = 2;
 /// Above the ports of provisioned peers, and below the ephemeral range.
@@ -48,6 +49,9 @@ pub struct FleetOptions {
     /// The number of laptops in all.
     #[arg(long, default_value_t = 6)]
     laptops: usize,
+    /// What each peer may send in a second, such as 50MB. Default: the profile's limit, if it has one.
+    #[arg(long)]
+    pub upload_limit: Option<ByteSize>,
     /// A top-level line of the fleet file, such as chunk_size=4096. May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
@@ -63,6 +67,9 @@ impl FleetOptions {
         for (index, laptop) in spec.peers[self.servers..].iter_mut().enumerate() {
             laptop.member = format!("user-{}", index / LAPTOPS_PER_MEMBER);
         }
+        for peer in &mut spec.peers {
+            peer.upload_limit = self.upload_limit.map(|limit| limit.0);
+        }
         Ok(spec)
     }
 }
@@ -77,8 +84,11 @@ pub struct DeploymentOptions {
     /// The network between the sites.
     #[arg(long, value_enum, default_value_t = NetworkProfile::Loopback, ignore_case = true)]
     profile: NetworkProfile,
+    /// Multiplies every bandwidth of the profile.
+    #[arg(long, default_value_t = 1.0)]
+    pub rate_scale: f64,
     /// Use the running peers in this file, as written by `provision`, instead of starting a fleet.
-    #[arg(long, conflicts_with_all = ["binary", "sites", "servers", "laptops", "settings", "profile"])]
+    #[arg(long, conflicts_with_all = ["binary", "sites", "servers", "laptops", "settings", "profile", "rate_scale"])]
     inventory: Option<PathBuf>,
     /// Keep the record, logs and data here. Default: a temporary directory, which is kept only after a failure.
     #[arg(long)]
@@ -174,11 +184,11 @@ impl DeploymentOptions {
         let mut spec = self.fleet.build_spec()?;
         let (profile, upload_limit) = match self.profile {
             NetworkProfile::Loopback => (None, None),
-            NetworkProfile::Fibre => (Some(Profile::Fibre), Some(FIBRE_UPLOAD_LIMIT)),
+            NetworkProfile::Fibre => (Some(Profile::Fibre), Some((FIBRE_UPLOAD_LIMIT * self.rate_scale) as u64)),
             NetworkProfile::Field => (Some(Profile::Field), None),
         };
         for peer in &mut spec.peers {
-            peer.upload_limit = upload_limit;
+            peer.upload_limit = peer.upload_limit.or(upload_limit);
         }
         let wan = profile.map(|profile| WanConfig { seed: self.seed, ..WanConfig::new(profile, spec.sites.len()) });
         let options = LaunchOptions { directory: Some(directory), wan, ..LaunchOptions::default() };

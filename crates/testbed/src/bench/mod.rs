@@ -1,5 +1,6 @@
 //! The save-to-read benchmark: from the scheduled start of a save until a reader at another site holds verified bytes.
 
+mod injection;
 mod report;
 mod resources;
 mod site_shares;
@@ -17,23 +18,13 @@ use serde::Serialize;
 
 use crate::check::Requirements;
 use crate::deployment::{Deployment, DeploymentOptions};
-use crate::fleet::Peer;
-use crate::load::{Recorder, run_open_loop};
-use crate::record::{Entry, Fault, Timestamp};
+use crate::load::run_open_loop;
+use crate::record::Timestamp;
+use injection::{BenchFault, inject_faults};
 use report::BenchReport;
 use resources::ResourceSnapshot;
 use watchers::Watchers;
 use workload::{Workload, WorkloadKind};
-
-/// What happens to the victims during the middle third of the run.
-#[derive(Clone, Copy, Debug, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-enum BenchFault {
-    /// SIGKILL, then a restart.
-    Kill,
-    /// SIGSTOP, then SIGCONT.
-    Pause,
-}
 
 /// The arguments of `bench`.
 #[derive(Clone, Debug, Serialize, clap::Args)]
@@ -65,8 +56,8 @@ pub struct BenchOptions {
     /// The percentage of saves that are followed by their two reads.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100))]
     read_percent: u32,
-    /// Kill or pause --victims during the middle third of the run.
-    #[arg(long, value_enum, conflicts_with = "inventory")]
+    /// Kill, pause or remove --victims during the middle third of the run.
+    #[arg(long, value_enum)]
     fault: Option<BenchFault>,
     /// The peers that --fault hits. They get no client requests.
     #[arg(long, value_delimiter = ',', default_value = "server-0,server-1")]
@@ -114,37 +105,13 @@ async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>)
         tokio::time::sleep(start + options.duration - Timestamp::now()).await;
         ResourceSnapshot::take(&deployment).await.summarize_since(&before, &deployment)
     };
-    let (trials, resources, fault) =
-        tokio::join!(load, measure_resources, inject_fault(options, &deployment, &workload.recorder, start));
+    let (trials, resources, faults) =
+        tokio::join!(load, measure_resources, inject_faults(options, &deployment, &workload.recorder, start));
     let mut trials = trials?;
     trials.retain(|trial| trial.scheduled_start >= start);
 
     let watcher_delay_ms = watchers.measure_delays(&trials).await;
     let check = workload.recorder.check_record(Requirements { needs_audit: false })?;
-    let groups = report::group_trials(&trials, fault?.as_ref(), start);
+    let groups = report::group_trials(&trials, &faults?, start);
     Ok(BenchReport { options: options.clone(), start, groups, watcher_delay_ms, resources, check })
-}
-
-async fn inject_fault(
-    options: &BenchOptions,
-    deployment: &Deployment,
-    recorder: &Recorder,
-    start: Timestamp,
-) -> Result<Option<Fault>> {
-    let Some(kind) = options.fault else { return Ok(None) };
-    let victims: Vec<_> =
-        deployment.get_fleet()?.peers.iter().filter(|peer| options.victims.contains(&peer.spec.name)).collect();
-    let [inject, recover]: [fn(&Peer) -> Result<()>; 2] = match kind {
-        BenchFault::Kill => [Peer::kill, Peer::start],
-        BenchFault::Pause => [Peer::pause, Peer::resume],
-    };
-    tokio::time::sleep(start + options.duration / 3 - Timestamp::now()).await;
-    let fault_start = Timestamp::now();
-    victims.iter().copied().try_for_each(inject)?;
-    tokio::time::sleep(options.duration / 3).await;
-    victims.iter().copied().try_for_each(recover)?;
-    let fault =
-        Fault { start: fault_start, end: Timestamp::now(), kind: format!("{kind:?}"), peers: options.victims.clone() };
-    recorder.append_entry(&Entry::Fault(fault.clone()));
-    Ok(Some(fault))
 }

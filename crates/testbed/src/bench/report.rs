@@ -66,26 +66,32 @@ pub(super) struct Groups {
     by_interval: Vec<Latencies>,
 }
 
-pub(super) fn group_trials(trials: &[Trial], fault: Option<&Fault>, start: Timestamp) -> Groups {
+pub(super) fn group_trials(trials: &[Trial], faults: &[Fault], start: Timestamp) -> Groups {
     let by_size = |name: &str, limit| Latencies::new(name.to_owned(), trials, |trial| trial.size <= limit);
-    let by_time = |name: String, window: std::ops::Range<Timestamp>| {
-        Latencies::new(name, trials, |trial| trial.size <= HEADLINE_SIZE && window.contains(&trial.scheduled_start))
+    let select = |name: String, filter: &dyn Fn(&Trial) -> bool| {
+        Latencies::new(name, trials, |trial| trial.size <= HEADLINE_SIZE && filter(trial))
     };
-    let by_link = BTreeSet::from_iter(trials.iter().map(|trial| trial.link)).into_iter().map(|link| {
-        Latencies::new(format!("link {link}"), trials, |trial| trial.size <= HEADLINE_SIZE && trial.link == link)
-    });
-    let fault_windows = fault.into_iter().flat_map(|fault| {
-        let fault_start = start + (fault.start - start).saturating_sub(FAULT_LEAD);
-        [("before", start..fault_start), ("during", fault_start..fault.end), ("after", fault.end..Timestamp(u64::MAX))]
-    });
+    let links = BTreeSet::from_iter(trials.iter().map(|trial| trial.link));
+    let by_link = links.into_iter().map(|link| select(format!("link {link}"), &|trial| trial.link == link));
+    let windows = ["before fault", "during fault", "after fault"].into_iter().filter(|_| !faults.is_empty());
+    let get_window_index = |time: Timestamp| {
+        let last_end = faults.iter().filter(|fault| fault.start <= time + FAULT_LEAD).map(|fault| fault.end).max();
+        last_end.map_or(0, |end| if time < end { 1 } else { 2 })
+    };
+    let by_fault_window = windows
+        .enumerate()
+        .map(|(index, name)| select(name.to_owned(), &|trial| get_window_index(trial.scheduled_start) == index));
     let intervals = (0..).map(|index| start + INTERVAL * index);
     let intervals = intervals.take_while(|&time| trials.last().is_some_and(|last| time <= last.scheduled_start));
+    let by_interval = intervals.map(|time| {
+        select(format!("from {:?}", time - start), &|trial| (time..time + INTERVAL).contains(&trial.scheduled_start))
+    });
     Groups {
         headline: by_size("up to 1 MiB", HEADLINE_SIZE),
         by_size: vec![by_size("up to 64 KiB", SMALL_SIZE), by_size("any size", u64::MAX)],
         by_link: by_link.collect(),
-        by_fault_window: fault_windows.map(|(name, window)| by_time(format!("{name} fault"), window)).collect(),
-        by_interval: intervals.map(|time| by_time(format!("from {:?}", time - start), time..time + INTERVAL)).collect(),
+        by_fault_window: by_fault_window.collect(),
+        by_interval: by_interval.collect(),
     }
 }
 
@@ -160,7 +166,7 @@ mod tests {
             build_trial(1, Some("stale_version")),
             build_trial(HEADLINE_SIZE + 1, None),
         ];
-        let headline = group_trials(&trials, None, Timestamp(0)).headline;
+        let headline = group_trials(&trials, &[], Timestamp(0)).headline;
         assert_eq!((headline.conflict_count, headline.failed_save_count), (1, 1));
         assert_eq!(
             headline.save_to_read_ms,

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
 use super::BenchOptions;
+use super::injection::list_affected_peers;
 use super::site_shares::SiteShares;
 use crate::client::Version;
 use crate::deployment::{Deployment, Endpoint};
@@ -79,9 +80,9 @@ impl Workload {
     /// Laptops are the clients, or all peers if fewer than two sites have laptops.
     pub fn new(options: BenchOptions, deployment: Arc<Deployment>) -> Result<Self> {
         let endpoints = &deployment.endpoints;
-        let victims = if options.fault.is_some() { &options.victims[..] } else { &[] };
-        let healthy: Vec<_> = (0..endpoints.len()).filter(|&index| !victims.contains(&endpoints[index].name)).collect();
-        ensure!(healthy.len() + victims.len() == endpoints.len(), "--victims {victims:?} are not distinct peers");
+        let affected = list_affected_peers(&options, endpoints)?.concat();
+        let is_healthy = |index: &usize| affected.iter().all(|peer| peer.name != endpoints[*index].name);
+        let healthy: Vec<_> = (0..endpoints.len()).filter(is_healthy).collect();
 
         let bytes_per_second = options.rate * options.size.map_or(MEAN_SIZE, |size| size.0 as f64);
         let laptops = healthy.iter().copied().filter(|&index| endpoints[index].kind == PeerKind::Laptop);
