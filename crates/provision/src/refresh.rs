@@ -1,11 +1,12 @@
 //! Keeps the roster file current enough for a start with an old or empty `state/`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::ids::{Generation, PeerId};
-use meshdrive_core::roster::Roster;
+use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_roster::RosterStore;
 
 use crate::directory::{DataDirectory, write_genesis};
@@ -15,30 +16,45 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause after a failed write.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The servers and the generation of the roster's acceptors: whom a starting peer asks for the newest roster.
-type Contacts = (Vec<PeerId>, Generation);
+/// Whom a starting peer asks for the newest roster.
+#[derive(PartialEq, Eq)]
+struct Contacts {
+    servers: BTreeSet<PeerId>,
+    roster_generation: Generation,
+}
 
-fn get_contacts(roster: &Roster) -> Contacts {
-    (roster.iterate_servers().map(|server| server.id).collect(), roster.roster_shard.get_generation())
+impl Contacts {
+    fn new(roster: &Roster) -> Self {
+        let servers = roster.iterate_servers().map(|server| server.id).collect();
+        Self { servers, roster_generation: roster.roster_shard.get_generation() }
+    }
+
+    /// A laptop needs only some live server, so a large fleet does not rewrite every file for each change.
+    fn is_outdated(&self, current: &Self, kind: PeerKind) -> bool {
+        match kind {
+            PeerKind::Server => self != current,
+            PeerKind::Laptop => self.servers.symmetric_difference(&current.servers).count() > self.servers.len() / 4,
+        }
+    }
 }
 
 impl DataDirectory {
-    /// Returns a task that rewrites the roster file whenever the servers or the roster's acceptors change in `store`.
+    /// Returns a task that rewrites the roster file as the servers or the roster's acceptors change in `store`.
     ///
     /// Without it, a peer that lost `state/` would know only servers that may all have been replaced, and the founder
     /// of a drive would take itself for the only acceptor.
     pub fn refresh_roster_file(&self, store: Arc<RosterStore>) -> impl Future<Output = ()> + Send + use<> {
-        refresh_continuously(self.path.clone(), get_contacts(&self.genesis.get_roster()), store)
+        refresh_continuously(self.path.clone(), self.config.kind, Contacts::new(&self.genesis.get_roster()), store)
     }
 }
 
-async fn refresh_continuously(path: PathBuf, mut stored_contacts: Contacts, store: Arc<RosterStore>) {
+async fn refresh_continuously(path: PathBuf, kind: PeerKind, mut stored_contacts: Contacts, store: Arc<RosterStore>) {
     loop {
         let (version, contacts) = {
             let roster = store.get_roster();
-            (roster.version, get_contacts(&roster))
+            (roster.version, Contacts::new(&roster))
         };
-        if contacts == stored_contacts {
+        if !stored_contacts.is_outdated(&contacts, kind) {
             store.wait_for_version(version + 1).await;
             continue;
         }

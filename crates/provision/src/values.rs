@@ -20,9 +20,17 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
         let mut bytes = Vec::new();
         File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file is larger than {MAX_FILE_BYTES} bytes");
-        Ok(toml::from_str(str::from_utf8(&bytes).context("the file must be saved as UTF-8")?)?)
+        let text = str::from_utf8(&bytes).context("the file must be saved as UTF-8")?;
+        toml::from_str(text).map_err(|error| anyhow!("{}{}", describe_location(text, &error), error.message()))
     };
     read_value().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Names the line of `error` on one line, unlike the parser's own report.
+fn describe_location(text: &str, error: &toml::de::Error) -> String {
+    let Some(span) = error.span().filter(|span| span.end > 0) else { return String::new() };
+    let index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+    format!("line {} (`{:.60}`): ", index + 1, text.lines().nth(index).unwrap_or_default().trim())
 }
 
 /// Parses a size or a rate, such as `50000000`, `1.5 GiB` or `50MB/s`.

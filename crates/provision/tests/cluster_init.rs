@@ -78,7 +78,7 @@ fn invalid_fleet_names_the_cause_and_leaves_no_data_directory() {
         ("\"ana\"", "\"\"", "the member name must have"),
         ("\"server\"", "\"laptop\"", "at least one peer with kind"),
         ("\"server\"", "\"desktop\"", "unknown variant `desktop`"),
-        ("upload_limit", "upload_limt", "unknown field `upload_limt`"),
+        ("upload_limit", "upload_limt", "line 12 (`upload_limt = 50000000`): unknown field"),
         ("50000000", "\"50Mb/s\"", "bits or bytes"),
         ("50000000", "0", "above 0"),
         ("50000000", "-5", "not a byte count"),
