@@ -1,0 +1,124 @@
+//! The reader's side: fetching objects, and serving them to other readers.
+//!
+//! A peer fetches in [`Scope::Lan`], from neighbours or from the site's gateway for the object. The gateway fetches
+//! in [`Scope::Wan`], from other sites' gateways or from a holder. So each object enters a site once.
+
+mod fetcher;
+mod in_flight;
+mod pipeline;
+mod prefetch;
+mod reply_limiter;
+mod requests;
+mod serve;
+mod subscriptions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hashlink::LruCache;
+use meshdrive_content::{ContentError, ObjectSource, Tree};
+use meshdrive_core::content::{Content, TreeRoot};
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::FileKey;
+use parking_lot::Mutex;
+
+pub use self::fetcher::{Fetcher, SizedObject};
+use crate::policy::is_long_transfer;
+use crate::policy::placement::Placement;
+use crate::policy::sources::Origin;
+use crate::policy::tracker::{Pattern, Scope, Tracker};
+use crate::service::Swarm;
+
+/// Files for which a gateway remembers the last tree that it fetched.
+const MAX_RECENT_ROOTS: usize = 4096;
+
+/// What all downloads of one peer share.
+pub struct DownloadState {
+    pub in_flight: in_flight::InFlightTable,
+    tracker: Mutex<Tracker>,
+    reply_limiter: reply_limiter::ReplyLimiter,
+    /// A holder omits the objects of this tree when it sends the file's next one.
+    recent_roots: Mutex<LruCache<FileKey, TreeRoot>>,
+    subscriptions: subscriptions::Subscriptions,
+    prefetches: Mutex<prefetch::Prefetches>,
+}
+
+impl Default for DownloadState {
+    fn default() -> Self {
+        Self {
+            in_flight: in_flight::InFlightTable::default(),
+            tracker: Mutex::default(),
+            reply_limiter: reply_limiter::ReplyLimiter::default(),
+            recent_roots: Mutex::new(LruCache::new(MAX_RECENT_ROOTS)),
+            subscriptions: subscriptions::Subscriptions::default(),
+            prefetches: Mutex::default(),
+        }
+    }
+}
+
+/// A read of one content tree. Every object that it has returned or fetched stays stored until it is dropped.
+pub struct Download {
+    fetcher: Fetcher,
+}
+
+impl Swarm {
+    /// Begins a read of `content`. `timeout` is the longest wait without progress.
+    pub fn begin_download(
+        self: &Arc<Self>,
+        file_key: FileKey,
+        content: Content,
+        priority: Priority,
+        timeout: Duration,
+    ) -> Download {
+        let placement = Placement::from_holders(&content.holders);
+        let origin = Origin { file_key, root: Some(content.root), placement, writer: None };
+        Download { fetcher: Fetcher::new(self, origin, Scope::Lan, priority, timeout) }
+    }
+}
+
+#[async_trait]
+impl ObjectSource for Download {
+    async fn get_object(&self, object: TreeRoot) -> Result<Bytes, ContentError> {
+        let store = &self.fetcher.swarm.store;
+        self.fetcher.protection.add(object.id);
+        if let Some(bytes) = store.get(object.id).await {
+            return Ok(bytes);
+        }
+        let fetcher = Fetcher { is_page: object.height > 0, ..self.fetcher.clone() };
+        fetcher.fetch_group(vec![SizedObject { id: object.id, size: 0 }]).await?;
+        let corrupt = || ContentError::Corrupt(format!("object {:?} does not survive a write to this disk", object.id));
+        store.get(object.id).await.ok_or_else(corrupt)
+    }
+}
+
+impl Download {
+    /// Stores all of `chunks` on this peer, and calls `on_progress` with the index of each one that is there.
+    pub async fn fetch_chunks(
+        &self,
+        chunks: &[Tree],
+        on_progress: &(dyn Fn(usize) + Send + Sync),
+    ) -> Result<(), ContentError> {
+        let mut fetcher = self.fetcher.clone();
+        let (mut indexes, mut missing) = (Vec::new(), Vec::new());
+        for (index, chunk) in chunks.iter().enumerate() {
+            fetcher.protection.add(chunk.root.id);
+            if fetcher.swarm.store.contains(chunk.root.id) {
+                on_progress(index);
+            } else {
+                indexes.push(index);
+                missing.push(SizedObject { id: chunk.root.id, size: chunk.size.try_into().unwrap_or(u32::MAX) });
+            }
+        }
+        // A pin that has prefetched most of a long file stays in the chains that the prefetch joined.
+        let length = match fetcher.priority {
+            Priority::Bulk => chunks.iter().map(|chunk| chunk.size).sum(),
+            _ => missing.iter().map(|object| u64::from(object.size)).sum(),
+        };
+        if is_long_transfer(length, fetcher.swarm.get_topology().roster.chunk_size) {
+            (fetcher.pattern, fetcher.priority) = (Pattern::Chain, Priority::Bulk);
+        }
+        fetcher.fetch_all(&missing, &|index| on_progress(indexes[index])).await
+    }
+}

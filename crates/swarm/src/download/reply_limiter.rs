@@ -1,0 +1,67 @@
+//! Bounds the memory of replies that wait for the uplink.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::PeerId;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Unsent reply bytes for all requesters together, for bulk and for interactive requests each.
+const MAX_TOTAL_BYTES: usize = 48 << 20;
+/// Unsent replies for one requester, so that a paused one cannot use up the total.
+const MAX_REPLIES_PER_PEER: usize = 8;
+
+/// Admits replies in order of arrival. Interactive replies never wait for bulk ones.
+pub struct ReplyLimiter {
+    bulk_bytes: Arc<Semaphore>,
+    interactive_bytes: Arc<Semaphore>,
+    replies_by_peer: Mutex<HashMap<(PeerId, Priority), Arc<Semaphore>>>,
+}
+
+impl Default for ReplyLimiter {
+    fn default() -> Self {
+        let create_total = || Arc::new(Semaphore::new(MAX_TOTAL_BYTES));
+        Self { bulk_bytes: create_total(), interactive_bytes: create_total(), replies_by_peer: Mutex::default() }
+    }
+}
+
+impl ReplyLimiter {
+    /// Waits until a reply of about `length` bytes to `peer` may be built.
+    pub async fn acquire_permit(&self, peer: PeerId, priority: Priority, length: u32) -> ReplyPermit {
+        let create_semaphore = || Arc::new(Semaphore::new(MAX_REPLIES_PER_PEER));
+        let replies = self.replies_by_peer.lock().entry((peer, priority)).or_insert_with(create_semaphore).clone();
+        let total = if priority == Priority::Bulk { &self.bulk_bytes } else { &self.interactive_bytes };
+        ReplyPermit {
+            _reply: replies.acquire_owned().await.expect("the semaphore is never closed"),
+            bytes: total.clone().acquire_many_owned(length).await.expect("the semaphore is never closed"),
+        }
+    }
+}
+
+/// The right to keep one reply in memory.
+pub struct ReplyPermit {
+    _reply: OwnedSemaphorePermit,
+    bytes: OwnedSemaphorePermit,
+}
+
+impl ReplyPermit {
+    /// Returns `payload` as bytes that keep the permit until the transport has dropped them.
+    pub fn attach_to(mut self, payload: Vec<u8>) -> Bytes {
+        drop(self.bytes.split(self.bytes.num_permits().saturating_sub(payload.len())));
+        Bytes::from_owner(LimitedPayload { payload, _permit: self })
+    }
+}
+
+struct LimitedPayload {
+    payload: Vec<u8>,
+    _permit: ReplyPermit,
+}
+
+impl AsRef<[u8]> for LimitedPayload {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
+    }
+}

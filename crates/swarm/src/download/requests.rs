@@ -1,0 +1,138 @@
+//! Requests one batch of objects from its sources in turn, hedging when one is silent.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Either, pending, select};
+use futures::stream::FuturesUnordered;
+use meshdrive_core::environment::StorageError;
+use meshdrive_core::ids::{ObjectId, PeerId};
+
+use super::fetcher::{Fetcher, SizedObject};
+use crate::messages::{FetchMode, FetchRequest, Ticket};
+use crate::monitor::Tolerance;
+use crate::policy::sources::Origin;
+use crate::policy::tracker::Scope;
+
+/// The longest time that a request for objects stays open, at either end.
+pub const MAX_FETCH_TIME: Duration = Duration::from_secs(120);
+
+/// Where a batch can come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// An earlier downloader, and this peer's own ticket.
+    Neighbour(PeerId, Ticket),
+    /// A server of this site, which fetches from other sites.
+    Gateway(PeerId),
+    /// A peer that should have stored the objects.
+    Holder(PeerId),
+    /// This peer acts as the gateway itself.
+    OtherSites,
+}
+
+impl Source {
+    fn get_peer(self) -> Option<PeerId> {
+        match self {
+            Self::Neighbour(peer, _) | Self::Gateway(peer) | Self::Holder(peer) => Some(peer),
+            Self::OtherSites => None,
+        }
+    }
+}
+
+impl Fetcher {
+    /// Asks `sources` in order until all of `ids` are stored or every source has answered or failed.
+    pub(super) async fn request_batch(&self, sources: Vec<Source>, ids: Vec<ObjectId>) -> Result<(), StorageError> {
+        let mut requests = FuturesUnordered::new();
+        let ids = &ids;
+        for (index, &source) in sources.iter().enumerate() {
+            requests.push(async move { (index, self.request_from(source, ids.clone()).await) });
+            let is_last = index + 1 == sources.len();
+            let mut hedge = pin!(self.wait_for_hedge(source.get_peer().filter(|_| !is_last)));
+            while let Either::Left((Some((finished_index, result)), _)) = select(requests.next(), &mut hedge).await {
+                if result? {
+                    return Ok(());
+                }
+                if finished_index == index && !is_last {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Completes when the source after `peer` should be asked as well, and never if `peer` is `None`.
+    async fn wait_for_hedge(&self, peer: Option<PeerId>) {
+        let Some(peer) = peer else { return pending().await };
+        // A source that answers pings can still be stuck, or the request can be lost.
+        let stall = pin!(self.wait_until_stalled(self.timeout / 2));
+        match self.get_tolerance() {
+            Tolerance::Low => {
+                select(stall, pin!(self.swarm.wait_until_unresponsive(peer, Tolerance::Low))).await;
+            }
+            Tolerance::High => stall.await,
+        }
+    }
+
+    /// Asks `source` for as long as it delivers, since a reply has a size limit. Returns whether all `ids` are stored.
+    async fn request_from(&self, source: Source, mut ids: Vec<ObjectId>) -> Result<bool, StorageError> {
+        let mut previous_count = usize::MAX;
+        loop {
+            ids.retain(|&id| !self.swarm.store.contains(id));
+            if ids.is_empty() || ids.len() == previous_count {
+                return Ok(ids.is_empty());
+            }
+            previous_count = ids.len();
+            let Self { scope, pattern, is_page, timeout, .. } = *self;
+            match source {
+                Source::Neighbour(peer, ticket) => {
+                    self.send_request(peer, &ids, FetchMode::Neighbour { scope, pattern, ticket }).await?;
+                }
+                Source::Gateway(peer) => {
+                    let origin = Origin::clone(&self.origin);
+                    self.send_request(peer, &ids, FetchMode::Gateway { origin, pattern, is_page, timeout }).await?;
+                }
+                Source::Holder(peer) => self.send_request(peer, &ids, self.select_holder_mode(&ids)).await?,
+                Source::OtherSites => self.fetch_as_gateway(&ids).await?,
+            }
+        }
+    }
+
+    /// Tries once to fetch the batch `ids` from other sites.
+    pub(super) async fn fetch_as_gateway(&self, ids: &[ObjectId]) -> Result<(), StorageError> {
+        let objects: Vec<SizedObject> = ids.iter().map(|&id| SizedObject { id, size: 0 }).collect();
+        Self { scope: Scope::Wan, ..self.clone() }.attempt_fetch(&objects).await
+    }
+
+    /// A request for the root page of a small file also asks for the rest, so that a cold read takes one round trip.
+    fn select_holder_mode(&self, ids: &[ObjectId]) -> FetchMode {
+        match self.origin.root {
+            Some(root) if self.requests_subtree && self.is_page && ids == [root.id] => {
+                let known_root = self.swarm.downloads.recent_roots.lock().get(&self.origin.file_key).copied();
+                FetchMode::Subtree { root, known_root: known_root.filter(|known| self.swarm.store.contains(known.id)) }
+            }
+            _ => FetchMode::Stored,
+        }
+    }
+
+    async fn send_request(&self, peer: PeerId, ids: &[ObjectId], mode: FetchMode) -> Result<(), StorageError> {
+        let subtree_root = if let FetchMode::Subtree { root, .. } = mode { Some(root) } else { None };
+        let request = FetchRequest { ids: ids.to_vec(), priority: self.priority, mode };
+        match self.swarm.call_while_responsive(peer, request, MAX_FETCH_TIME).await {
+            Ok(objects) if objects.is_empty() => tracing::trace!(%peer, "the source has none of the objects"),
+            Ok(mut objects) => {
+                if let Some(root) = subtree_root {
+                    self.swarm.downloads.recent_roots.lock().insert(self.origin.file_key, root);
+                    // The root is stored last, because its arrival ends this fetch and wakes the readers.
+                    objects.reverse();
+                }
+                self.swarm.receive_objects(peer, objects, Some(&self.protection)).await?;
+                if ids.iter().any(|&id| self.swarm.store.contains(id)) {
+                    self.record_progress();
+                }
+            }
+            Err(error) => tracing::debug!(%peer, %error, "cannot fetch objects"),
+        }
+        Ok(())
+    }
+}

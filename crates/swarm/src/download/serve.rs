@@ -1,0 +1,108 @@
+//! Answers other peers' requests for objects and for neighbours.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use meshdrive_core::codec::{decode, encode};
+use meshdrive_core::environment::Request;
+use meshdrive_core::ids::{ObjectId, PeerId};
+
+use super::fetcher::Fetcher;
+use super::in_flight::Route;
+use super::requests::MAX_FETCH_TIME;
+use crate::messages::{FetchMode, FetchRequest, LocateReply, LocateRequest, MAX_REQUEST_ITEMS};
+use crate::policy::MAX_MESSAGE_BYTES;
+use crate::policy::tracker::{Registration, Scope, compute_root_count};
+use crate::service::Swarm;
+use crate::tree_walk::TreeWalk;
+
+/// A neighbour whose uplink is this far behind sends an empty reply, and the requester moves on to the next source.
+const MAX_NEIGHBOUR_BACKLOG: Duration = Duration::from_secs(2);
+
+impl Swarm {
+    /// Registers a raw handler, because the encoded reply must carry its memory permit.
+    pub(crate) fn register_fetch_handler(self: &Arc<Self>) {
+        let swarm = self.clone();
+        let handler = move |sender, payload: Bytes| {
+            let swarm = swarm.clone();
+            async move { Ok(swarm.handle_fetch(sender, decode(&payload)?).await) }.boxed()
+        };
+        self.environment.transport.register_handler(FetchRequest::METHOD, Arc::new(handler));
+    }
+
+    pub(crate) async fn handle_locate(self: Arc<Self>, peer: PeerId, request: LocateRequest) -> LocateReply {
+        let LocateRequest { scope, pattern, mut ids } = request;
+        ids.truncate(MAX_REQUEST_ITEMS);
+        let topology = self.get_topology();
+        let root_count = compute_root_count(scope, pattern, topology.get_site_servers(topology.local_site).len());
+        let can_forward = match scope {
+            // A server's uplink is taken by its work as a gateway.
+            Scope::Lan => !topology.is_server(peer),
+            Scope::Wan => topology.is_well_connected(peer),
+        };
+        let registration = Registration { peer, scope, pattern, root_count, can_forward };
+        let now = self.environment.get_time();
+        let (sequence_number, ancestors) = self.downloads.tracker.lock().register_downloader(registration, &ids, now);
+        LocateReply { sequence_number, ancestors }
+    }
+
+    async fn handle_fetch(self: Arc<Self>, sender: PeerId, mut request: FetchRequest) -> Bytes {
+        request.ids.truncate(MAX_REQUEST_ITEMS);
+        let _protection = self.store.protect(request.ids.iter().copied());
+        let is_neighbour = matches!(request.mode, FetchMode::Neighbour { .. });
+        let max_backlog = if is_neighbour { MAX_NEIGHBOUR_BACKLOG } else { MAX_FETCH_TIME };
+        let chunk_size = self.get_topology().roster.chunk_size;
+        let permit = self.downloads.reply_limiter.acquire_permit(sender, request.priority, chunk_size);
+        if let Ok(ids) = self.environment.run_with_timeout(MAX_FETCH_TIME, self.obtain_objects(request)).await
+            && let Ok(permit) = self.environment.run_with_timeout(max_backlog, permit).await
+        {
+            let objects = self.read_objects(&ids).await;
+            self.record_sent(sender, &objects);
+            return permit.attach_to(encode(&objects));
+        }
+        encode::<[Bytes]>(&[]).into()
+    }
+
+    /// Does what the mode of `request` asks for, and returns the objects to send, most important first.
+    async fn obtain_objects(self: &Arc<Self>, request: FetchRequest) -> Vec<ObjectId> {
+        let FetchRequest { mut ids, priority, mode } = request;
+        match mode {
+            FetchMode::Stored => {}
+            FetchMode::Subtree { root, known_root } => {
+                let objects = TreeWalk::new(root, known_root).list_objects(&self.store).await.unwrap_or_default();
+                ids.extend(objects.iter().skip(1).map(|object| object.id));
+            }
+            FetchMode::Neighbour { scope, pattern, ticket } => {
+                for &id in &ids {
+                    if let Some(transfer) = self.downloads.in_flight.find_transfer(Route::Fetch(scope, pattern), id) {
+                        transfer.wait_if_earlier(ticket).await;
+                    }
+                }
+            }
+            FetchMode::Gateway { origin, pattern, is_page, timeout } => {
+                let fetcher = Fetcher::new(self, origin, Scope::Wan, priority, timeout.min(MAX_FETCH_TIME));
+                if let Err(error) = (Fetcher { pattern, is_page, ..fetcher }).fetch_as_gateway(&ids).await {
+                    tracing::warn!(%error, "cannot cache objects for this site");
+                }
+            }
+        }
+        ids
+    }
+
+    /// Reads those of `ids` that are stored and intact, up to the size limit of a message.
+    async fn read_objects(&self, ids: &[ObjectId]) -> Vec<Bytes> {
+        let (mut objects, mut length) = (Vec::new(), 0);
+        for &id in ids {
+            if let Some(object) = self.store.get(id).await {
+                length += object.len();
+                if length > MAX_MESSAGE_BYTES && !objects.is_empty() {
+                    break;
+                }
+                objects.push(object);
+            }
+        }
+        objects
+    }
+}

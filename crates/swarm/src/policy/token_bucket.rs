@@ -1,0 +1,26 @@
+//! A rate limit on virtual time.
+
+use std::time::Duration;
+
+use meshdrive_core::environment::MonotonicTime;
+
+/// The burst that a full bucket admits, as time at the sustained rate.
+const BURST: Duration = Duration::from_secs(1);
+
+/// A token bucket whose tokens are time: it admits one second of cost each second.
+#[derive(Default)]
+pub struct TokenBucket {
+    full_at: MonotonicTime,
+}
+
+impl TokenBucket {
+    /// Takes `cost` from the bucket and returns true, or returns false if the bucket holds less.
+    pub fn try_acquire(&mut self, cost: Duration, now: MonotonicTime) -> bool {
+        let full_at = self.full_at.max(now) + cost;
+        let is_admitted = full_at <= now + BURST;
+        if is_admitted {
+            self.full_at = full_at;
+        }
+        is_admitted
+    }
+}

@@ -1,0 +1,113 @@
+//! The roster's servers, indexed by site.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::ids::{PeerId, SiteId, compute_rendezvous_weight};
+use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Roster, Site};
+use serde::Serialize;
+
+/// Assumed round-trip time inside a site, with room for a handshake.
+const LAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(10);
+
+/// How likely a server is to answer, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// Live, with no unanswered ping.
+    Responsive,
+    /// Live, but a recent ping is unanswered.
+    Suspect,
+    /// Not live.
+    Down,
+}
+
+/// One roster version, as seen from one peer.
+pub struct Topology {
+    /// The roster.
+    pub roster: Arc<Roster>,
+    /// This peer.
+    pub local_peer: PeerId,
+    /// This peer's site. It is `None` until the roster version that adds this peer has arrived.
+    pub local_site: Option<SiteId>,
+    servers_by_site: Vec<Vec<PeerId>>,
+}
+
+impl Topology {
+    /// Indexes `roster`.
+    pub fn new(roster: Arc<Roster>, local_peer: PeerId) -> Self {
+        let mut servers_by_site = vec![Vec::new(); roster.sites.len()];
+        for server in roster.iterate_servers() {
+            servers_by_site[usize::from(server.site.0)].push(server.id);
+        }
+        let local_site = roster.get_peer(local_peer).map(|peer| peer.site);
+        Self { roster, local_peer, local_site, servers_by_site }
+    }
+
+    /// Returns every site.
+    pub fn iterate_sites(&self) -> impl Iterator<Item = (SiteId, &Site)> {
+        self.roster.sites.iter().enumerate().map(|(index, site)| (SiteId(index as u16), site))
+    }
+
+    /// Returns the servers that are not removed, without visiting the laptops.
+    pub fn iterate_servers(&self) -> impl Iterator<Item = &Peer> {
+        self.servers_by_site.iter().flatten().filter_map(|&server| self.roster.get_peer(server))
+    }
+
+    /// Returns the servers of `site`.
+    pub fn get_site_servers(&self, site: Option<SiteId>) -> &[PeerId] {
+        site.and_then(|site| self.servers_by_site.get(usize::from(site.0))).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the servers of `site` that are not down: the responsive ones first, each group in rendezvous order.
+    pub fn rank_site_servers(
+        &self,
+        site: Option<SiteId>,
+        key: &impl Serialize,
+        get_health: &dyn Fn(PeerId) -> Health,
+    ) -> Vec<PeerId> {
+        let mut servers = self.get_site_servers(site).to_vec();
+        servers.retain(|&server| get_health(server) != Health::Down);
+        servers.sort_by_cached_key(|server| (get_health(*server), Reverse(compute_rendezvous_weight(key, server))));
+        servers
+    }
+
+    /// Returns whether `peer` is a server that is not removed.
+    pub fn is_server(&self, peer: PeerId) -> bool {
+        self.roster.get_peer(peer).is_some_and(|peer| peer.kind == PeerKind::Server && peer.removed_at.is_none())
+    }
+
+    /// Returns whether `peer` is at this peer's site.
+    pub fn is_local(&self, peer: PeerId) -> bool {
+        self.roster.get_peer(peer).is_some_and(|peer| Some(peer.site) == self.local_site)
+    }
+
+    /// Returns whether `peer` is at a well-connected site.
+    pub fn is_well_connected(&self, peer: PeerId) -> bool {
+        self.find_site(peer).is_some_and(Site::is_well_connected)
+    }
+
+    /// Returns the link class of the site of `peer`.
+    pub fn get_link_class(&self, peer: PeerId) -> LinkClass {
+        self.find_site(peer).map(|site| site.link).unwrap_or_default()
+    }
+
+    /// Returns the round-trip time to assume for `peer` until one is measured.
+    pub fn estimate_round_trip_time(&self, peer: PeerId) -> Duration {
+        let get_backbone_ms = |peer| match self.get_link_class(peer) {
+            LinkClass::Fibre => 30,
+            LinkClass::Starlink => 45,
+            LinkClass::Lte => 70,
+            LinkClass::Geo => 650,
+        };
+        if self.is_local(peer) {
+            LAN_ROUND_TRIP_TIME
+        } else {
+            Duration::from_millis(get_backbone_ms(self.local_peer) + get_backbone_ms(peer))
+        }
+    }
+
+    fn find_site(&self, peer: PeerId) -> Option<&Site> {
+        self.roster.get_peer(peer).map(|peer| self.roster.get_site(peer))
+    }
+}

@@ -1,0 +1,75 @@
+//! How many bytes a transfer keeps in flight.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshdrive_core::environment::MonotonicTime;
+
+use super::topology::Topology;
+
+/// The window holds this much time of the measured rate. It exceeds the longest round trip, so that the window can
+/// grow, and is far below the default timeout, so that a slow link reports progress in time.
+const HORIZON: Duration = Duration::from_secs(2);
+/// Chunks in flight before a rate is known, at a well-connected site.
+const INITIAL_FAST_CHUNKS: u64 = 16;
+/// Chunks in flight before a rate is known, at any other site.
+const INITIAL_SLOW_CHUNKS: u64 = 3;
+/// Bounds the concurrent requests of one transfer when chunks are small.
+const MAX_CHUNKS: u64 = 256;
+
+/// A flow-control window that follows the delivery rate.
+pub struct Window {
+    min_bytes: u64,
+    max_bytes: u64,
+    completions: VecDeque<(MonotonicTime, u64)>,
+    completed_bytes: u64,
+    in_flight_bytes: u64,
+}
+
+impl Window {
+    /// Creates a window for this peer's link that never exceeds `max_bytes`.
+    pub fn new(topology: &Topology, max_bytes: u64) -> Self {
+        let chunk_size = u64::from(topology.roster.chunk_size);
+        let is_fast = topology.is_well_connected(topology.local_peer);
+        Self {
+            min_bytes: chunk_size * if is_fast { INITIAL_FAST_CHUNKS } else { INITIAL_SLOW_CHUNKS },
+            max_bytes: max_bytes.min(chunk_size * MAX_CHUNKS),
+            completions: VecDeque::new(),
+            completed_bytes: 0,
+            in_flight_bytes: 0,
+        }
+    }
+
+    /// Returns the current limit in bytes.
+    pub fn get_size(&self) -> u64 {
+        (self.min_bytes + self.completed_bytes).min(self.max_bytes)
+    }
+
+    /// Returns whether more may be sent.
+    pub fn has_capacity(&self) -> bool {
+        self.in_flight_bytes < self.get_size()
+    }
+
+    /// Returns whether nothing is in flight.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight_bytes == 0
+    }
+
+    /// Counts `length` bytes as in flight.
+    pub fn record_start(&mut self, length: u64) {
+        self.in_flight_bytes += length;
+    }
+
+    /// Counts `length` bytes that were in flight as delivered at `now`.
+    pub fn record_completion(&mut self, length: u64, now: MonotonicTime) {
+        self.in_flight_bytes -= length;
+        self.completed_bytes += length;
+        self.completions.push_back((now, length));
+        while let Some(&(time, oldest_length)) = self.completions.front()
+            && (time + HORIZON < now || self.completed_bytes - oldest_length >= self.max_bytes)
+        {
+            self.completed_bytes -= oldest_length;
+            self.completions.pop_front();
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Many peers fetch one large file at once.
+
+use std::time::Duration;
+
+use futures::future::{join, try_join_all};
+use meshdrive_core::ids::{PathHash, PeerId};
+use meshdrive_simenv::NetworkFaults;
+
+use crate::cluster::Cluster;
+use crate::files::{LARGE_LENGTH, PATH_HASH, PendingSave, assert_copies};
+use crate::uploads::make_first_site_slow;
+
+const SITE_COUNT: u16 = 6;
+const WRITER: PeerId = PeerId(11);
+
+fn start_cluster() -> Cluster {
+    Cluster::start_with(SITE_COUNT, 2, 4, make_first_site_slow)
+}
+
+#[test]
+fn concurrent_readers_share_the_load_and_each_chunk_enters_a_site_once() {
+    let cluster = start_cluster();
+    let file = cluster.save_file(WRITER, None, LARGE_LENGTH);
+    let laptops = cluster.peers.chunks(6).flat_map(|site| &site[2..]);
+    cluster.run(try_join_all(laptops.map(|peer| peer.read_file(&file)))).unwrap();
+    (0..SITE_COUNT.into())
+        .for_each(|site| assert_copies(cluster.count_wan_bytes(site, "received"), LARGE_LENGTH, 1.02));
+    cluster.peers.iter().for_each(|peer| assert_copies(peer.count_bytes("sent", "lan"), LARGE_LENGTH, 1.1));
+    assert_copies(cluster.get_peer(WRITER).count_sent_bytes(), LARGE_LENGTH, 1.02);
+    assert_eq!(cluster.count_wan_bytes(0, "sent"), 0, "a slow site forwards nothing");
+}
+
+#[test]
+fn readers_finish_although_neighbours_fail_and_messages_are_lost() {
+    let cluster = start_cluster();
+    let file = cluster.save_file(WRITER, None, LARGE_LENGTH);
+    let faults = NetworkFaults { loss_probability: 0.001, duplication_probability: 0.01, ..NetworkFaults::default() };
+    cluster.simulation.set_network_faults(faults);
+    let is_failing = |index: &usize| index % 5 == 1;
+    let inject_faults = async {
+        cluster.simulation.sleep(Duration::from_millis(500)).await;
+        (0..cluster.peers.len())
+            .filter(is_failing)
+            .for_each(|index| cluster.simulation.pause_peer(PeerId(index as u32)));
+    };
+    let survivors = cluster.peers.iter().enumerate().filter(|(index, _)| !is_failing(index));
+    let reads = try_join_all(survivors.map(|(_, peer)| peer.read_file(&file)));
+    let failing_reads = (0..cluster.peers.len()).filter(is_failing).map(|index| cluster.peers[index].read_file(&file));
+    let background = join(join(futures::future::join_all(failing_reads), inject_faults), std::future::pending::<()>());
+    let result = cluster.run(async {
+        tokio::select! {
+            biased;
+            _ = background => unreachable!("it includes a pending future"),
+            result = reads => result,
+        }
+    });
+    result.unwrap();
+}
+
+#[test]
+fn chunks_reach_pinned_peers_before_the_save_ends_and_are_not_retained() {
+    let cluster = start_cluster();
+    let (pinned, unpinned) = ([2, 3, 14, 35].map(|index| &cluster.peers[index]), &cluster.peers[4]);
+    pinned.iter().for_each(|peer| peer.swarm.set_pinned_paths(vec![PATH_HASH]));
+    unpinned.swarm.set_pinned_paths(vec![PathHash([9; 16])]);
+    let mut save = PendingSave::begin(cluster.get_peer(WRITER), None, 2 * LARGE_LENGTH);
+    cluster.run(save.add_bytes(LARGE_LENGTH)).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    assert!(pinned.iter().all(|peer| peer.store.get_usage().cached_bytes >= LARGE_LENGTH as u64));
+    assert_eq!(unpinned.store.get_usage().cached_bytes, 0);
+    drop(save);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.peers.iter().all(|peer| peer.store.get_usage().retained_bytes == 0));
+    assert!(cluster.peers.iter().all(|peer| peer.swarm.list_holds(None, 1).is_empty()));
+}

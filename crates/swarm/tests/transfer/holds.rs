@@ -1,0 +1,45 @@
+//! Releases and sweeps that race with receipts.
+
+use futures::FutureExt;
+use meshdrive_core::content::StripeSet;
+use meshdrive_core::ids::PeerId;
+use meshdrive_store::Retention;
+use meshdrive_swarm::Placement;
+
+use crate::cluster::Cluster;
+use crate::files::{FILE_KEY, SMALL_LENGTH, TIMEOUT};
+
+#[test]
+fn hold_is_not_released_during_or_after_a_newer_receipt() {
+    let cluster = Cluster::start(3, 1, 1);
+    let file = cluster.save_file(PeerId(1), None, SMALL_LENGTH);
+    let swarm = &cluster.peers[0].swarm;
+    cluster.run(async {
+        let hold_before = swarm.list_holds(None, 10)[0];
+        let mut acquisition =
+            swarm.acquire_hold(FILE_KEY, file.tree.root, StripeSet::ALL, Placement::default(), TIMEOUT).boxed();
+        assert!(futures::poll!(&mut acquisition).is_pending());
+        let hold_during = swarm.list_holds(None, 10)[0];
+        assert!(!swarm.release_hold(&hold_during).await);
+        acquisition.await.unwrap();
+        assert!(!swarm.release_hold(&hold_before).await && !swarm.release_hold(&hold_during).await);
+        assert!(swarm.release_hold(&swarm.list_holds(None, 10)[0]).await);
+        assert_eq!(swarm.list_holds(None, 10), []);
+    });
+}
+
+#[test]
+fn sweep_spares_objects_that_a_receipt_covers_meanwhile() {
+    let cluster = Cluster::start(3, 1, 1);
+    let holder = &cluster.peers[0];
+    let [base, unused] = [(); 2].map(|()| cluster.save_file(PeerId(1), None, SMALL_LENGTH));
+    for hold in holder.swarm.list_holds(None, 10) {
+        assert!(cluster.run(holder.swarm.release_hold(&hold)));
+    }
+    let sweep = cluster.run(holder.swarm.begin_sweep());
+    let unmarked_ids = holder.store.list_retained(Retention::Replica, None, 100);
+    let appended = cluster.save_file(PeerId(1), Some(&base), 100);
+    sweep.release_objects(&unmarked_ids);
+    cluster.assert_replicated(PeerId(1), &appended);
+    assert!(!holder.store.list_retained(Retention::Replica, None, 100).contains(&unused.tree.root.id));
+}

@@ -1,0 +1,9 @@
+//! The data plane with real chunk stores, on a simulated network with virtual time.
+
+mod cluster;
+mod downloads;
+mod fan_out;
+mod files;
+mod holds;
+mod malformed;
+mod uploads;

@@ -1,0 +1,132 @@
+//! Saves, with and without failing holders.
+
+use meshdrive_content::ContentError;
+use meshdrive_core::environment::StorageError;
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::roster::LinkClass;
+use meshdrive_roster::DriveSpec;
+
+use crate::cluster::Cluster;
+use crate::files::{LARGE_LENGTH, PendingSave, SMALL_LENGTH, assert_copies, assert_round_trips};
+
+pub fn make_first_site_slow(spec: &mut DriveSpec) {
+    spec.peers.iter_mut().filter(|peer| peer.site.name == "site-0").for_each(|peer| peer.site.link = LinkClass::Lte);
+}
+
+#[test]
+fn small_save_takes_one_round_trip_with_any_two_servers_paused() {
+    let (cluster, writer) = (Cluster::start(3, 2, 1), PeerId(2));
+    let servers = [0, 1, 3, 4, 6, 7].map(PeerId);
+    for (index, &first) in servers.iter().enumerate() {
+        for &second in &servers[index + 1..] {
+            [first, second].into_iter().for_each(|server| cluster.simulation.pause_peer(server));
+            let (file, elapsed) = cluster.measure(cluster.get_peer(writer).save_file(None, SMALL_LENGTH));
+            assert_round_trips(elapsed, 1);
+            cluster.assert_replicated(writer, &file.unwrap());
+            [first, second].into_iter().for_each(|server| cluster.simulation.resume_peer(server));
+        }
+    }
+}
+
+#[test]
+fn server_is_no_holder_of_its_own_append() {
+    let cluster = Cluster::start(2, 2, 1);
+    let base = cluster.save_file(PeerId(2), None, SMALL_LENGTH);
+    let writer = base.list_holders()[0];
+    assert!(!cluster.save_file(writer, Some(&base), 100).list_holders().contains(&writer));
+}
+
+#[test]
+fn errors_count_the_missing_servers() {
+    for length in [SMALL_LENGTH, LARGE_LENGTH] {
+        let get_error = |cluster: &Cluster| cluster.run(cluster.peers[0].save_file(None, length)).err().unwrap();
+        assert!(get_error(&Cluster::start(2, 1, 0)).to_string().starts_with("2 more servers are needed"));
+        let cluster = Cluster::start(2, 2, 0);
+        cluster.simulation.pause_peer(PeerId(3));
+        assert!(get_error(&cluster).to_string().starts_with("1 more server is needed"));
+    }
+}
+
+#[test]
+fn full_server_gives_no_receipt() {
+    for length in [SMALL_LENGTH, LARGE_LENGTH] {
+        let cluster = Cluster::start(5, 1, 0);
+        cluster.simulation.set_disk_full(PeerId(1), true);
+        assert!(!cluster.save_file(PeerId(0), None, length).list_holders().contains(&PeerId(1)));
+        cluster.simulation.set_disk_full(PeerId(2), true);
+        let error = cluster.run(cluster.peers[0].save_file(None, length)).err();
+        assert_eq!(error, Some(ContentError::Storage(StorageError::NoSpace)));
+    }
+}
+
+#[test]
+fn large_save_is_striped_and_leaves_the_writer_once() {
+    let (cluster, writer) = (Cluster::start(4, 4, 1), PeerId(4));
+    let file = cluster.save_file(writer, None, LARGE_LENGTH);
+    assert_eq!(file.content.holders.len(), 12);
+    assert_copies(cluster.get_peer(writer).count_sent_bytes(), LARGE_LENGTH, 1.02);
+    assert_copies(cluster.count_wan_bytes(0, "sent"), LARGE_LENGTH, 1.02);
+}
+
+#[test]
+fn append_to_a_large_file_moves_only_the_new_bytes() {
+    let cluster = Cluster::start(4, 2, 1);
+    let base = cluster.save_file(PeerId(2), None, LARGE_LENGTH);
+    let count_sent_bytes = || cluster.peers.iter().map(|peer| peer.count_sent_bytes()).sum::<usize>();
+    let sent_before = count_sent_bytes();
+    let (file, elapsed) = cluster.measure(cluster.peers[2].save_file(Some(&base), SMALL_LENGTH));
+    assert_round_trips(elapsed, 1);
+    cluster.assert_replicated(PeerId(2), &file.unwrap());
+    assert_copies(count_sent_bytes() - sent_before, SMALL_LENGTH, 3.5);
+}
+
+#[test]
+fn small_save_leaves_a_slow_site_once() {
+    let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
+    cluster.save_file(PeerId(2), None, SMALL_LENGTH);
+    assert_copies(cluster.count_wan_bytes(0, "sent"), SMALL_LENGTH, 1.02);
+}
+
+#[test]
+fn small_save_from_a_slow_site_survives_any_paused_server() {
+    for server in [0, 1, 3, 4, 6, 7].map(PeerId) {
+        let cluster = Cluster::start_with(3, 2, 1, make_first_site_slow);
+        cluster.simulation.pause_peer(server);
+        let (file, elapsed) = cluster.measure(cluster.peers[2].save_file(None, SMALL_LENGTH));
+        cluster.assert_replicated(PeerId(2), &file.unwrap());
+        assert_round_trips(elapsed, 3);
+    }
+}
+
+#[test]
+fn holders_that_fail_during_an_upload_are_replaced_or_topped_up() {
+    let faults: [fn(&mut Cluster, PeerId); 3] = [
+        |cluster, server| cluster.simulation.crash_peer(server),
+        |cluster, server| cluster.simulation.pause_peer(server),
+        Cluster::wipe_peer,
+    ];
+    for (inject_fault, length_before) in
+        faults.into_iter().flat_map(|fault| [(fault, LARGE_LENGTH / 2), (fault, LARGE_LENGTH)])
+    {
+        let (mut cluster, writer) = (Cluster::start(4, 2, 1), PeerId(2));
+        let mut save = PendingSave::begin(cluster.get_peer(writer), None, LARGE_LENGTH);
+        cluster.run(save.add_bytes(length_before)).unwrap();
+        cluster.run_for(crate::cluster::WAN_ROUND_TRIP * 3);
+        let mut holders: Vec<PeerId> = (0..12).map(PeerId).filter(|&peer| peer != writer).collect();
+        holders.retain(|&peer| cluster.get_peer(peer).store.get_usage().cached_bytes > 0);
+        inject_fault(&mut cluster, holders[0]);
+        inject_fault(&mut cluster, holders[3]);
+        cluster.run(save.add_bytes(LARGE_LENGTH - length_before)).unwrap();
+        let file = cluster.run(save.finish(cluster.get_peer(writer))).unwrap();
+        cluster.assert_replicated(writer, &file);
+    }
+}
+
+#[test]
+fn append_fails_if_the_chunks_of_its_base_are_lost() {
+    let mut cluster = Cluster::start(2, 2, 1);
+    let base = cluster.save_file(PeerId(2), None, 100);
+    (0..6).for_each(|peer| cluster.wipe_peer(PeerId(peer)));
+    let result = cluster.run(cluster.peers[2].save_file(Some(&base), 100));
+    assert!(matches!(result, Err(ContentError::Unavailable(_))));
+}
