@@ -8,11 +8,11 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 
-use crate::client::{Body, Client};
+use crate::client::Client;
 use crate::fleet::{Fleet, Peer, run_command};
+use crate::large_file::LargeFile;
 
 const MAX_PEAK_RSS: ByteSize = ByteSize::mb(256);
-const STREAM_BLOCK_BYTES: u64 = 256 << 10;
 
 pub(super) fn check_peak_memory(fleet: &Fleet) -> Result<()> {
     let usages = fleet.peers.iter().map(|peer| Ok((ByteSize(peer.measure_usage()?.peak_rss_bytes), &peer.spec.name)));
@@ -55,28 +55,12 @@ pub(super) fn copy_tree(fleet: &Fleet, writer: &Peer, reader: &Peer, source: &Pa
 }
 
 pub(super) async fn copy_large_file(writer: &Client, reader: &Client, size: ByteSize) -> Result<()> {
-    let mut expected_stream = blake3::Hasher::new_keyed(&rand::random()).finalize_xof();
-    let mut source_stream = expected_stream.clone();
-    let blocks = (0..size.0).step_by(STREAM_BLOCK_BYTES as usize).map(move |offset| {
-        let mut block = vec![0; STREAM_BLOCK_BYTES.min(size.0 - offset) as usize];
-        source_stream.fill(&mut block);
-        std::io::Result::Ok(block)
-    });
-    let start = Instant::now();
-    let body = Body::wrap_stream(futures::stream::iter(blocks));
-    let saved = writer.create("large.bin", body).with_header("content-length", size.0).await?;
+    let (file, start) = (LargeFile::generate(size.0), Instant::now());
+    let saved = writer.create("large.bin", file.to_body()).with_header("content-length", size.0).await?;
     println!("saved {} in {:.1?}", size.display().si(), start.elapsed());
 
     let start = Instant::now();
-    let mut response = reader.read("large.bin").with_min_version(saved.version).open_stream().await?;
-    let (mut offset, mut expected) = (0, Vec::new());
-    while let Some(block) = response.chunk().await? {
-        expected.resize(block.len(), 0);
-        expected_stream.fill(&mut expected);
-        ensure!(block == expected, "the {} bytes at offset {offset} differ", block.len());
-        offset += block.len() as u64;
-    }
-    ensure!(offset == size.0, "read {offset} bytes, expected {}", size.0);
+    file.verify_response(reader.read("large.bin").with_min_version(saved.version).open_stream().await?).await?;
     println!("read and compared in {:.1?}", start.elapsed());
     Ok(())
 }
