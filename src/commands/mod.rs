@@ -9,6 +9,7 @@ mod organize;
 mod pin;
 mod put;
 mod remove;
+mod serve;
 mod status;
 mod web;
 
@@ -34,6 +35,8 @@ pub enum Command {
     Join(enrolment::JoinArguments),
     /// Create a peer's keys and print the public key, for a fleet file
     Keygen,
+    /// Run a peer in the foreground
+    Serve(serve::ServeArguments),
     /// Run a drive on this machine, or provision a fleet
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -99,6 +102,7 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Init(arguments) => enrolment::initialize_drive(arguments, options),
         Command::Join(arguments) => block_on(enrolment::join_drive(arguments, options)),
         Command::Keygen => enrolment::generate_keys(options),
+        Command::Serve(arguments) => serve::serve_peer(&options.selection.get_data_directory()?, &arguments),
         Command::Cluster(command) => block_on(run_cluster_command(command, options)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

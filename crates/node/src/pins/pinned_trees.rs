@@ -1,0 +1,133 @@
+//! Records the last complete version of each pinned file, and keeps exactly their objects from eviction.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshdrive_content::{ContentError, list_children};
+use meshdrive_core::content::TreeRoot;
+use meshdrive_core::environment::{Database, Environment, Table};
+use meshdrive_core::ids::{FileKey, ObjectId, PathHash, Version};
+use meshdrive_store::{ChunkStore, Retention};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
+
+/// Maps a pin's path hash and a file key to a [`PinnedFile`].
+const PINNED_FILES: Table = Table(101);
+const PAGE_LENGTH: usize = 1024;
+/// Lets one sweep serve many replaced versions.
+const SWEEP_DELAY: Duration = Duration::from_secs(5);
+/// A sweep reads every pinned index page. The pause after it is this many times its duration.
+const SWEEP_PAUSE_FACTOR: u32 = 100;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PinnedFile {
+    pub file_key: FileKey,
+    pub version: Version,
+    pub size: u64,
+    pub root: Option<TreeRoot>,
+}
+
+/// Holds off sweeps between the retention of a tree and the row that names it.
+pub(super) type SweepGuard = OwnedRwLockReadGuard<()>;
+
+pub(super) struct PinnedTrees {
+    database: Arc<dyn Database>,
+    store: Arc<ChunkStore>,
+    sweep_lock: Arc<RwLock<()>>,
+    sweep_request: Notify,
+}
+
+fn build_key(pin: PathHash, file_key: FileKey) -> Vec<u8> {
+    [&pin.0[..], &file_key.to_bytes()].concat()
+}
+
+impl PinnedTrees {
+    pub fn start(environment: &Environment, store: Arc<ChunkStore>) -> Arc<Self> {
+        let database = environment.database.clone();
+        let trees = Arc::new(Self { database, store, sweep_lock: Arc::default(), sweep_request: Notify::new() });
+        environment.spawn(trees.clone().run_sweeps());
+        trees
+    }
+
+    pub fn get_file(&self, pin: PathHash, file_key: FileKey) -> Option<PinnedFile> {
+        self.database.get_value(PINNED_FILES, &build_key(pin, file_key))
+    }
+
+    pub fn iterate_files(&self, pin: PathHash) -> impl Iterator<Item = PinnedFile> {
+        self.iterate_rows(pin.0.to_vec())
+    }
+
+    pub fn sum_sizes(&self, pin: PathHash) -> u64 {
+        self.iterate_files(pin).map(|file| file.size).sum()
+    }
+
+    /// Syncs the local objects of `root` and exempts them from eviction.
+    pub async fn retain_tree(&self, root: Option<TreeRoot>) -> Result<SweepGuard, ContentError> {
+        let guard = self.sweep_lock.clone().read_owned().await;
+        let missing = self.store.retain(Retention::Pin, &self.list_objects(root).await?).await?;
+        match missing.first() {
+            Some(id) => Err(ContentError::Unavailable(format!("object {id} is no longer on this peer"))),
+            None => Ok(guard),
+        }
+    }
+
+    pub fn put_file(&self, pin: PathHash, file: &PinnedFile, _guard: SweepGuard) {
+        self.database.put_value(PINNED_FILES, build_key(pin, file.file_key), file);
+        self.sweep_request.notify_one();
+    }
+
+    pub fn remove_file(&self, pin: PathHash, file_key: FileKey) {
+        self.database.delete_value(PINNED_FILES, build_key(pin, file_key));
+        self.sweep_request.notify_one();
+    }
+
+    pub fn remove_pin(&self, pin: PathHash) {
+        self.iterate_files(pin).for_each(|file| self.remove_file(pin, file.file_key));
+    }
+
+    fn iterate_rows(&self, prefix: Vec<u8>) -> impl Iterator<Item = PinnedFile> {
+        self.database.iterate_prefix(PINNED_FILES, prefix).map(|(_, file)| file)
+    }
+
+    async fn list_objects(&self, root: Option<TreeRoot>) -> Result<Vec<ObjectId>, ContentError> {
+        let (mut ids, mut unvisited) = (Vec::new(), Vec::from_iter(root));
+        while let Some(object) = unvisited.pop() {
+            ids.push(object.id);
+            if object.height > 0 {
+                let build_error = || ContentError::Unavailable(format!("index page {} is not on this peer", object.id));
+                unvisited.extend(list_children(&self.store.get(object.id).await.ok_or_else(build_error)?)?);
+            }
+        }
+        Ok(ids)
+    }
+
+    async fn run_sweeps(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SWEEP_DELAY).await;
+            let start_time = Instant::now();
+            if let Err(error) = self.sweep_objects().await {
+                tracing::warn!(%error, "cannot release the replaced versions of pinned files");
+            }
+            tokio::time::sleep(start_time.elapsed() * SWEEP_PAUSE_FACTOR).await;
+            self.sweep_request.notified().await;
+        }
+    }
+
+    /// Returns the objects that no pinned file names to the cache.
+    async fn sweep_objects(&self) -> Result<(), ContentError> {
+        let _guard = self.sweep_lock.write().await;
+        let mut marked = HashSet::new();
+        for file in self.iterate_rows(Vec::new()) {
+            marked.extend(self.list_objects(file.root).await?);
+        }
+        let mut cursor = None;
+        loop {
+            let mut page = self.store.list_retained(Retention::Pin, cursor, PAGE_LENGTH);
+            let Some(&last) = page.last() else { return Ok(()) };
+            cursor = Some(last);
+            page.retain(|id| !marked.contains(id));
+            self.store.release(Retention::Pin, &page);
+        }
+    }
+}

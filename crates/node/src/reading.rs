@@ -1,0 +1,76 @@
+//! Fetches and decrypts the content of one version.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_content::{ContentError, ObjectSource, Tree, list_chunks, read_range};
+use meshdrive_core::environment::Priority;
+use meshdrive_drive::{DriveError, DriveResult, DriveStream, FileReader, VersionInfo};
+use meshdrive_namespace::FileVersion;
+use meshdrive_swarm::{Download, Swarm};
+
+pub(crate) fn convert_content_error(error: ContentError) -> DriveError {
+    match error {
+        ContentError::Unavailable(_) | ContentError::Corrupt(_) => DriveError::Unavailable(error.to_string()),
+        ContentError::Storage(error) => error.into(),
+        ContentError::InvalidEdit(detail) => DriveError::InvalidRequest(detail),
+    }
+}
+
+/// Decrypts `range` of `tree`.
+pub(crate) fn stream_plaintext(tree: Tree, range: Range<u64>, source: Arc<dyn ObjectSource>) -> DriveStream<Bytes> {
+    read_range(tree, range, source).map_err(convert_content_error).boxed()
+}
+
+/// The content of a version that is not empty. Fetched objects stay on this peer while `download` lives.
+pub(crate) struct OpenContent {
+    pub tree: Tree,
+    pub download: Arc<Download>,
+}
+
+impl OpenContent {
+    /// Returns `None` if `version` has no content.
+    pub fn open(swarm: &Arc<Swarm>, version: &FileVersion, priority: Priority, timeout: Duration) -> Option<Self> {
+        let content = version.entry.content.clone()?;
+        let tree = Tree { root: content.root, key: version.manifest.content_key.clone()?, size: version.manifest.size };
+        Some(Self { tree, download: Arc::new(swarm.begin_download(version.file_key, content, priority, timeout)) })
+    }
+
+    /// Makes every chunk of `range` local, and calls `on_progress` with the size of each.
+    pub async fn fetch_range(&self, range: Range<u64>, on_progress: impl Fn(u64) + Send + Sync) -> DriveResult<()> {
+        let chunks = list_chunks(&self.tree, range, &*self.download).await.map_err(convert_content_error)?;
+        let chunks: Vec<Tree> = chunks.into_iter().map(|(_, chunk)| chunk).collect();
+        self.download
+            .fetch_chunks(&chunks, &|index| on_progress(chunks[index].size))
+            .await
+            .map_err(convert_content_error)
+    }
+}
+
+pub(crate) struct VersionReader {
+    pub swarm: Arc<Swarm>,
+    pub version: FileVersion,
+    pub info: VersionInfo,
+}
+
+#[async_trait]
+impl FileReader for VersionReader {
+    fn get_info(&self) -> &VersionInfo {
+        &self.info
+    }
+
+    async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
+        let range = range.start..range.end.min(self.info.size);
+        match OpenContent::open(&self.swarm, &self.version, Priority::Interactive, timeout) {
+            Some(content) if !range.is_empty() => {
+                content.fetch_range(range.clone(), drop).await?;
+                Ok(stream_plaintext(content.tree, range, content.download))
+            }
+            _ => Ok(stream::empty().boxed()),
+        }
+    }
+}

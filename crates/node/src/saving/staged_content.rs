@@ -1,0 +1,143 @@
+//! Combines an uploaded body with the base version that the commit finds.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use meshdrive_content::{Edit, ObjectSource, Tree, apply_edits};
+use meshdrive_core::content::TreeRoot;
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::KeyVersion;
+use meshdrive_drive::{DriveError, DriveResult, WriteMode};
+use meshdrive_namespace::{ContentBuilder, FileVersion, PreparedContent};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::reading::{OpenContent, convert_content_error};
+use crate::saving::uploader::{UploadedBody, collect_receipts};
+
+/// Older receipts are collected again, because a holder may have lost its disk since.
+const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
+
+/// Returns whether a write in `mode` keeps bytes of its base version.
+pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
+    !matches!(mode, WriteMode::Replace | WriteMode::Restore { .. })
+}
+
+/// The content of one write. It is built for the predicted base while the Prepare is in flight, and again only if the
+/// quorum shows another base or key version.
+pub(crate) struct StagedContent {
+    body: Arc<UploadedBody>,
+    mode: WriteMode,
+    /// The key version of the first manifest that held this body's keys. That manifest may have left this peer.
+    first_key_version: Option<KeyVersion>,
+    build: Option<Build>,
+}
+
+#[derive(Clone)]
+struct Build {
+    inputs: (Option<TreeRoot>, KeyVersion),
+    /// The outcome and the time at which it arrived.
+    result: Shared<BoxFuture<'static, (DriveResult<PreparedContent>, Instant)>>,
+}
+
+impl StagedContent {
+    pub fn new(body: UploadedBody, mode: WriteMode) -> Self {
+        Self { body: Arc::new(body), mode, first_key_version: None, build: None }
+    }
+
+    /// Starts to build the content for these inputs in the background, unless a usable build exists.
+    pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion) {
+        self.get_build(base, key_version);
+    }
+
+    fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion) -> &Build {
+        let base = base.filter(|base| reuses_base(&self.mode) && base.entry.content.is_some());
+        let inputs = (base.and_then(|base| base.entry.content.as_ref()).map(|content| content.root), key_version);
+        self.build.take_if(|build| {
+            build.inputs != inputs || build.result.peek().is_some_and(|(_, time)| time.elapsed() > MAX_RECEIPT_AGE)
+        });
+        self.build.get_or_insert_with(|| {
+            let mut earlier_versions =
+                base.map(|base| base.entry.manifest.key_version).into_iter().chain(self.first_key_version);
+            let needs_new_keys = earlier_versions.any(|earlier_version| earlier_version < key_version);
+            let build = build_content(self.body.clone(), self.mode.clone(), base.cloned(), needs_new_keys);
+            let task = AbortOnDropHandle::new(tokio::spawn(build.map(|result| (result, Instant::now()))));
+            let build_stop_error =
+                |_| (Err(DriveError::Unavailable("this peer is stopping".to_owned())), Instant::now());
+            Build { inputs, result: task.map(move |joined| joined.unwrap_or_else(build_stop_error)).boxed().shared() }
+        })
+    }
+}
+
+#[async_trait]
+impl ContentBuilder for StagedContent {
+    async fn build_content(
+        &mut self,
+        base: Option<&FileVersion>,
+        key_version: KeyVersion,
+    ) -> DriveResult<PreparedContent> {
+        loop {
+            let (result, time) = self.get_build(base, key_version).result.clone().await;
+            if time.elapsed() <= MAX_RECEIPT_AGE {
+                self.first_key_version.get_or_insert(key_version);
+                return result;
+            }
+        }
+    }
+}
+
+/// With `needs_new_keys`, a removed member may know keys of `base` or of `body`, so the result shares no object with them.
+async fn build_content(
+    body: Arc<UploadedBody>,
+    mode: WriteMode,
+    base: Option<FileVersion>,
+    needs_new_keys: bool,
+) -> DriveResult<PreparedContent> {
+    let UploadedBody { uploader, options, upload, chunks } = &*body;
+    let base_content =
+        base.as_ref().and_then(|base| OpenContent::open(&uploader.swarm, base, Priority::Interactive, options.timeout));
+    let base_tree = base_content.as_ref().map(|content| &content.tree);
+    let source: Arc<dyn ObjectSource> = match &base_content {
+        Some(content) => content.download.clone(),
+        None => Arc::new(uploader.clone()),
+    };
+    let (edits, size) = plan_edits(&mode, base_tree.map_or(0, |tree| tree.size), chunks)?;
+    if needs_new_keys && let Some(content) = &base_content {
+        content.fetch_range(0..content.tree.size.min(size), drop).await?;
+    }
+    match apply_edits(base_tree, &edits, size, &*source, upload).await.map_err(convert_content_error)? {
+        Some(tree) if needs_new_keys => uploader.encrypt_again(tree, source, options.clone()).await,
+        tree => collect_receipts(upload, tree, base.as_ref().and_then(|base| base.entry.content.as_ref())).await,
+    }
+}
+
+/// Returns where `chunks` go in a file of `base_size` bytes, and the file's new size.
+fn plan_edits(mode: &WriteMode, base_size: u64, chunks: &[Tree]) -> DriveResult<(Vec<Edit>, u64)> {
+    let offset = match *mode {
+        WriteMode::Replace | WriteMode::Restore { .. } | WriteMode::Append => base_size,
+        WriteMode::Patch { offset } if offset <= base_size => offset,
+        WriteMode::Patch { offset } => {
+            return Err(DriveError::InvalidRequest(format!(
+                "offset {offset} is past the end of the file, at {base_size}"
+            )));
+        }
+        WriteMode::Edit { ref ranges, size } => {
+            let mut chunks = chunks.iter().cloned();
+            let edits = ranges.iter().map(|range| {
+                let (mut edit, mut end) = (Edit { offset: range.start, chunks: Vec::new() }, range.start);
+                while end < range.end
+                    && let Some(chunk) = chunks.next()
+                {
+                    end += chunk.size;
+                    edit.chunks.push(chunk);
+                }
+                edit
+            });
+            return Ok((edits.collect(), size));
+        }
+    };
+    let end = offset + chunks.iter().map(|chunk| chunk.size).sum::<u64>();
+    Ok((vec![Edit { offset, chunks: chunks.to_vec() }], base_size.max(end)))
+}

@@ -1,0 +1,81 @@
+//! `serve`: runs one peer in the foreground.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+use std::path::Path;
+
+use anyhow::Result;
+use clap::Args;
+use meshdrive_api::{ApiServer, Backend, create_router};
+use meshdrive_drive::PeerKind;
+use meshdrive_node::Node;
+use meshdrive_provision::DataDirectory;
+use tokio::runtime::{self, Runtime};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::signals::ShutdownSignals;
+
+/// The most threads of a peer's runtime.
+struct ThreadLimits {
+    workers: usize,
+    /// For disk access. They are started on demand and end when idle.
+    blocking: usize,
+}
+
+/// Two workers overlap the HTTP and QUIC halves of a transfer. Each further thread costs memory on an idle laptop.
+const LAPTOP_THREADS: ThreadLimits = ThreadLimits { workers: 2, blocking: 4 };
+const SERVER_THREADS: ThreadLimits = ThreadLimits { workers: 4, blocking: 16 };
+
+#[derive(Args)]
+pub struct ServeArguments {
+    /// Worker threads [default: 4 on a server and 2 on a laptop, but at most one for each core]
+    #[arg(long, value_name = "N", env = "MESHDRIVE_THREADS", value_parser = clap::value_parser!(u8).range(1..))]
+    threads: Option<u8>,
+    /// Stop at the end of standard input. `cluster up` uses this, so that its peers stop even if it is killed.
+    #[arg(long, hide = true)]
+    stop_on_stdin_close: bool,
+}
+
+pub fn serve_peer(data_directory: &Path, arguments: &ServeArguments) -> Result<()> {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env()?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+    let directory = DataDirectory::open(data_directory)?;
+    let runtime = build_runtime(directory.config.kind, arguments.threads)?;
+    let result = runtime.block_on(run_until_stopped(directory, arguments));
+    runtime.shutdown_background();
+    result
+}
+
+fn build_runtime(kind: PeerKind, worker_count: Option<u8>) -> io::Result<Runtime> {
+    let limits = if kind == PeerKind::Server { SERVER_THREADS } else { LAPTOP_THREADS };
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let worker_count = worker_count.map_or(limits.workers.min(core_count), usize::from);
+    runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .max_blocking_threads(limits.blocking)
+        .enable_all()
+        .build()
+}
+
+async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments) -> Result<()> {
+    let mut signals = ShutdownSignals::install_handlers()?;
+    let config = directory.config.clone();
+    let server = ApiServer::bind(&directory.path, config.api, &directory.api_token).await?;
+    let node = Node::start(directory).await?;
+    tracing::info!(peer = config.name, listen = %config.listen, api = config.api.map(tracing::field::display), "started");
+    let router = create_router(Backend { drive: node.clone(), administration: node.clone() });
+    let read_stdin_to_end = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
+    tokio::select! {
+        never = server.serve(router) => match never {},
+        _ = signals.receive_signal() => {}
+        _ = read_stdin_to_end, if arguments.stop_on_stdin_close => {}
+    }
+    node.stop().await;
+    tracing::info!("stopped");
+    Ok(())
+}
