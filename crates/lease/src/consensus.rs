@@ -19,8 +19,10 @@ use crate::messages::{AwaitCutover, Rejection, ShardQuery};
 use crate::metrics::Metrics;
 use crate::proposer::LogLocks;
 
-/// The timeout of one request of a background transfer. A page crosses the slowest link well within it.
+/// The timeout of one small request or round of a background task.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The timeout of a request for a page of heads or history. Several pages share the slowest uplink within it.
+pub const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The proposer of every peer, and the acceptor of a server.
 pub struct Consensus {
@@ -102,7 +104,7 @@ fn create_pull_batcher(environment: Environment, heads: Arc<HeadStore>) -> Arc<B
         shards.sort_unstable();
         shards.dedup();
         async move {
-            heads.pull_shards(source, &shards, STEP_TIMEOUT).await.map_err(Rejection::from_transient)?;
+            heads.pull_shards(source, &shards, PAGE_TIMEOUT).await.map_err(Rejection::from_transient)?;
             Ok(outputs)
         }
         .boxed()

@@ -6,7 +6,7 @@ use meshdrive_core::record::LogId;
 
 use super::{GAPS, History, PAGE_LENGTH};
 use crate::Consensus;
-use crate::consensus::STEP_TIMEOUT;
+use crate::consensus::PAGE_TIMEOUT;
 use crate::messages::{ReadRecords, RecordPage, Rejection, SlotRange};
 
 impl History {
@@ -86,7 +86,7 @@ impl Consensus {
             let (keys, gaps): (Vec<_>, Vec<SlotRange>) = rows.into_iter().unzip();
             let request = ReadRecords(gaps);
             let pages =
-                self.environment.call(source, &request, STEP_TIMEOUT).await.map_err(Rejection::from_transient)?;
+                self.environment.call(source, &request, PAGE_TIMEOUT).await.map_err(Rejection::from_transient)?;
             if pages.is_empty() {
                 return Err(Rejection::Unavailable(format!("peer {source} sent no page of history")));
             }
