@@ -16,8 +16,11 @@ use quinn_proto::RttEstimator;
 const NOMINAL_WINDOW_SHARE: f64 = 0.8;
 /// Shorter round trips count as this long, because on a LAN the window has to cover scheduling delays.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
-/// The tolerated queueing delay is an eighth of the base round trip, and at least this.
+/// The target for queueing delay is a sixteenth of the base round trip, and at least this.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(12);
+/// A connection that uses little of the nominal bandwidth is unlikely to be the cause of a queue, so it tolerates up to
+/// this multiple of the target. Otherwise an upload, which delays a download's acknowledgements, would starve it.
+const MAX_TARGET_SCALE: f64 = 2.5;
 /// The base round trip is the minimum over two such periods, so it follows a route change.
 const BASE_ROUND_TRIP_PERIOD: Duration = Duration::from_secs(10);
 /// A backoff aims this far below the measured bandwidth-delay product, so that the queue drains completely.
@@ -28,8 +31,10 @@ const LOSS_FACTOR: f64 = 0.7;
 const HEAVY_LOSS_SHARE: f64 = 0.08;
 /// An unused window doubles in this many round trips, until it is back at the nominal window.
 const RECOVERY_ROUND_COUNT: f64 = 4.0;
-/// After this many rounds without a queue, the increase doubles in each round.
-const ACCELERATION_ROUND_COUNT: i32 = 3;
+/// After this many rounds without a queue, each increase adds what would queue for half the target delay.
+const PROBE_ROUND_COUNT: i32 = 3;
+/// After this many rounds without a queue, that increase doubles in each round.
+const ACCELERATION_ROUND_COUNT: i32 = 8;
 const MIN_WINDOW_PACKETS: f64 = 4.0;
 /// The nominal window while the path is unknown (RFC 9002, section 7.2).
 const INITIAL_WINDOW_PACKETS: f64 = 10.0;
@@ -164,18 +169,19 @@ impl DelayController {
         let (window, base_round_trip) = (self.get_window(), self.get_base_round_trip());
         let flight_bytes = round.acked_bytes + round.lost_bytes;
         let queue_delay = round.min_round_trip.saturating_sub(base_round_trip);
-        let target_delay = MIN_TARGET_DELAY.max(base_round_trip / 8);
+        let target_delay = MIN_TARGET_DELAY.max(base_round_trip / 16);
         let round_seconds = self.get_round_seconds();
         let unqueued_bytes = round.acked_bytes * round_seconds / (round_seconds + queue_delay.as_secs_f64());
+        let target_scale = (self.get_nominal_window() / unqueued_bytes).clamp(1.0, MAX_TARGET_SCALE);
         if round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu) {
             self.reduce_window(LOSS_FACTOR * unqueued_bytes);
-        } else if queue_delay > target_delay && flight_bytes > MIN_WINDOW_PACKETS * self.mtu {
+        } else if queue_delay > target_delay.mul_f64(target_scale) && flight_bytes > MIN_WINDOW_PACKETS * self.mtu {
             // The lower bound keeps one scheduling delay from collapsing the window of a lightly used connection.
             self.reduce_window((DRAIN_FACTOR * unqueued_bytes).max(window / 4.0));
         } else if flight_bytes < window / 2.0 {
             self.recover_window(now - round.start);
-        } else if queue_delay <= target_delay {
-            self.increase_window(queue_delay < target_delay / 4);
+        } else if queue_delay <= target_delay.mul_f64(target_scale) {
+            self.increase_window(queue_delay, target_delay);
         }
     }
 
@@ -186,11 +192,18 @@ impl DelayController {
     }
 
     /// An increase by the square root favours small windows, so connections on one link converge to equal shares.
-    fn increase_window(&mut self, is_queue_free: bool) {
-        self.queue_free_round_count = if is_queue_free { self.queue_free_round_count.saturating_add(1) } else { 0 };
-        let acceleration = 2f64.powi((self.queue_free_round_count - ACCELERATION_ROUND_COUNT).max(0));
+    fn increase_window(&mut self, queue_delay: Duration, target_delay: Duration) {
+        let round_count =
+            if queue_delay < target_delay / 4 { self.queue_free_round_count.saturating_add(1) } else { 0 };
+        self.queue_free_round_count = round_count;
         let window = self.get_window();
-        self.set_window(window + (acceleration * (window * self.mtu).sqrt() / 3.0).min(window / 2.0));
+        let mut increase = (window * self.mtu).sqrt() / 4.0;
+        if round_count >= PROBE_ROUND_COUNT {
+            let acceleration = 2f64.powi((round_count - ACCELERATION_ROUND_COUNT).max(0));
+            let share = acceleration * target_delay.as_secs_f64() / 2.0 / self.get_round_seconds();
+            increase = increase.max(window * share.min(0.5));
+        }
+        self.set_window(window + increase);
     }
 
     fn recover_window(&mut self, unused_time: Duration) {
@@ -240,5 +253,88 @@ impl Controller for DelayController {
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MTU: u16 = 1250;
+    const ROUND_TRIP: Duration = Duration::from_millis(60);
+    /// The simulated link transmits one packet per millisecond.
+    const LINK_BYTES_PER_SECOND: u64 = 1000 * MTU as u64;
+    const QUEUE_PACKETS: usize = 100;
+
+    fn create_controller(nominal_bytes_per_second: u64, now: Instant) -> DelayController {
+        let bandwidth = NominalBandwidth::default();
+        bandwidth.set_bytes_per_second(nominal_bytes_per_second);
+        DelayController::new(bandwidth, now, MTU)
+    }
+
+    /// Runs saturating senders on a link that loses 1% of its packets, for 60 s of virtual time. Returns each sender's
+    /// share of the bandwidth and the mean queueing delay in milliseconds, both for the second half.
+    fn simulate_link(nominal_bandwidths: &[u64]) -> (Vec<f64>, f64) {
+        const MEASURED_MILLISECONDS: u64 = 30_000;
+        let start = Instant::now();
+        let mut senders: Vec<_> = nominal_bandwidths.iter().map(|rate| (create_controller(*rate, start), 0)).collect();
+        let (mut queue, mut outcomes) = (VecDeque::new(), VecDeque::<(Instant, usize, Option<Instant>)>::new());
+        let (mut shares, mut mean_delay) = (vec![0.0; senders.len()], 0.0);
+        for millisecond in 0..2 * MEASURED_MILLISECONDS {
+            let now = start + Duration::from_millis(millisecond);
+            let weight = (millisecond / MEASURED_MILLISECONDS) as f64 / MEASURED_MILLISECONDS as f64;
+            while let Some((_, index, acked_send_time)) = outcomes.pop_front_if(|(time, ..)| *time <= now) {
+                let (controller, in_flight) = &mut senders[index];
+                *in_flight -= u64::from(MTU);
+                match acked_send_time {
+                    Some(sent) => controller.record_ack(now, sent, MTU.into()),
+                    None => controller.on_congestion_event(now, now, false, MTU.into()),
+                }
+            }
+            for (index, (controller, in_flight)) in senders.iter_mut().enumerate() {
+                while *in_flight < controller.window() {
+                    *in_flight += u64::from(MTU);
+                    match queue.len() {
+                        QUEUE_PACKETS => outcomes.push_back((now + ROUND_TRIP, index, None)),
+                        _ => queue.push_back((index, now)),
+                    }
+                }
+            }
+            if let Some((index, sent)) = queue.pop_front() {
+                outcomes.push_back((now + ROUND_TRIP, index, (millisecond % 100 != 0).then_some(sent)));
+                shares[index] += weight;
+            }
+            mean_delay += weight * queue.len() as f64;
+        }
+        (shares, mean_delay)
+    }
+
+    #[test]
+    fn lossy_link_is_filled_with_a_short_queue_even_if_the_nominal_bandwidth_is_wrong() {
+        for nominal_bandwidth in [LINK_BYTES_PER_SECOND / 20, LINK_BYTES_PER_SECOND, LINK_BYTES_PER_SECOND * 20] {
+            let (shares, mean_delay) = simulate_link(&[nominal_bandwidth]);
+            assert!(shares[0] > 0.9 && mean_delay < 25.0, "{nominal_bandwidth}: {shares:?}, {mean_delay} ms");
+        }
+    }
+
+    #[test]
+    fn unequal_windows_converge_to_similar_shares() {
+        let (shares, mean_delay) = simulate_link(&[1, 1, 4, 16].map(|factor| factor * LINK_BYTES_PER_SECOND));
+        assert!(shares.iter().all(|share| *share > 0.18) && mean_delay < 30.0, "{shares:?}, {mean_delay} ms");
+    }
+
+    #[test]
+    fn window_is_nominal_again_after_an_idle_period() {
+        let start = Instant::now();
+        let mut controller = create_controller(LINK_BYTES_PER_SECOND, start);
+        controller.record_ack(start + ROUND_TRIP, start, MTU.into());
+        assert_eq!(controller.window(), 60_000);
+        controller.reduce_window(0.0);
+        assert_eq!(controller.window(), 5000);
+        controller.on_end_acks(start + ROUND_TRIP, 0, true, None);
+        controller.on_sent(start + Duration::from_secs(2), MTU.into(), 1);
+        assert_eq!(controller.window(), 60_000);
     }
 }

@@ -170,7 +170,7 @@ impl Network {
 
     fn register_link(&self, topology: &Topology, link: &Arc<Link>) -> Option<PeerId> {
         let peer = topology.find_peer(&link.remote_key)?;
-        link.apply_member_limits(topology.get_nominal_bandwidth(peer));
+        link.apply_member_limits(topology.get_nominal_bandwidth(peer.id));
         self.lock_neighbor(peer.id).add_link(link.clone());
         self.metrics.connections.inc();
         self.link_changes.notify(usize::MAX);
@@ -197,6 +197,7 @@ impl Network {
             _ = self.wait_for_topology(|topology| topology.roster.get_peer(peer)?.removed_at) => CloseCode::Removed,
             () = self.keep_link_alive(peer, link) => CloseCode::Redundant,
             code = probing => code,
+            code = link.send_tail_probes(), if self.get_topology().is_radio_path(peer) => code,
         }
     }
 

@@ -11,7 +11,10 @@ use futures::future::select_ok;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::ids::{DriveId, PublicKey};
 use meshdrive_core::signing::{Identity, Signer};
-use quinn::{AckFrequencyConfig, ConnectionError, EndpointConfig, TransportConfig, TransportErrorCode, VarInt};
+use quinn::{
+    AckFrequencyConfig, ConnectionError, EndpointConfig, MtuDiscoveryConfig, TransportConfig, TransportErrorCode,
+    VarInt,
+};
 use quinn_proto::HashedConnectionIdGenerator;
 use rustls::AlertDescription;
 use tokio::net::lookup_host;
@@ -25,7 +28,7 @@ use crate::link::{
 use crate::tls::Credentials;
 use crate::wire::{CloseCode, MAX_MESSAGE_BYTES};
 
-/// A connection survives a pause of 30 s that begins just before a keep-alive is due.
+/// Keep-alives are at most 20 s apart, so every connection survives a pause of 25 s.
 const IDLE_TIMEOUT_MS: u32 = 45_000;
 /// Holds the bursts of several senders while the process is descheduled. Linux caps it at `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -33,6 +36,9 @@ const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Long enough to transmit the closing packets. Their acknowledgement is not needed.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
+/// Path MTU discovery searches up to this size, which more than doubles throughput on loopback and with jumbo frames.
+/// quinn hands the kernel 10 packets at once, and together they must fit in 64 KiB.
+const MAX_UDP_PAYLOAD_BYTES: u16 = 6500;
 /// Datagrams serve only as one-byte probes.
 const DATAGRAM_BUFFER_BYTES: usize = 256;
 
@@ -103,11 +109,14 @@ impl Endpoint {
     fn build_transport_config(&self, handles: &ControllerHandles) -> Arc<TransportConfig> {
         let mut ack_frequency = AckFrequencyConfig::default();
         ack_frequency.max_ack_delay(Some(MAX_ACK_DELAY));
+        let mut mtu_discovery = MtuDiscoveryConfig::default();
+        mtu_discovery.upper_bound(MAX_UDP_PAYLOAD_BYTES);
         let factory = self.congestion_control.build_factory(&handles.bandwidth);
         let mut config = TransportConfig::default();
         config
             .congestion_controller_factory(Arc::new(AckCounting { inner: factory, counter: handles.acks.clone() }))
             .ack_frequency_config(Some(ack_frequency))
+            .mtu_discovery_config(Some(mtu_discovery))
             .initial_rtt(INITIAL_ROUND_TRIP)
             .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
             .max_concurrent_bidi_streams(INITIAL_STREAM_LIMIT.into())
@@ -151,6 +160,7 @@ fn build_endpoint_config(identity: &Identity) -> EndpointConfig {
     let reset_key = identity.derive_grant_seed().derive_key("stateless reset", &());
     let id_key = u64::from_le_bytes(truncate_hash(hash_value("connection id", &identity.get_public_key())));
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_key.as_bytes())));
+    config.max_udp_payload_size(MAX_UDP_PAYLOAD_BYTES).expect("QUIC permits 1,200 to 65,527 bytes");
     // Every neighbor needs a reset right after a restart. A reset is smaller than the packet that causes it.
     config.min_reset_interval(Duration::ZERO);
     config.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)));

@@ -23,8 +23,8 @@ use crate::payload::{Payload, PayloadIo};
 use crate::wire::{Failure, RequestHeader, check_length, encode_header, read_reply_header};
 
 /// The largest payload of a guest's request.
-pub const MAX_GUEST_REQUEST_BYTES: usize = 1 << 20;
-/// Requests of all guests together that are read or handled at once.
+pub const MAX_GUEST_REQUEST_BYTES: usize = 64 << 10;
+/// Requests of all guests together that are handled at once.
 pub(crate) const MAX_GUEST_REQUEST_COUNT: usize = 32;
 pub(crate) const MAX_GUEST_CONNECTION_COUNT: usize = 128;
 /// A guest's connection is closed after this time, which allows for a roster commit and a long reply on a slow link.
@@ -128,8 +128,13 @@ impl Network {
         request_stream: &mut RecvStream,
     ) -> Result<Bytes, Failure> {
         check_length(header.length, MAX_GUEST_REQUEST_BYTES)?;
-        let _slot = self.guest_request_slots.acquire().await;
+        // One request per connection is buffered, and a slow sender occupies no slot that other guests need.
+        let _turn = link.guest_request_lock.lock().await;
         let payload = self.payload_io.read_payload(request_stream, header.priority, header.length).await?;
-        Ok(handler(link.remote_key, payload).await)
+        tokio::select! {
+            biased;
+            _slot = self.guest_request_slots.acquire() => Ok(handler(link.remote_key, payload).await),
+            error = link.connection.closed() => Err(Failure::from_route_error(error)),
+        }
     }
 }

@@ -11,14 +11,16 @@ use event_listener::Event;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::PublicKey;
 use quinn::Connection;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::ack_counter::AckCounter;
 use crate::congestion::NominalBandwidth;
 use crate::tls::get_remote_key;
 use crate::wire::{CloseCode, Failure};
 
+/// Requests wait this long for a link after a start, a stall or a lost connection. Later requests fail at once.
+pub(crate) const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The remote peer acknowledges within this time. QUIC's default of 25 ms would dominate stall detection on a LAN.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(4);
 /// Allows for timer granularity and scheduling at both ends.
@@ -52,6 +54,8 @@ pub(crate) struct Link {
     pub(crate) connection: Connection,
     pub(crate) remote_key: PublicKey,
     pub(crate) probe_requested: Notify,
+    pub(crate) guest_request_lock: Mutex<()>,
+    urgent_message_sent: Notify,
     controller: ControllerHandles,
     /// Indexed by [`Priority`].
     outbound_budgets: [Arc<Semaphore>; 3],
@@ -65,6 +69,8 @@ impl Link {
             remote_key: get_remote_key(&connection),
             connection,
             probe_requested: Notify::new(),
+            guest_request_lock: Mutex::new(()),
+            urgent_message_sent: Notify::new(),
             controller,
             outbound_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(OUTBOUND_BUDGET_BYTES))),
             inbound_budget: Semaphore::new(INBOUND_BUDGET_BYTES),
@@ -106,6 +112,11 @@ impl Link {
 
     pub(crate) fn get_stall_start(&self) -> Option<Instant> {
         *self.stalled_since.borrow()
+    }
+
+    /// Returns when requests stop waiting for this link, which failed at `failure_time` unless it stalled before.
+    pub(crate) fn get_recovery_deadline(&self, failure_time: Instant) -> Instant {
+        self.get_stall_start().unwrap_or(failure_time) + ROUTE_TIMEOUT
     }
 
     /// Returns whether the link has been stalled for at least `tolerance`.
@@ -152,9 +163,30 @@ impl Link {
 
     /// Returns whether the acknowledgement count exceeded `ack_count` within the ack timeout plus `backoff`.
     async fn send_probe(&self, ack_count: u64, backoff: Duration) -> bool {
+        self.send_probe_datagram();
+        timeout(self.get_ack_timeout() + backoff, self.controller.acks.wait_until_above(ack_count)).await.is_ok()
+    }
+
+    fn send_probe_datagram(&self) {
         // This fails only on a closed connection, whose task then stops probing.
         _ = self.connection.send_datagram(Bytes::from_static(&[0]));
-        timeout(self.get_ack_timeout() + backoff, self.controller.acks.wait_until_above(ack_count)).await.is_ok()
+    }
+
+    pub(crate) fn record_sent_message(&self, priority: Priority) {
+        if priority != Priority::Bulk {
+            self.urgent_message_sent.notify_one();
+        }
+    }
+
+    /// Follows each urgent message with a probe, whose acknowledgement reveals the loss of the message's last packet
+    /// one round trip before QUIC's own timeout does.
+    pub(crate) async fn send_tail_probes(&self) -> ! {
+        loop {
+            self.urgent_message_sent.notified().await;
+            // QUIC declares a packet lost after 9/8 of a round trip at the earliest, so an earlier probe gains nothing.
+            sleep(self.get_round_trip() / 8).await;
+            self.send_probe_datagram();
+        }
     }
 
     /// Returns the smoothed round trip, without the samples of many seconds that follow a pause of either peer.

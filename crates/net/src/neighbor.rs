@@ -9,11 +9,9 @@ use quinn::{ConnectionError, Side};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::link::Link;
+use crate::link::{Link, ROUTE_TIMEOUT};
 use crate::wire::{CloseCode, MAX_MESSAGE_BYTES};
 
-/// Requests wait this long for a link after a start, a stall or a lost connection. Later requests fail at once.
-pub(crate) const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Simultaneous dials and restarts leave more than one link for a few seconds.
 const MAX_LINK_COUNT: usize = 4;
 /// Each consecutive dial adds this to the delay before the next, up to `MAX_DIAL_BACKOFF`.
@@ -99,7 +97,7 @@ impl Neighbor {
         let now = Instant::now();
         let is_removed = CloseCode::Removed.is_cause_of(error);
         let is_final = is_removed || CloseCode::Shutdown.is_cause_of(error);
-        self.link_deadline = if is_final { now } else { link.get_stall_start().unwrap_or(now) + ROUTE_TIMEOUT };
+        self.link_deadline = if is_final { now } else { link.get_recovery_deadline(now) };
         if is_removed {
             self.dial_time = now + REMOVED_DIAL_BACKOFF;
         }
@@ -109,7 +107,7 @@ impl Neighbor {
     pub(crate) fn get_route_deadline(&self, request_start: Instant) -> Instant {
         match self.get_best_link() {
             // A link that is not stalled has just failed the request, and is about to be removed or replaced.
-            Some(link) => link.get_stall_start().unwrap_or(request_start) + ROUTE_TIMEOUT,
+            Some(link) => link.get_recovery_deadline(request_start),
             None => self.link_deadline,
         }
     }

@@ -41,32 +41,33 @@ pub(crate) struct Reply {
 impl Network {
     /// Delivers `message` to another peer, and returns what `consume_reply` makes of the reply.
     ///
-    /// While every route in use is stalled, the message is also sent on the next one. The first result wins.
+    /// While every route in use is stalled, the message is also sent on the next one. The first result wins. The
+    /// delivery fails when no route is expected to appear or recover any more.
     pub(crate) async fn deliver_message<T, F: Future<Output = Result<T, Failure>>>(
         self: &Arc<Self>,
         message: &Message,
         consume_reply: impl Fn(Reply) -> F,
     ) -> Result<T, Failure> {
         let mut search = RouteSearch::new(self, message);
-        let stall_tolerance = search.stall_tolerance;
+
         let consume_reply = &consume_reply;
         let mut attempts = FuturesUnordered::new();
-        let mut active_links: Vec<Arc<Link>> = Vec::new();
+        let mut active_routes: Vec<Route> = Vec::new();
         // Registered only after a search has found nothing, which keeps the event's lock off the common path.
         let mut link_change = None;
         loop {
-            let live_link = active_links.iter().find(|link| !link.is_stalled(stall_tolerance)).cloned();
-            let finished_attempt = if let Some(link) = live_link {
+            let live_route = active_routes.iter().find(|route| !route.link.is_stalled(route.stall_tolerance));
+            let finished_attempt = if let Some(route) = live_route {
                 tokio::select! {
                     biased;
                     attempt = attempts.next() => attempt,
-                    () = link.wait_until_stalled(stall_tolerance) => None,
+                    () = route.link.wait_until_stalled(route.stall_tolerance) => None,
                 }
             } else {
                 match (search.choose_route()?, link_change.take()) {
                     (RouteChoice::Send(route), _) => {
                         self.metrics.hedged_requests.inc_by(u64::from(!attempts.is_empty()));
-                        active_links.push(route.link.clone());
+                        active_routes.push(route.clone());
                         attempts.push(async move {
                             let result = async { consume_reply(self.send_on_route(message, &route).await?).await };
                             (result.await, route)
@@ -77,16 +78,25 @@ impl Network {
                         link_change = Some((self.link_changes.listen(), Instant::now()));
                         None
                     }
-                    (RouteChoice::WaitUntil(deadline), Some((listener, search_time))) if search_time < deadline => {
-                        timeout_at(deadline, wait_for_attempt(&mut attempts, listener)).await.ok().flatten()
+                    (RouteChoice::WaitUntil(deadline), Some((listener, search_time))) => {
+                        let deadline = active_routes
+                            .iter()
+                            .map(|route| route.link.get_recovery_deadline(search_time))
+                            .fold(deadline, Instant::max);
+                        if search_time >= deadline {
+                            return Err(search.into_failure());
+                        }
+                        tokio::select! {
+                            biased;
+                            Some(attempt) = attempts.next() => Some(attempt),
+                            _ = timeout_at(deadline, listener) => None,
+                        }
                     }
-                    (RouteChoice::WaitUntil(_), Some(_)) if attempts.is_empty() => return Err(search.into_failure()),
-                    (RouteChoice::WaitUntil(_), Some((listener, _))) => wait_for_attempt(&mut attempts, listener).await,
                 }
             };
             match finished_attempt {
                 Some((Err(failure @ Failure::Route(_)), route)) => {
-                    active_links.retain(|link| !Arc::ptr_eq(link, &route.link));
+                    active_routes.retain(|active| !Arc::ptr_eq(&active.link, &route.link));
                     search.record_failure(&route, failure);
                 }
                 Some((result, _)) => return result,
@@ -114,6 +124,7 @@ impl Network {
         let mut request_stream = reset_on_drop(request_stream);
         let write_result =
             self.payload_io.write_message(&mut request_stream, priority, request_header, message.payload.clone()).await;
+        route.link.record_sent_message(priority);
         let mut header = match &mut stream {
             // A peer that refuses a request stops the write, and its response gives the reason.
             Some(stream) => read_reply_header(stream).await?,
@@ -138,16 +149,4 @@ impl Network {
 /// Makes a dropped stream discard its unsent data. By default quinn would transmit it.
 pub(crate) fn reset_on_drop(stream: SendStream) -> ScopeGuard<SendStream, fn(SendStream)> {
     scopeguard::guard(stream, |mut stream| _ = stream.reset(VarInt::default()))
-}
-
-/// Returns the next finished attempt, or `None` if `link_change` completes first.
-async fn wait_for_attempt<F: Future>(
-    attempts: &mut FuturesUnordered<F>,
-    link_change: impl Future,
-) -> Option<F::Output> {
-    tokio::select! {
-        biased;
-        Some(attempt) = attempts.next() => Some(attempt),
-        _ = link_change => None,
-    }
 }

@@ -18,6 +18,9 @@ use crate::wire::Failure;
 pub(crate) const BULK_STALL_TOLERANCE: Duration = Duration::from_millis(500);
 /// A longer payload costs more to send twice, so it tolerates a longer stall: 21 ms for 1 MiB.
 const STALL_TOLERANCE_PER_BYTE: Duration = Duration::from_nanos(20);
+/// Added for the link to the destination itself. It usually stalls because the destination is slow, and then no relay
+/// helps.
+const DIRECT_STALL_TOLERANCE: Duration = Duration::from_millis(100);
 /// How long a request waits for a handshake on the LAN before it uses a relay.
 const LAN_DIAL_TIMEOUT: Duration = Duration::from_millis(20);
 /// Bounds the copies of one request when links fail repeatedly.
@@ -29,6 +32,8 @@ pub(crate) struct Route {
     pub(crate) link: Arc<Link>,
     /// How many further relays `next_hop` may use.
     pub(crate) relay_limit: u8,
+    /// How long `link` may be stalled before the request also takes another route.
+    pub(crate) stall_tolerance: Duration,
 }
 
 pub(crate) enum RouteChoice {
@@ -40,7 +45,6 @@ pub(crate) enum RouteChoice {
 pub(crate) struct RouteSearch<'a> {
     network: &'a Arc<Network>,
     message: &'a Message,
-    pub(crate) stall_tolerance: Duration,
     start: Instant,
     tried_links: Vec<Arc<Link>>,
     relay_failure_count: usize,
@@ -50,14 +54,9 @@ pub(crate) struct RouteSearch<'a> {
 
 impl<'a> RouteSearch<'a> {
     pub(crate) fn new(network: &'a Arc<Network>, message: &'a Message) -> Self {
-        let stall_tolerance = match message.priority {
-            Priority::Bulk => BULK_STALL_TOLERANCE,
-            _ => STALL_TOLERANCE_PER_BYTE * message.payload.get_length() as u32,
-        };
         Self {
             network,
             message,
-            stall_tolerance,
             start: Instant::now(),
             tried_links: Vec::new(),
             relay_failure_count: 0,
@@ -99,13 +98,23 @@ impl<'a> RouteSearch<'a> {
         Ok(RouteChoice::WaitUntil(deadline))
     }
 
+    fn get_stall_tolerance(&self, next_hop: PeerId) -> Duration {
+        let length_tolerance = STALL_TOLERANCE_PER_BYTE * self.message.payload.get_length() as u32;
+        match self.message.priority {
+            Priority::Bulk => BULK_STALL_TOLERANCE,
+            _ if next_hop == self.message.envelope.destination => length_tolerance + DIRECT_STALL_TOLERANCE,
+            _ => length_tolerance,
+        }
+    }
+
     fn claim_route(&mut self, next_hop: PeerId, relay_limit: u8) -> Option<Route> {
-        let link = self.network.lock_neighbor(next_hop).get_usable_link(self.stall_tolerance)?;
+        let stall_tolerance = self.get_stall_tolerance(next_hop);
+        let link = self.network.lock_neighbor(next_hop).get_usable_link(stall_tolerance)?;
         if self.tried_links.iter().any(|tried_link| Arc::ptr_eq(tried_link, &link)) {
             return None;
         }
         self.tried_links.push(link.clone());
-        Some(Route { next_hop, link, relay_limit })
+        Some(Route { next_hop, link, relay_limit, stall_tolerance })
     }
 
     /// Dials a destination at the origin's own site. Returns a deadline while that dial is worth waiting for.

@@ -89,14 +89,24 @@ impl Topology {
         servers.map(|server| server.id).filter(|id| *id != self.local_id).collect()
     }
 
-    /// Returns the bytes per second that the link classes suggest for sending to `peer`.
-    pub(crate) fn get_nominal_bandwidth(&self, peer: &Peer) -> u64 {
-        let (local_link, remote_link) = match self.get_local_peer() {
-            Some(local) if local.site != peer.site => {
-                (self.roster.get_site(local).link, self.roster.get_site(peer).link)
+    /// Returns the local and the remote link on the path to `peer`. A LAN counts as fibre.
+    fn get_link_classes(&self, peer: PeerId) -> [LinkClass; 2] {
+        match self.get_local_peer().zip(self.roster.get_peer(peer)) {
+            Some((local, remote)) if local.site != remote.site => {
+                [local, remote].map(|end| self.roster.get_site(end).link)
             }
-            _ => (LinkClass::Fibre, LinkClass::Fibre),
-        };
+            _ => [LinkClass::Fibre; 2],
+        }
+    }
+
+    /// Returns whether the path to `peer` has a link that loses packets at random.
+    pub(crate) fn is_radio_path(&self, peer: PeerId) -> bool {
+        self.get_link_classes(peer) != [LinkClass::Fibre; 2]
+    }
+
+    /// Returns the bytes per second that the link classes suggest for sending to `peer`.
+    pub(crate) fn get_nominal_bandwidth(&self, peer: PeerId) -> u64 {
+        let [local_link, remote_link] = self.get_link_classes(peer);
         let ((_, upload_megabits), (download_megabits, _)) = (get_megabits(local_link), get_megabits(remote_link));
         upload_megabits.min(download_megabits) * BYTES_PER_MEGABIT
     }

@@ -1,5 +1,7 @@
 //! Peers that each run on their own thread, so that one can be paused or killed like a process.
 
+#![allow(clippy::unwrap_used, reason = "a failed set-up ends the test or benchmark")]
+
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, mpsc};
@@ -156,7 +158,7 @@ impl Cluster {
     pub async fn pause_peer(&self, index: usize) -> mpsc::Sender<()> {
         let ((resume_sender, resume_receiver), (paused_sender, paused_receiver)) =
             (mpsc::channel(), oneshot::channel());
-        self.peers[index].as_ref().unwrap().runtime.spawn(async move {
+        self.get_runtime(index).spawn(async move {
             paused_sender.send(()).unwrap();
             _ = resume_receiver.recv();
         });
@@ -166,6 +168,10 @@ impl Cluster {
 
     pub fn get_network(&self, index: usize) -> &Arc<Network> {
         &self.peers[index].as_ref().unwrap().network
+    }
+
+    pub fn get_runtime(&self, index: usize) -> &Handle {
+        &self.peers[index].as_ref().unwrap().runtime
     }
 
     pub fn is_connected(&self, source: usize, destination: usize) -> bool {

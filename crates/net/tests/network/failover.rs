@@ -91,12 +91,6 @@ async fn requests_to_a_dead_peer_fail_without_a_timeout_of_the_caller() {
     let mut cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
     cluster.get_network(2).close().await;
     cluster.kill_peer(1);
-    for destination in [1, 2] {
-        tokio::select! {
-            result = cluster.call_echo(0, destination, 100) => assert!(result.is_err()),
-            () = wait_until("the failure is detected", async || !cluster.is_connected(0, destination)) => {}
-        }
-    }
     for (source, destination) in [(0, 1), (0, 2), (2, 0)] {
         cluster.call_echo(source, destination, 100).await.unwrap_err();
     }

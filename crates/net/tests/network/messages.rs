@@ -79,7 +79,7 @@ async fn refusal_names_its_cause() {
 
 #[tokio::test]
 async fn unanswered_bulk_requests_do_not_block_control_requests() {
-    let cluster = Cluster::new(&[(0, Server), (0, Server)]).start_peers().await;
+    let cluster = Cluster::new(&[(0, Laptop), (0, Server)]).start_peers().await;
     let started_handlers = Arc::new(Semaphore::new(0));
     let counter = started_handlers.clone();
     let never_reply = move |_, _| {
