@@ -13,7 +13,9 @@ mod consensus;
 mod cutover;
 mod history;
 mod interface;
-mod messages;
+// Public only for the simulator, which checks the invariants on the messages that it observes.
+#[doc(hidden)]
+pub mod messages;
 mod metrics;
 mod proposer;
 mod quorum;
