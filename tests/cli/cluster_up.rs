@@ -1,0 +1,35 @@
+//! `cluster up`.
+
+use anyhow::{Context, Result};
+
+use crate::user::{User, assert_contains};
+
+#[tokio::test]
+async fn local_drive_keeps_its_data_and_leaves_no_peer_running() -> Result<()> {
+    let user = User::create(None)?;
+    // The directory's name alone is longer than a socket address.
+    let command = format!("meshdrive --cluster-dir {}", "d".repeat(120));
+    let assert_stopped = format!(
+        "for peer in perth-1 perth-2 kiruna-1 kiruna-2 calama-1 calama-2; do
+            {command} --peer $peer status 2>&1 | grep 'cannot connect'
+        done"
+    );
+
+    let mut first_run = user.spawn_command(&format!("{command} cluster up"))?;
+    assert_contains(
+        &first_run.read_until("Ctrl-C").await?,
+        &["perth-1 saved version 1", "kiruna-1 read", "Hello from"],
+    );
+    user.run_script(&format!("echo kept | {command} put - file")).await?;
+    assert_contains(&user.run_failing_script(&format!("{command} cluster up"), 1).await?, &["already running"]);
+    user.run_script(&format!("kill -INT {}", first_run.child.id().context("it has exited")?)).await?;
+    assert_eq!(first_run.wait_for_exit_code().await?, Some(0));
+    user.run_script(&assert_stopped).await?;
+
+    let mut second_run = user.spawn_command(&format!("{command} cluster up"))?;
+    second_run.read_until("Ctrl-C").await?;
+    assert_eq!(user.run_script(&format!("{command} --peer calama-2 cat file")).await?, "kept\n");
+    second_run.child.kill().await?;
+    user.retry_script(&assert_stopped).await?;
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! The routes and client methods that no command uses.
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::HttpDrive;
+use meshdrive_drive::{
+    Attributes, Body, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, WriteMode,
+    WriteOptions,
+};
+
+use crate::user::{WAIT_TIMEOUT, launch_drive};
+
+async fn read_all(reader: &dyn FileReader) -> DriveResult<Vec<u8>> {
+    Ok(reader.read_range(0..u64::MAX, DEFAULT_TIMEOUT).await?.try_collect::<Vec<_>>().await?.concat())
+}
+
+fn create_options(base: &VersionInfo) -> WriteOptions {
+    WriteOptions { base_etag: Some(base.etag.clone()), ..WriteOptions::default() }
+}
+
+#[tokio::test]
+async fn open_file_stays_on_its_version_through_edits_and_replacement() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    let (drive, path) = (HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?, "site/file".parse()?);
+    ana.run_script("printf 0123456789 | meshdrive put - site/file").await?;
+    let first = drive.open_file(&path, ReadOptions::default()).await?;
+
+    let edit = WriteMode::Edit { ranges: vec![1..2, 4..6], size: 8 };
+    let edited = drive.write_file(&path, edit, Bytes::from("abc").into(), create_options(first.get_info())).await?;
+    let attributes = Attributes { modified_ns: Some(-5), mode: Some(0o600), symlink: None };
+    drive.set_attributes(&path, WriteOptions { attributes, ..create_options(&edited) }).await?;
+    let third = drive.open_file(&path, ReadOptions::default()).await?;
+    assert_eq!((third.get_info().version, third.get_info().modified_ns, third.get_info().mode), (3, -5, 0o600));
+    assert_eq!(read_all(&*third).await?, b"0a23bc67");
+    assert_eq!(read_all(&*first).await?, b"0123456789");
+
+    ana.run_script("meshdrive mv site moved; printf other-file | meshdrive put - site/file").await?;
+    assert!(matches!(read_all(&*first).await, Err(DriveError::NotFound { .. })));
+    Ok(())
+}
+
+#[tokio::test]
+async fn body_that_fails_after_its_last_byte_saves_nothing() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    let (drive, path) = (HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?, "file".parse()?);
+    let error = DriveError::InvalidRequest("the local disk failed".into());
+    for length in [None, Some(3)] {
+        let stream = stream::iter([Ok(Bytes::from("abc")), Err(error.clone())]).boxed();
+        let result =
+            drive.write_file(&path, WriteMode::Replace, Body { stream, length }, WriteOptions::default()).await;
+        assert_eq!(result, Err(error.clone()));
+    }
+    ana.run_failing_script("meshdrive cat --consistency latest file", 4).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn lease_holder_is_reported_until_the_release() -> Result<()> {
+    let (fleet, _, _) = launch_drive().await?;
+    let (drive, path) = (HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?, "file".parse()?);
+    let grant = drive.acquire_lease(&path, WAIT_TIMEOUT, WriteOptions::default()).await?;
+    assert_eq!(
+        drive.get_lease_holder(&path, DEFAULT_TIMEOUT).await?.map(|holder| holder.peer),
+        Some("laptop-0".into())
+    );
+    drive.release_lease(&path, grant.lease_epoch, DEFAULT_TIMEOUT).await?;
+    assert_eq!(drive.get_lease_holder(&path, DEFAULT_TIMEOUT).await?, None);
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! Runs the `meshdrive` command as a user would, against real peer processes.
+
+mod browsing;
+mod cluster_up;
+mod http_client;
+mod locking;
+mod saving;
+mod trees;
+mod user;
