@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::content::Content;
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::ids::{FileKey, KeyVersion, Signature};
+use meshdrive_core::ids::{FileKey, KeyVersion, Signature, Slot};
 use meshdrive_drive::DriveResult;
 
 use crate::FileVersion;
@@ -29,10 +29,13 @@ pub trait ContentBuilder: Send {
     /// Returns the content that follows `base`, the existing file, for a manifest sealed under `key_version`.
     ///
     /// It is called for each attempt to commit. No key of the result may have been sealed under an older key version.
+    /// Its receipts must have been requested after `head_slot` was decided: a holder may discard an unused tree as soon
+    /// as a later slot is.
     async fn build_content(
         &mut self,
         base: Option<&FileVersion>,
         key_version: KeyVersion,
+        head_slot: Slot,
     ) -> DriveResult<PreparedContent>;
 }
 

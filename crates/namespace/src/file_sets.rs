@@ -44,7 +44,7 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
         for ((write, builder), state) in self.writes.iter().zip(self.builders.iter_mut()).zip(states) {
             let base = write.check_file_base(state)?;
             versions.push(async move {
-                let content = builder.build_content(base, state.key_version).await?;
+                let content = builder.build_content(base, state.key_version, state.head_slot).await?;
                 let empty_file = write.namespace.draft_version(state, EntryKind::File, &write.location.name);
                 Ok(NewVersion { content, ..empty_file }.with_attributes(write.options.attributes))
             });

@@ -33,6 +33,7 @@ pub use writes::{BaseRule, PendingWrite};
 pub struct Namespace {
     environment: Environment,
     roster: Arc<RosterStore>,
+    heads: Arc<HeadStore>,
     consensus: Arc<Consensus>,
     catalog: Arc<Catalog>,
     copier: Arc<dyn ContentCopier>,
@@ -50,8 +51,8 @@ impl Namespace {
         copier: Arc<dyn ContentCopier>,
     ) -> Arc<Self> {
         let creation_locks = directories::CreationLocks::default();
-        let namespace = Arc::new(Self { environment, roster, consensus, catalog, copier, creation_locks });
-        orphans::OrphanRecovery::start(namespace.clone(), heads);
+        let namespace = Arc::new(Self { environment, roster, heads, consensus, catalog, copier, creation_locks });
+        orphans::OrphanRecovery::start(namespace.clone());
         namespace
     }
 }

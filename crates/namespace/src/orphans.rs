@@ -13,7 +13,6 @@ use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
-use meshdrive_heads::HeadStore;
 
 use crate::reads::MAX_PAGE_LENGTH;
 use crate::resolution::Directory;
@@ -27,15 +26,14 @@ const LOST_AND_FOUND: &str = "lost+found";
 
 pub(crate) struct OrphanRecovery {
     namespace: Arc<Namespace>,
-    heads: Arc<HeadStore>,
     suspicions: Event,
 }
 
 impl OrphanRecovery {
-    pub fn start(namespace: Arc<Namespace>, heads: Arc<HeadStore>) {
-        let recovery = Arc::new(Self { namespace, heads, suspicions: Event::new() });
+    pub fn start(namespace: Arc<Namespace>) {
+        let recovery = Arc::new(Self { namespace, suspicions: Event::new() });
         let observer = Arc::downgrade(&recovery);
-        recovery.heads.add_observer(Box::new(move |record| {
+        recovery.namespace.heads.add_observer(Box::new(move |record| {
             if let Some(recovery) = observer.upgrade() {
                 recovery.inspect_record(record);
             }
@@ -62,11 +60,12 @@ impl OrphanRecovery {
     /// Returns whether the local heads show a directory with this ID.
     fn is_linked(&self, directory_id: DirectoryId) -> bool {
         let is_link = |file_key| {
-            let head = self.heads.get_head(LogId::File(file_key));
+            let head = self.namespace.heads.get_head(LogId::File(file_key));
             let entry = head.as_ref().and_then(|head| head.entry.as_ref());
             entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
         };
-        directory_id == DirectoryId::ROOT || self.heads.find_directory_logs(directory_id).into_iter().any(is_link)
+        directory_id == DirectoryId::ROOT
+            || self.namespace.heads.find_directory_logs(directory_id).into_iter().any(is_link)
     }
 
     async fn run_checks(self: Arc<Self>) {
@@ -99,7 +98,7 @@ impl OrphanRecovery {
     fn has_local_orphans(&self, directory_id: DirectoryId) -> bool {
         let mut cursor = None;
         while !self.is_linked(directory_id) {
-            let heads = self.heads.list_directory(directory_id, cursor, MAX_PAGE_LENGTH);
+            let heads = self.namespace.heads.list_directory(directory_id, cursor, MAX_PAGE_LENGTH);
             if heads.iter().filter_map(|head| head.entry.as_ref()).any(|entry| entry.kind != EntryKind::Tombstone) {
                 return true;
             }

@@ -174,9 +174,6 @@ impl Part<'_> {
 
     async fn commit_primary(&self) -> Result<Committed, AttemptError> {
         let build_draft = |state: LogState| {
-            if state.head_slot != self.base.head_slot {
-                return Err(AttemptError::Aborted);
-            }
             let entries = vec![self.seal_entry(&state, self.write.request_id)?];
             Ok(Draft::Write { entries, receipts: self.new_version.content.receipts.clone() })
         };
@@ -184,7 +181,7 @@ impl Part<'_> {
     }
 
     fn seal_entry(&self, state: &LogState, request_id: RequestId) -> Result<Entry, AttemptError> {
-        if (state.get_version(), state.key_version) != (self.base.get_version(), self.base.key_version) {
+        if (state.head_slot, state.key_version) != (self.base.head_slot, self.base.key_version) {
             return Err(AttemptError::Aborted);
         }
         let entry = self.write.namespace.seal_version(state, &self.new_version, request_id)?.entry;

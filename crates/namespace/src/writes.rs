@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{FileKey, RequestId};
+use meshdrive_core::ids::{FileKey, RequestId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, VersionInfo, WriteOptions};
@@ -112,11 +112,12 @@ impl PendingWrite<'_> {
         self.location.file_key
     }
 
-    /// Returns the file that the commit will probably find, without asking a quorum.
-    pub async fn predict_base(&self) -> Option<FileVersion> {
+    /// Returns the head slot and the file that the commit will probably find, without asking a quorum.
+    pub async fn predict_head(&self) -> (Slot, Option<FileVersion>) {
         let policy =
             ReadPolicy { exposure: Exposure::Peek, ..ReadPolicy::new(Consistency::Local, self.options.timeout) };
-        self.namespace.read_version(self.get_file_key(), policy).await.ok()?.filter(FileVersion::is_file)
+        let version = self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten();
+        (self.namespace.heads.get_slot(LogId::File(self.get_file_key())), version.filter(FileVersion::is_file))
     }
 
     /// Checks the preconditions against a quorum before a large upload. Returns the result of an earlier call with
@@ -264,7 +265,9 @@ impl RecordBuilder for ChangeBuilder<'_, '_> {
         let state = namespace.open_log_state(location.file_key, context)?;
         let new_version = match &mut self.change {
             Change::File(builder) => {
-                let content = builder.build_content(self.write.check_file_base(&state)?, state.key_version).await?;
+                let content = builder
+                    .build_content(self.write.check_file_base(&state)?, state.key_version, state.head_slot)
+                    .await?;
                 NewVersion { content, ..namespace.draft_version(&state, EntryKind::File, &location.name) }
             }
             Change::Deletion => {

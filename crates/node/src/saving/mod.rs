@@ -99,7 +99,8 @@ impl FileSaver {
         chunker: Chunker,
         timeout: Duration,
     ) -> DriveResult<StagedContent> {
-        let base = if reuses_base(&mode) { write.predict_base().await } else { None };
+        let (head_slot, base) = write.predict_head().await;
+        let base = base.filter(|_| reuses_base(&mode));
         let options = UploadOptions {
             file_key: write.get_file_key(),
             path_hashes: path.hash_ancestors(&self.namespace.get_naming_key()?),
@@ -108,7 +109,7 @@ impl FileSaver {
             timeout,
         };
         let mut content = StagedContent::new(self.uploader.upload_body(options, chunker).await?, mode);
-        content.start_build(base.as_ref(), self.roster.get_roster().key_version);
+        content.start_build(base.as_ref(), self.roster.get_roster().key_version, head_slot);
         Ok(content)
     }
 

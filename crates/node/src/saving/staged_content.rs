@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Shared};
 use meshdrive_content::{Edit, ObjectSource, Tree, apply_edits};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::Priority;
-use meshdrive_core::ids::KeyVersion;
+use meshdrive_core::ids::{KeyVersion, Slot};
 use meshdrive_drive::{DriveError, DriveResult, WriteMode};
 use meshdrive_namespace::{ContentBuilder, FileVersion, PreparedContent};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,7 +26,7 @@ pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
 }
 
 /// The content of one write. It is built for the predicted base while the Prepare is in flight, and again only if the
-/// quorum shows another base or key version.
+/// quorum shows another head or key version.
 pub(crate) struct StagedContent {
     body: Arc<UploadedBody>,
     mode: WriteMode,
@@ -37,7 +37,7 @@ pub(crate) struct StagedContent {
 
 #[derive(Clone)]
 struct Build {
-    inputs: (Option<TreeRoot>, KeyVersion),
+    inputs: (Option<TreeRoot>, KeyVersion, Slot),
     /// The outcome and the time at which it arrived.
     result: Shared<BoxFuture<'static, (DriveResult<PreparedContent>, Instant)>>,
 }
@@ -48,13 +48,14 @@ impl StagedContent {
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.
-    pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion) {
-        self.get_build(base, key_version);
+    pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
+        self.get_build(base, key_version, head_slot);
     }
 
-    fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion) -> &Build {
+    fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {
         let base = base.filter(|base| reuses_base(&self.mode) && base.entry.content.is_some());
-        let inputs = (base.and_then(|base| base.entry.content.as_ref()).map(|content| content.root), key_version);
+        let inputs =
+            (base.and_then(|base| base.entry.content.as_ref()).map(|content| content.root), key_version, head_slot);
         self.build.take_if(|build| {
             build.inputs != inputs || build.result.peek().is_some_and(|(_, time)| time.elapsed() > MAX_RECEIPT_AGE)
         });
@@ -77,9 +78,10 @@ impl ContentBuilder for StagedContent {
         &mut self,
         base: Option<&FileVersion>,
         key_version: KeyVersion,
+        head_slot: Slot,
     ) -> DriveResult<PreparedContent> {
         loop {
-            let (result, time) = self.get_build(base, key_version).result.clone().await;
+            let (result, time) = self.get_build(base, key_version, head_slot).result.clone().await;
             if time.elapsed() <= MAX_RECEIPT_AGE {
                 self.first_key_version.get_or_insert(key_version);
                 return result;
