@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::PeerId;
+use quinn::ConnectionError;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -160,10 +161,7 @@ impl Network {
                 error = network.serve_streams(&link, is_guest_call) => error,
             };
             if let Some(peer) = peer {
-                tracing::debug!(%peer, %error, "a connection ended");
-                network.lock_neighbor(peer).remove_link(&link, &error);
-                network.metrics.connections.dec();
-                network.link_changes.notify(usize::MAX);
+                network.unregister_link(peer, &link, &error);
             }
         });
     }
@@ -175,6 +173,18 @@ impl Network {
         self.metrics.connections.inc();
         self.link_changes.notify(usize::MAX);
         Some(peer.id)
+    }
+
+    fn unregister_link(&self, peer: PeerId, link: &Arc<Link>, error: &ConnectionError) {
+        tracing::debug!(%peer, %error, "a connection ended");
+        self.lock_neighbor(peer).remove_link(link, error);
+        if CloseCode::Removed.is_cause_of(error)
+            && self.get_topology().roster.iterate_servers().any(|server| server.id == peer)
+        {
+            *self.removal_reporter.lock() = Some(peer);
+        }
+        self.metrics.connections.dec();
+        self.link_changes.notify(usize::MAX);
     }
 
     /// Registers a guest's link once the roster lists its key. Returns `None` when a limit for guests is reached.

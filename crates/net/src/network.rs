@@ -62,6 +62,8 @@ pub struct Network {
     pub(crate) link_changes: Event,
     /// The peers to which this peer keeps a connection open.
     pub(crate) maintained_peers: Mutex<HashSet<PeerId>>,
+    /// The server that most recently reported this peer's removal.
+    pub(crate) removal_reporter: Mutex<Option<PeerId>>,
     pub(crate) guest_handlers: RwLock<HashMap<Method, GuestHandler>>,
     pub(crate) guest_connection_slots: Semaphore,
     pub(crate) guest_request_slots: Semaphore,
@@ -106,6 +108,7 @@ impl Network {
             metrics,
             link_changes: Event::new(),
             maintained_peers: Mutex::default(),
+            removal_reporter: Mutex::default(),
             guest_handlers: RwLock::default(),
             guest_connection_slots: Semaphore::new(MAX_GUEST_CONNECTION_COUNT),
             guest_request_slots: Semaphore::new(MAX_GUEST_REQUEST_COUNT),
@@ -157,6 +160,11 @@ impl Network {
         let mut peers: Vec<_> = connected.map(|(peer, _)| *peer).collect();
         peers.sort_unstable();
         peers
+    }
+
+    /// Returns the server that most recently closed a connection because this peer was removed, once one has.
+    pub async fn wait_for_removal_report(&self) -> PeerId {
+        wait_until(&self.link_changes, || *self.removal_reporter.lock()).await
     }
 
     /// Closes all connections, cancels running handlers and drops the registered ones. Later calls fail.

@@ -85,6 +85,7 @@ async fn removed_peer_is_disconnected_and_told_why() {
     cluster.get_network(0).set_roster(cluster.roster.clone());
     cluster.get_network(0).set_roster(old_roster);
     wait_for_error(&cluster, 1, 0, "removed from the drive").await;
+    assert_eq!(cluster.get_network(1).wait_for_removal_report().await, PeerId(0));
     wait_for_error(&cluster, 0, 1, "removed from the drive").await;
     wait_until("the connection is closed", async || cluster.read_metric(0, "connections") == 0).await;
 }
