@@ -120,10 +120,13 @@ impl RosterStore {
         }
     }
 
+    pub(super) fn create_pull_request(&self) -> PullRequest {
+        PullRequest { version: self.get_roster().version, lost_peers: self.lost_peers.lock().keys().copied().collect() }
+    }
+
     /// Fetches one page of records from `source`, and returns the version that `source` has.
     async fn pull_records(&self, source: PeerId, timeout: Duration) -> Result<RosterVersion, RosterError> {
-        let lost_peers = self.lost_peers.lock().keys().copied().collect();
-        let request = PullRequest { version: self.get_roster().version, lost_peers };
+        let request = self.create_pull_request();
         let reply = self.environment.call(source, &request, timeout).await;
         let reply = reply.map_err(|error| RosterError::Unavailable(format!("cannot fetch the roster: {error}")))?;
         let reply = reply.map_err(|UnknownSender { version }| {

@@ -57,6 +57,17 @@ impl RosterStore {
         Ok(PullReply { version, records, lost_statements: Vec::new() })
     }
 
+    /// Returns the request that a removed peer, whose connections are refused, sends as a guest to learn of its removal.
+    pub fn encode_guest_pull(&self) -> (Method, Bytes) {
+        (PullRequest::METHOD, encode(&self.create_pull_request()).into())
+    }
+
+    /// Verifies and stores the records in the reply to [`RosterStore::encode_guest_pull`].
+    pub fn apply_guest_reply(&self, reply: &[u8]) -> Result<(), RosterError> {
+        let reply: <PullRequest as Request>::Reply = decode(reply)?;
+        reply.map_or(Ok(()), |reply| self.append_records(&reply.records))
+    }
+
     pub(super) fn offer_records(&self, peer: PeerId, peer_version: RosterVersion) {
         self.environment.notify([peer], &Offer(self.list_records_after(peer_version)));
     }
