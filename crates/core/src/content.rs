@@ -72,13 +72,18 @@ pub struct Content {
 impl Content {
     /// Counts the distinct holders that pass `filter`, in the stripe that has the fewest.
     pub fn count_replicas(&self, filter: impl Fn(&Holder) -> bool) -> usize {
-        let holders: Vec<&Holder> = self.holders.iter().filter(|holder| filter(holder)).collect();
-        let count_stripe_holders = |stripe| {
-            let peers = holders.iter().filter(|holder| holder.stripes.contains(stripe)).map(|holder| holder.peer);
-            peers.collect::<BTreeSet<_>>().len()
-        };
-        (0..StripeSet::STRIPE_COUNT).map(count_stripe_holders).min().unwrap_or(0)
+        count_replicas(&self.holders, filter)
     }
+}
+
+/// Counts the distinct servers among `holders` that pass `filter`, in the stripe that has the fewest.
+pub fn count_replicas(holders: &[Holder], filter: impl Fn(&Holder) -> bool) -> usize {
+    let holders: Vec<&Holder> = holders.iter().filter(|holder| filter(holder)).collect();
+    let count_stripe_holders = |stripe| {
+        let peers = holders.iter().filter(|holder| holder.stripes.contains(stripe)).map(|holder| holder.peer);
+        peers.collect::<BTreeSet<_>>().len()
+    };
+    (0..StripeSet::STRIPE_COUNT).map(count_stripe_holders).min().unwrap_or(0)
 }
 
 /// Tells the readiness gate whether content can be fetched.

@@ -13,7 +13,7 @@ use crate::Node;
 #[async_trait]
 impl Administration for Node {
     async fn get_status(&self) -> DriveResult<Status> {
-        Ok(self.build_status())
+        Ok(self.build_status().await)
     }
 
     async fn render_metrics(&self) -> DriveResult<String> {

@@ -22,6 +22,7 @@ use meshdrive_membership::Membership;
 use meshdrive_namespace::Namespace;
 use meshdrive_net::Network;
 use meshdrive_provision::DataDirectory;
+use meshdrive_repair::Repair;
 use meshdrive_roster::RosterStore;
 use meshdrive_store::{ChunkStore, ChunkStoreOptions, SqliteDatabase};
 use meshdrive_swarm::Swarm;
@@ -45,6 +46,7 @@ pub struct Node {
     membership: Arc<Membership>,
     catalog: Arc<Catalog>,
     swarm: Arc<Swarm>,
+    repair: Arc<Repair>,
     namespace: Arc<Namespace>,
     saver: FileSaver,
     pins: Arc<Pins>,
@@ -82,6 +84,16 @@ impl Node {
             liveness.clone(),
             swarm.clone(),
         );
+        let repair = Repair::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            liveness.clone(),
+            swarm.clone(),
+            store.clone(),
+        );
+        membership.set_replica_census(repair.clone());
         let uploader = Arc::new(Uploader::new(swarm.clone(), store.clone(), roster.get_roster().chunk_size));
         let namespace = Namespace::start(
             environment.clone(),
@@ -116,6 +128,7 @@ impl Node {
             membership,
             catalog,
             swarm,
+            repair,
             namespace,
             saver,
             pins,

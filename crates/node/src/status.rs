@@ -19,7 +19,7 @@ fn build_problem(code: &str, detail: String, remedy: &str) -> Problem {
 }
 
 impl Node {
-    pub(crate) fn build_status(&self) -> Status {
+    pub(crate) async fn build_status(&self) -> Status {
         let roster = self.roster.get_roster();
         let own_peer = roster.get_peer(self.directory.peer_id);
         let mut problems: Vec<Problem> = self.check_catch_up().into_iter().chain(self.check_holders(&roster)).collect();
@@ -29,6 +29,7 @@ impl Node {
             && self.membership.list_shards_without_quorum().is_empty();
         problems.extend(self.membership.list_problems());
         problems.extend(self.check_servers(&roster));
+        problems.extend(self.repair.list_problems().await);
         let usage = self.store.get_usage();
         Status {
             drive: roster.drive_name.clone(),

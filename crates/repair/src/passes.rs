@@ -1,0 +1,133 @@
+//! Schedules and runs the passes over this server's holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use meshdrive_core::content::count_replicas;
+
+use crate::census::PassReport;
+use crate::reviews::ReviewedHold;
+use crate::server_view::ServerView;
+use crate::{PAGE_LENGTH, Repair};
+
+/// How often the view of the servers is compared with that of the last pass.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After a change, further passes follow at these delays. They find the saves that were in flight during the first.
+const FOLLOW_UP_DELAYS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
+/// The delay after a pass that left trees under-replicated or unreviewed.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Otherwise a pass runs this many times in a retention period, and at least once in `MAX_PASS_INTERVAL`.
+const PASSES_PER_RETENTION_PERIOD: u32 = 4;
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3600);
+/// Unless the servers change, the pause after a pass is at least this many times its duration.
+const PAUSE_FACTOR: u32 = 4;
+/// Files that are reviewed, or trees that are copied, at once. It hides the round trips and leaves room for clients.
+const CONCURRENCY: usize = 16;
+
+impl Repair {
+    pub(crate) async fn run_passes(self: Arc<Self>) {
+        let mut last_view: Option<ServerView> = None;
+        let mut repetition_count = 0;
+        let mut next_pass_time = Duration::ZERO;
+        loop {
+            self.environment.sleep(POLL_INTERVAL).await;
+            let (view, start_time) = (self.build_view(), self.environment.get_time());
+            let is_repetition = last_view.as_ref() == Some(&view);
+            if !view.has_majority() || is_repetition && start_time < next_pass_time {
+                continue;
+            }
+            repetition_count = if is_repetition { repetition_count + 1 } else { 0 };
+            let checks_local_copies = last_view.as_ref().is_none_or(|last| last.corrupt_count != view.corrupt_count)
+                || self.census.lock().has_damaged_local_copies();
+            let mut report = self.run_pass(checks_local_copies).await;
+            report.draining =
+                last_view.iter().flat_map(|last| last.draining.intersection(&view.draining)).copied().collect();
+            let mut delay = (self.get_retention() / PASSES_PER_RETENTION_PERIOD).min(MAX_PASS_INTERVAL);
+            delay = FOLLOW_UP_DELAYS.get(repetition_count).map_or(delay, |&follow_up| delay.min(follow_up));
+            delay = if report.is_healthy() { delay } else { delay.min(RETRY_DELAY) };
+            let end_time = self.environment.get_time();
+            next_pass_time =
+                end_time + delay.max((end_time - start_time) * if repetition_count > 0 { PAUSE_FACTOR } else { 0 });
+            self.publish_report(&view, report);
+            last_view = Some(view);
+        }
+    }
+
+    async fn run_pass(&self, checks_local_copies: bool) -> PassReport {
+        let mut report = PassReport::default();
+        let mut cursor = None;
+        loop {
+            let page = self.swarm.list_holds(cursor.as_ref(), PAGE_LENGTH);
+            let Some(&last) = page.last() else { break };
+            cursor = Some(last);
+            let mut holds: Vec<_> = page.into_iter().map(|hold| self.reviews.load_review(hold)).collect();
+            report.unreviewed_count += self.review_page(&mut holds).await;
+            let mut retained = self.release_holds(holds).await;
+            // A pass can take hours, so each page is judged by the servers' current state.
+            let view = &self.build_view();
+            self.replicate_page(&mut retained, view, checks_local_copies).await;
+            for reviewed in &retained {
+                self.reviews.store_review(reviewed);
+                self.count_deficits(reviewed, view, checks_local_copies, &mut report);
+            }
+            self.reviews.store_uptime();
+            self.yield_to_clients().await;
+        }
+        self.sweep_objects().await;
+        report
+    }
+
+    /// Returns the number of files whose logs could not be read.
+    async fn review_page(&self, holds: &mut [ReviewedHold]) -> u64 {
+        let files = holds.chunk_by_mut(|left, right| left.hold.file_key == right.hold.file_key);
+        let reviews: Vec<_> = files.map(|holds| self.review_holds(holds)).collect();
+        let results: Vec<_> = stream::iter(reviews).buffer_unordered(CONCURRENCY).collect().await;
+        results.iter().filter(|result| result.is_err()).count() as u64
+    }
+
+    /// Releases the holds that are no longer needed, and returns those of retained versions.
+    async fn release_holds(&self, holds: Vec<ReviewedHold>) -> Vec<ReviewedHold> {
+        let mut retained = Vec::new();
+        for reviewed in holds {
+            if self.is_releasable(&reviewed.review) {
+                self.request_sweep();
+                if self.swarm.release_hold(&reviewed.hold).await {
+                    self.reviews.delete_review(&reviewed.hold);
+                }
+            } else if reviewed.review.version > 0 && !self.is_expired(&reviewed.review) {
+                retained.push(reviewed);
+            } else {
+                self.reviews.store_review(&reviewed);
+            }
+        }
+        retained
+    }
+
+    async fn replicate_page(&self, holds: &mut [ReviewedHold], view: &ServerView, checks_local_copies: bool) {
+        self.confirm_holders(holds, view, checks_local_copies).await;
+        let restore_copies = |reviewed| async move {
+            let reviewed: &mut ReviewedHold = reviewed;
+            if checks_local_copies {
+                self.restore_local_copy(reviewed).await;
+            }
+            self.restore_replicas(reviewed, view).await;
+        };
+        stream::iter(holds).for_each_concurrent(CONCURRENCY, restore_copies).await;
+    }
+
+    fn count_deficits(
+        &self,
+        reviewed: &ReviewedHold,
+        view: &ServerView,
+        is_local_copy_checked: bool,
+        report: &mut PassReport,
+    ) {
+        let holders = &reviewed.review.holders;
+        if count_replicas(holders, |holder| view.is_confirmed(holder)) < view.target_replica_count {
+            report.under_replicated_count += 1;
+            report.draining_count += u64::from(holders.iter().any(|holder| view.draining.contains(&holder.peer)));
+        }
+        report.damaged_count += u64::from(is_local_copy_checked && !self.is_local_copy_complete(reviewed));
+    }
+}
