@@ -5,9 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::environment::{Method, Priority, Request, StorageError};
-use meshdrive_core::ids::{BootId, FileKey, ObjectId, PathHash, PeerId, Signature};
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, ObjectId, PathHash, PeerId, Signature};
 use serde::{Deserialize, Serialize};
 
+use crate::policy::broadcast::PushEdge;
 use crate::policy::placement::Placement;
 use crate::policy::sources::Origin;
 use crate::policy::tracker::{Pattern, Scope};
@@ -41,6 +42,7 @@ define_request!(ConfirmRequest, 605, ConfirmReply, |_| Priority::Control);
 define_request!(PushRequest, 606, (), |request| request.priority);
 define_request!(SubscribeRequest, 607, BootId, |_| Priority::Control);
 define_request!(AnnounceRequest, 608, (), |_| Priority::Interactive);
+define_request!(InterestRequest, 609, (), |_| Priority::Bulk);
 
 /// Tells a slow peer from a dead or paused one.
 #[derive(Serialize, Deserialize)]
@@ -74,7 +76,7 @@ pub struct ReceiptRequest {
     /// Objects that another server is about to push to the receiver.
     pub awaited_ids: Vec<ObjectId>,
     /// Where the receiver pushes `objects`.
-    pub push_edges: Vec<PushEdge>,
+    pub push: Option<PushPlan>,
     /// The new objects of a small save.
     pub objects: Vec<Bytes>,
 }
@@ -150,18 +152,27 @@ pub struct ConfirmReply {
     pub stripes: Vec<StripeSet>,
 }
 
-/// One transfer of a push. An edge comes after the edge that reaches its sender.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PushEdge {
-    pub sender: PeerId,
-    pub receiver: PeerId,
+/// What the receiver of a small save's objects does besides storing them.
+#[derive(Serialize, Deserialize)]
+pub struct PushPlan {
+    pub origin: Origin,
+    /// Whether it also fetches the objects that the tree reuses from its base.
+    pub completes_tree: bool,
+    /// The transfers that start at the receiver or further down.
+    pub edges: Vec<PushEdge>,
+}
+
+/// Asks the receiver to push the small saves in `directory` on to the sender's slow site.
+#[derive(Serialize, Deserialize)]
+pub struct InterestRequest {
+    pub directory: DirectoryId,
 }
 
 /// Puts the objects of a small save in the receiver's cache, and has it pass them on.
 #[derive(Serialize, Deserialize)]
 pub struct PushRequest {
     pub priority: Priority,
-    pub edges: Vec<PushEdge>,
+    pub plan: PushPlan,
     pub objects: Vec<Bytes>,
 }
 

@@ -19,6 +19,7 @@ use crate::metrics::TrafficCounter;
 use crate::monitor::{ActivityTable, Tolerance};
 use crate::policy::token_bucket::TokenBucket;
 use crate::policy::topology::{Health, Topology};
+use crate::push::Interests;
 
 /// Stores, serves and fetches encrypted content. Every peer runs one.
 pub struct Swarm {
@@ -29,6 +30,7 @@ pub struct Swarm {
     pub(crate) confirmations: ConfirmationCache,
     pub(crate) downloads: DownloadState,
     pub(crate) holder: HolderState,
+    pub(crate) interests: Interests,
     /// Limits the saves of this peer that spend extra bandwidth to cut latency.
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
     roster: Arc<RosterStore>,
@@ -55,6 +57,7 @@ impl Swarm {
             confirmations: ConfirmationCache::default(),
             downloads: DownloadState::default(),
             holder: HolderState::default(),
+            interests: Interests::default(),
             eager_save_budget: Mutex::default(),
             sent_bytes: TrafficCounter::default(),
             received_bytes: TrafficCounter::default(),
@@ -65,6 +68,7 @@ impl Swarm {
         environment.serve(&swarm, Self::handle_locate);
         environment.serve(&swarm, Self::handle_confirm);
         environment.serve(&swarm, Self::handle_push);
+        environment.serve(&swarm, Self::handle_interest);
         environment.serve(&swarm, Self::handle_subscribe);
         environment.serve(&swarm, Self::handle_announce);
         swarm.register_fetch_handler();

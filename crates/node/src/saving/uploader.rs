@@ -76,7 +76,7 @@ pub(crate) async fn collect_receipts(
     base: Option<&Content>,
 ) -> DriveResult<PreparedContent> {
     let Some(tree) = tree else { return Ok(PreparedContent::default()) };
-    let (content, receipts) = upload.collect_receipts(tree.root, base).await.map_err(convert_content_error)?;
+    let (content, receipts) = upload.collect_receipts(&tree, base).await.map_err(convert_content_error)?;
     Ok(PreparedContent { size: tree.size, content: Some(content), content_key: Some(tree.key), receipts })
 }
 

@@ -43,8 +43,8 @@ pub struct Fetcher {
     pub priority: Priority,
     /// Whether the objects are index pages, which every holder has.
     pub is_page: bool,
-    /// Whether a request for the root also asks for the objects below it.
-    pub requests_subtree: bool,
+    /// Whether a reader waits for unstriped content, which may have been pushed and may fit in one reply.
+    pub is_small_read: bool,
     /// The longest wait without progress.
     pub timeout: Duration,
     /// Callers add the objects to it before they fetch them.
@@ -57,7 +57,7 @@ impl Fetcher {
     pub fn new(swarm: &Arc<Swarm>, origin: Origin, scope: Scope, priority: Priority, timeout: Duration) -> Self {
         Self {
             swarm: swarm.clone(),
-            requests_subtree: !origin.placement.is_striped(),
+            is_small_read: !origin.placement.is_striped(),
             origin: Arc::new(origin),
             scope,
             pattern: Pattern::Tree,
@@ -71,7 +71,7 @@ impl Fetcher {
 
     /// Creates a fetcher that asks the other holders directly.
     pub fn for_holder(swarm: &Arc<Swarm>, origin: Origin, timeout: Duration) -> Self {
-        Self { requests_subtree: false, ..Self::new(swarm, origin, Scope::Wan, Priority::Interactive, timeout) }
+        Self { is_small_read: false, ..Self::new(swarm, origin, Scope::Wan, Priority::Interactive, timeout) }
     }
 
     /// Stores all of `objects`, retrying until nothing has arrived for the timeout.
@@ -223,6 +223,9 @@ impl Fetcher {
                 sources.push(Source::OtherSites);
             }
             Scope::Wan => {
+                if self.is_small_read {
+                    sources.extend(selector.find_substitute().map(Source::Holder));
+                }
                 sources.extend(selector.list_holders(id, self.is_page, self.pattern).into_iter().map(Source::Holder));
             }
         }

@@ -40,7 +40,7 @@ pub struct DownloadState {
     tracker: Mutex<Tracker>,
     reply_limiter: reply_limiter::ReplyLimiter,
     /// A holder omits the objects of this tree when it sends the file's next one.
-    recent_roots: Mutex<LruCache<FileKey, TreeRoot>>,
+    pub recent_roots: Mutex<LruCache<FileKey, TreeRoot>>,
     subscriptions: subscriptions::Subscriptions,
     prefetches: Mutex<prefetch::Prefetches>,
 }

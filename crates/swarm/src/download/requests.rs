@@ -100,6 +100,7 @@ impl Fetcher {
 
     /// Tries once to fetch the batch `ids` from other sites.
     pub(super) async fn fetch_as_gateway(&self, ids: &[ObjectId]) -> Result<(), StorageError> {
+        self.swarm.register_interest(self.origin.file_key.directory);
         let objects: Vec<SizedObject> = ids.iter().map(|&id| SizedObject { id, size: 0 }).collect();
         Self { scope: Scope::Wan, ..self.clone() }.attempt_fetch(&objects).await
     }
@@ -107,7 +108,7 @@ impl Fetcher {
     /// A request for the root page of a small file also asks for the rest, so that a cold read takes one round trip.
     fn select_holder_mode(&self, ids: &[ObjectId]) -> FetchMode {
         match self.origin.root {
-            Some(root) if self.requests_subtree && self.is_page && ids == [root.id] => {
+            Some(root) if self.is_small_read && self.is_page && ids == [root.id] => {
                 let known_root = self.swarm.downloads.recent_roots.lock().get(&self.origin.file_key).copied();
                 FetchMode::Subtree { root, known_root: known_root.filter(|known| self.swarm.store.contains(known.id)) }
             }

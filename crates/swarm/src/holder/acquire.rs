@@ -61,12 +61,7 @@ impl Swarm {
     ) -> Result<(), ContentError> {
         let acquisition = Acquisition::begin(self, origin.file_key, root, stripes);
         let fetcher = Fetcher::for_holder(self, origin, timeout);
-        let mut walk = TreeWalk::new(root, acquisition.known_root);
-        while let pages @ [_, ..] = walk.list_next_pages().as_slice() {
-            self.top_up(Fetcher { is_page: true, ..fetcher.clone() }, pages).await?;
-            walk.descend(&self.store).await?;
-        }
-        let ids = select_share(walk.list_objects(&self.store).await?, stripes);
+        let ids = select_share(self.fetch_index(&fetcher, root, acquisition.known_root).await?, stripes);
         acquisition.spare_objects(&ids);
         // The second attempt fetches the cache entries that the first found to be corrupt.
         for _ in 0..2 {
@@ -80,7 +75,23 @@ impl Swarm {
         Err(ContentError::Corrupt(format!("objects of tree {:?} do not survive a write to this disk", root.id)))
     }
 
-    async fn top_up(&self, mut fetcher: Fetcher, ids: &[ObjectId]) -> Result<(), ContentError> {
+    /// Stores the index pages of `root`, and returns its objects that are not below `known_root`.
+    pub(crate) async fn fetch_index(
+        &self,
+        fetcher: &Fetcher,
+        root: TreeRoot,
+        known_root: Option<TreeRoot>,
+    ) -> Result<Vec<TreeRoot>, ContentError> {
+        let mut walk = TreeWalk::new(root, known_root);
+        while let pages @ [_, ..] = walk.list_next_pages().as_slice() {
+            self.top_up(Fetcher { is_page: true, ..fetcher.clone() }, pages).await?;
+            walk.descend(&self.store).await?;
+        }
+        walk.list_objects(&self.store).await
+    }
+
+    /// Fetches those of `ids` that are not stored.
+    pub(crate) async fn top_up(&self, mut fetcher: Fetcher, ids: &[ObjectId]) -> Result<(), ContentError> {
         ids.iter().for_each(|&id| fetcher.protection.add(id));
         let missing: Vec<ObjectId> = ids.iter().copied().filter(|&id| !self.store.contains(id)).collect();
         let mut size = self.get_topology().roster.chunk_size;

@@ -29,11 +29,13 @@ pub type PendingReceipts = HashMap<(FileKey, TreeRoot, StripeSet), PendingReply>
 
 impl Swarm {
     pub(crate) async fn handle_receipt(self: Arc<Self>, writer: PeerId, request: ReceiptRequest) -> ReceiptReply {
-        let ReceiptRequest { file_key, root, stripes, sources, mut awaited_ids, push_edges, objects } = request;
+        let ReceiptRequest { file_key, root, stripes, sources, mut awaited_ids, push, objects } = request;
         if !self.get_topology().is_server(self.environment.peer_id) {
             return ReceiptReply::Unavailable("this peer is not a server".into());
         }
-        self.forward_push(&push_edges, &objects);
+        if let Some(plan) = push {
+            self.forward_push(&plan, &objects);
+        }
         awaited_ids.truncate(MAX_REQUEST_ITEMS);
         let protection = self.store.protect(awaited_ids.iter().copied());
         if let Err(error) = self.receive_objects(writer, objects, Some(&protection)).await {

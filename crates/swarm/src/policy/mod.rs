@@ -1,5 +1,6 @@
 //! Placement and scheduling decisions. Nothing here performs I/O or reads a clock.
 
+pub mod broadcast;
 pub mod placement;
 pub mod sources;
 #[cfg(test)]

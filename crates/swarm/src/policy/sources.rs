@@ -50,6 +50,13 @@ impl SourceSelector<'_> {
         servers.into_iter().take_while(|&server| server != topology.local_peer).take(MAX_ALTERNATIVES).collect()
     }
 
+    /// Returns the other server of this site that receives the file's pushes, if it is responsive.
+    pub fn find_substitute(&self) -> Option<PeerId> {
+        let Self { topology, origin, get_health } = *self;
+        let servers = topology.rank_site_servers(topology.local_site, &origin.file_key, get_health);
+        servers.into_iter().take(2).find(|&peer| peer != topology.local_peer && get_health(peer) == Health::Responsive)
+    }
+
     /// Returns the other peers that should have stored `id`, best first.
     pub fn list_holders(&self, id: ObjectId, is_page: bool, pattern: Pattern) -> Vec<PeerId> {
         let Self { topology, origin, get_health } = *self;

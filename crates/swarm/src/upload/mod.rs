@@ -4,6 +4,7 @@
 //! outgrows one message it is *streamed*: each object leaves at once, along its stripe's replication chain.
 
 mod announce;
+mod delivery;
 mod receipts;
 mod stream;
 
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use meshdrive_content::{ContentError, ObjectSink, list_children};
+use meshdrive_content::{ContentError, ObjectSink, Tree, list_children};
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::ids::{FileKey, ObjectId, PathHash, PeerId, Signature};
 use meshdrive_store::Protection;
@@ -83,24 +84,24 @@ impl ObjectSink for Upload {
 }
 
 impl Upload {
-    /// Returns holders that have synced the whole tree `root`, and their receipts in the same order.
+    /// Returns holders that have synced all of `tree`, and their receipts in the same order.
     ///
     /// Holders fetch the objects that this upload did not add from the holders of `base`. Calls may be repeated, and
-    /// may run concurrently with other roots.
+    /// may run concurrently with other trees.
     pub async fn collect_receipts(
         &self,
-        root: TreeRoot,
+        tree: &Tree,
         base: Option<&Content>,
     ) -> Result<(Content, Vec<Signature>), ContentError> {
         let (stream, objects) = match &*self.mode.lock() {
-            Mode::Inline { objects, .. } => (None, select_reachable(objects, root)?),
+            Mode::Inline { objects, .. } => (None, select_reachable(objects, tree.root)?),
             Mode::Streamed(stream) => (Some(stream.clone()), Vec::new()),
         };
         let placement = match stream {
             Some(stream) => Some(stream.flush().await?),
             None => None,
         };
-        ReceiptCollector::new(self, root, base, placement, objects).collect().await
+        ReceiptCollector::new(self, tree, base, placement, objects).collect().await
     }
 
     /// Buffers or sends `object`. Returns the stream if the upload is streamed.

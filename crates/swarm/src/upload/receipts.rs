@@ -5,19 +5,20 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use meshdrive_content::ContentError;
+use meshdrive_content::{ContentError, Tree};
 use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, TreeRoot};
 use meshdrive_core::environment::{MonotonicTime, StorageError, TransportError};
 use meshdrive_core::ids::{PeerId, Signature};
 
+use super::delivery::Delivery;
 use super::{RETRY_INTERVAL, Upload};
-use crate::messages::{PushEdge, ReceiptReply, ReceiptRequest};
-use crate::metrics::sum_lengths;
+use crate::messages::{ReceiptReply, ReceiptRequest};
 use crate::monitor::Tolerance;
-use crate::policy::placement::{Assignment, Placement, Planner, is_in_share};
+use crate::policy::placement::{Assignment, Placement, Planner};
 use crate::service::Swarm;
 
 /// Extra servers that an eager save asks from the start, so that 2 failures cost no round trip.
@@ -39,18 +40,13 @@ pub struct ReceiptCollector<'a> {
     swarm: &'a Swarm,
     upload: &'a Upload,
     root: TreeRoot,
-    /// The new objects of an inline upload.
-    objects: Vec<(TreeRoot, Bytes)>,
-    /// Every server that may have some of the objects.
-    sources: Placement,
+    delivery: Delivery<'a>,
     /// The servers that have given a receipt or are expected to.
     placement: Placement,
     /// What the servers of `placement` have been asked for.
     requested: Placement,
     /// Servers that are unresponsive or failed recently.
     excluded: BTreeSet<PeerId>,
-    /// At a slow site: the one remote server that receives the objects, and those to which it pushes them.
-    carrier: Option<(PeerId, Vec<PeerId>)>,
     /// How often a server could not obtain the objects. After a few, no attempt extends the deadline.
     stall_count: usize,
     receipts: Vec<(Holder, Signature)>,
@@ -65,7 +61,7 @@ impl<'a> ReceiptCollector<'a> {
     /// Prepares to ask the servers of `streamed_placement`, or else the holders of `base`.
     pub fn new(
         upload: &'a Upload,
-        root: TreeRoot,
+        tree: &Tree,
         base: Option<&Content>,
         streamed_placement: Option<Placement>,
         objects: Vec<(TreeRoot, Bytes)>,
@@ -73,19 +69,18 @@ impl<'a> ReceiptCollector<'a> {
         let swarm = &*upload.swarm;
         let now = swarm.environment.get_time();
         let sources = Placement::from_holders(base.iter().flat_map(|base| &base.holders));
-        let length = sum_lengths(objects.iter().map(|(_, bytes)| bytes));
-        let cost = Duration::from_secs_f64((length as f64 / EAGER_BYTES_PER_SECOND).max(1.0 / EAGER_SAVES_PER_SECOND));
         let is_small = !objects.is_empty() && !sources.is_striped();
+        let delivery = Delivery::new(upload, tree.root, tree.size, objects, sources.clone());
+        let length = delivery.get_length();
+        let cost = Duration::from_secs_f64((length as f64 / EAGER_BYTES_PER_SECOND).max(1.0 / EAGER_SAVES_PER_SECOND));
         Self {
             swarm,
             upload,
-            root,
-            objects,
-            placement: streamed_placement.unwrap_or_else(|| sources.clone()),
-            sources,
+            root: tree.root,
+            delivery,
+            placement: streamed_placement.unwrap_or(sources),
             requested: Placement::default(),
             excluded: BTreeSet::new(),
-            carrier: None,
             stall_count: 0,
             receipts: Vec::new(),
             events: FuturesUnordered::new(),
@@ -110,6 +105,7 @@ impl<'a> ReceiptCollector<'a> {
         if planner.count_missing_servers(&self.placement) > 0 {
             return Err(ContentError::Unavailable(planner.describe_shortage(&self.placement)));
         }
+        self.send_requests(self.is_eager);
         loop {
             let signed = Placement::from_holders(self.receipts.iter().map(|(holder, _)| holder));
             if planner.count_missing_servers(&signed) == 0 {
@@ -120,7 +116,7 @@ impl<'a> ReceiptCollector<'a> {
                 return Ok((Content { root: self.root, holders }, signatures));
             }
             planner.fill_placement(&mut self.placement, REPLICA_COUNT, is_striped, &self.excluded);
-            self.send_requests();
+            self.send_requests(false);
             let timeout = swarm.environment.get_remaining_time(self.deadline);
             match swarm.environment.run_with_timeout(timeout, self.events.next()).await {
                 Ok(Some(event)) => self.handle_event(event),
@@ -158,14 +154,13 @@ impl<'a> ReceiptCollector<'a> {
     fn handle_reply(&mut self, Assignment { peer, stripes }: Assignment, reply: ReceiptReply) {
         match reply {
             ReceiptReply::Signed(holder, signature) if (holder.peer, holder.stripes) == (peer, stripes) => {
-                let share = self.objects.iter().filter(|(object, _)| is_in_share(*object, stripes));
-                self.upload.delivered.lock().extend(share.map(|(object, _)| (peer, object.id)));
+                self.delivery.record_receipt(Assignment { peer, stripes });
                 self.add_receipt(holder, signature);
             }
             ReceiptReply::Signed(..) => self.handle_failure(peer, format!("peer {peer} signed the wrong receipt")),
             ReceiptReply::InProgress => {
                 // Waiting for the carrier is no progress. A holder that is fetching fails by itself if it stalls.
-                if !self.is_awaiting_push(peer) && self.stall_count < REPLICA_COUNT {
+                if !self.delivery.is_awaiting_push(peer) && self.stall_count < REPLICA_COUNT {
                     self.deadline = self.swarm.environment.get_time() + self.upload.options.timeout;
                 }
                 self.excluded.remove(&peer);
@@ -204,77 +199,42 @@ impl<'a> ReceiptCollector<'a> {
         self.excluded.insert(peer);
         self.placement.remove_peer(peer);
         self.requested.remove_peer(peer);
-        if let Some((_, receivers)) = self.carrier.take_if(|(carrier, _)| *carrier == peer) {
-            // They are asked again, and the first of them becomes the carrier.
-            for receiver in receivers {
-                if !self.has_receipt(receiver) {
-                    self.requested.remove_peer(receiver);
-                }
-            }
-        }
-    }
-
-    fn has_receipt(&self, peer: PeerId) -> bool {
-        self.receipts.iter().any(|(holder, _)| holder.peer == peer)
-    }
-
-    fn is_awaiting_push(&self, peer: PeerId) -> bool {
-        self.carrier
-            .as_ref()
-            .is_some_and(|(carrier, receivers)| receivers.contains(&peer) && !self.has_receipt(*carrier))
+        // Those that waited for a failed carrier are asked again, and one of them becomes the carrier.
+        self.delivery.record_failure(peer).into_iter().for_each(|receiver| self.requested.remove_peer(receiver));
     }
 
     /// Asks each server whose assignment is new or has grown.
-    fn send_requests(&mut self) {
+    fn send_requests(&mut self, pushes_to_sites: bool) {
         let mut assignments = self.placement.assignments.clone();
         assignments.retain(|assignment| self.requested.get_stripes(assignment.peer) != assignment.stripes);
-        for assignment in &assignments {
-            self.sources.add_stripes(assignment.peer, assignment.stripes);
-            self.requested.add_stripes(assignment.peer, assignment.stripes);
-        }
         // The uplink sends one copy at a time. Those with the longest way go first, and the spares last.
         let (topology, required_count) = (self.swarm.get_topology(), assignments.len().min(REPLICA_COUNT));
         assignments[..required_count].sort_by_key(|assignment| topology.is_local(assignment.peer));
-        for assignment in assignments {
-            let request = self.build_request(assignment);
-            self.swarm.record_sent(assignment.peer, &request.objects);
-            let (swarm, tolerance) = (self.swarm, self.get_tolerance());
-            let reply = swarm.call_peer(assignment.peer, request, self.upload.options.timeout);
-            let reply = reply.map(move |result| Event::Replied(assignment, result)).boxed();
-            self.events.push(Box::pin(async move {
-                match select(reply, pin!(swarm.wait_until_unresponsive(assignment.peer, tolerance))).await {
-                    Either::Left((event, _)) => event,
-                    Either::Right(((), reply)) => Event::Unresponsive(assignment.peer, reply),
-                }
-            }));
+        for (request, assignment) in
+            self.delivery.build_requests(&assignments, pushes_to_sites).into_iter().zip(assignments)
+        {
+            self.requested.add_stripes(assignment.peer, assignment.stripes);
+            self.send_request(assignment, request);
         }
     }
 
-    fn build_request(&mut self, Assignment { peer, stripes }: Assignment) -> ReceiptRequest {
-        let mut request = ReceiptRequest {
-            file_key: self.upload.options.file_key,
-            root: self.root,
-            stripes,
-            sources: self.sources.clone(),
-            awaited_ids: Vec::new(),
-            push_edges: Vec::new(),
-            objects: Vec::new(),
-        };
-        let topology = self.swarm.get_topology();
-        let delivered = self.upload.delivered.lock();
-        let is_needed = |object: TreeRoot| is_in_share(object, stripes) && !delivered.contains(&(peer, object.id));
-        let needed = self.objects.iter().filter(|(object, _)| is_needed(*object));
-        if topology.is_local(peer) || topology.is_well_connected(topology.local_peer) || needed.clone().count() == 0 {
-            request.objects = needed.map(|(_, bytes)| bytes.clone()).collect();
-        } else if self.carrier.is_none() {
-            let mut receivers: Vec<PeerId> = self.placement.iterate_peers().collect();
-            receivers.retain(|&other| other != peer && !topology.is_local(other) && !self.has_receipt(other));
-            request.push_edges = receivers.iter().map(|&receiver| PushEdge { sender: peer, receiver }).collect();
-            request.objects = self.objects.iter().map(|(_, bytes)| bytes.clone()).collect();
-            self.carrier = Some((peer, receivers));
-        } else if self.is_awaiting_push(peer) {
-            request.awaited_ids = needed.map(|(object, _)| object.id).collect();
+    /// The call runs in its own task, because a spare must still receive and push the objects after others have won.
+    fn send_request(&mut self, assignment: Assignment, request: ReceiptRequest) {
+        let (swarm, tolerance, timeout) = (self.swarm, self.get_tolerance(), self.upload.options.timeout);
+        let (caller, (sender, receiver)) = (self.upload.swarm.clone(), oneshot::channel());
+        let mut call =
+            async move { drop(sender.send(caller.call_peer(assignment.peer, request, timeout).await)) }.boxed();
+        // Tasks start in any order, so the first poll, which queues the request, happens here.
+        if (&mut call).now_or_never().is_none() {
+            swarm.environment.spawn(call);
         }
-        request
+        let stopped = TransportError::Unreachable { peer: assignment.peer, reason: "this peer is stopping".into() };
+        let reply = receiver.map(move |result| Event::Replied(assignment, result.unwrap_or(Err(stopped)))).boxed();
+        self.events.push(Box::pin(async move {
+            match select(reply, pin!(swarm.wait_until_unresponsive(assignment.peer, tolerance))).await {
+                Either::Left((event, _)) => event,
+                Either::Right(((), reply)) => Event::Unresponsive(assignment.peer, reply),
+            }
+        }));
     }
 }

@@ -78,7 +78,7 @@ impl<'a> PendingSave<'a> {
         let source = writer.swarm.begin_download(FILE_KEY, content, Priority::Interactive, TIMEOUT);
         let size = plaintext.len() as u64;
         let tree = apply_edits(base.map(|base| &base.tree), &[edit], size, &source, &upload).await?.unwrap();
-        let (content, receipts) = upload.collect_receipts(tree.root, base_content).await?;
+        let (content, receipts) = upload.collect_receipts(&tree, base_content).await?;
         Ok(SavedFile { plaintext, tree, content, receipts })
     }
 }

@@ -8,4 +8,5 @@ mod fan_out;
 mod files;
 mod holds;
 mod malformed;
+mod pushes;
 mod uploads;

@@ -1,0 +1,111 @@
+//! A slow site cannot receive every small save, so it subscribes to the directories that its peers read.
+//!
+//! It registers them at the servers of one well-connected site, which receive every push and pass the matching ones on.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashlink::LruCache;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, PeerId, SiteId, compute_rendezvous_weight};
+use meshdrive_core::roster::LinkClass;
+use parking_lot::Mutex;
+
+use crate::messages::InterestRequest;
+use crate::monitor::Tolerance;
+use crate::policy::broadcast::{PushEdge, select_push_priority};
+use crate::policy::sources::Origin;
+use crate::policy::token_bucket::TokenBucket;
+use crate::service::Swarm;
+
+/// How long after a read a site keeps receiving the directory's small saves.
+const INTEREST_LIFETIME: Duration = Duration::from_secs(600);
+/// A directory that is still being read is registered again this often, which also repairs a lost registration.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// Directories remembered at either end.
+const MAX_DIRECTORIES: usize = 16_384;
+
+/// The directories that this server has registered, and those that slow sites have registered here.
+pub struct Interests {
+    renewal_times: Mutex<LruCache<DirectoryId, MonotonicTime>>,
+    expiry_times: Mutex<LruCache<DirectoryId, BTreeMap<SiteId, MonotonicTime>>>,
+    budgets: Mutex<HashMap<SiteId, TokenBucket>>,
+}
+
+impl Default for Interests {
+    fn default() -> Self {
+        Self {
+            renewal_times: Mutex::new(LruCache::new(MAX_DIRECTORIES)),
+            expiry_times: Mutex::new(LruCache::new(MAX_DIRECTORIES)),
+            budgets: Mutex::default(),
+        }
+    }
+}
+
+/// Returns the bytes a second that pushes may take of a site's downlink: about a quarter of a typical one.
+fn get_push_rate(link: LinkClass) -> f64 {
+    match link {
+        LinkClass::Fibre => 30e6,
+        LinkClass::Starlink => 3e6,
+        LinkClass::Lte => 1.2e6,
+        LinkClass::Geo => 0.6e6,
+    }
+}
+
+impl Swarm {
+    /// Records that a peer of this site reads in `directory`. Only a server at a slow site acts on it.
+    pub(crate) fn register_interest(&self, directory: DirectoryId) {
+        let (topology, now) = (self.get_topology(), self.environment.get_time());
+        if topology.is_well_connected(topology.local_peer) || !topology.is_server(topology.local_peer) {
+            return;
+        }
+        let mut renewal_times = self.interests.renewal_times.lock();
+        if renewal_times.get(&directory).is_none_or(|&renew_at| renew_at <= now) {
+            renewal_times.insert(directory, now + RENEWAL_INTERVAL);
+            let servers = topology.iterate_servers().filter(|server| topology.is_well_connected(server.id));
+            let sites = servers.filter(|server| self.liveness.is_live(server.id)).map(|server| server.site);
+            let supplier = sites.max_by_key(|site| compute_rendezvous_weight(&topology.local_site, site));
+            self.environment
+                .notify(topology.get_site_servers(supplier).iter().copied(), &InterestRequest { directory });
+        }
+    }
+
+    pub(crate) async fn handle_interest(self: Arc<Self>, sender: PeerId, request: InterestRequest) {
+        if let Some(sender) = self.get_topology().roster.get_peer(sender) {
+            let expires_at = self.environment.get_time() + INTEREST_LIFETIME;
+            let mut expiry_times = self.interests.expiry_times.lock();
+            expiry_times.entry(request.directory).or_insert_with(BTreeMap::new).insert(sender.site, expires_at);
+        }
+    }
+
+    /// Returns an edge to each interested site whose budget admits `length` bytes, if this server is its own site's
+    /// gateway for the file. The substitute gateway receives the same push, and passes nothing on.
+    pub(super) fn plan_slow_site_pushes(&self, origin: &Origin, length: usize) -> Vec<PushEdge> {
+        let Some(mut sites) = self.interests.expiry_times.lock().get(&origin.file_key.directory).cloned() else {
+            return Vec::new();
+        };
+        let (topology, now) = (self.get_topology(), self.environment.get_time());
+        let get_health = |server| self.get_health(server, Tolerance::High);
+        let find_gateway = |site| topology.rank_site_servers(site, &origin.file_key, &get_health).first().copied();
+        if find_gateway(topology.local_site) != Some(topology.local_peer) {
+            return Vec::new();
+        }
+        for holder in origin.placement.iterate_peers().filter_map(|holder| topology.roster.get_peer(holder)) {
+            sites.remove(&holder.site);
+        }
+        let server_count = topology.get_site_servers(topology.local_site).len();
+        let plan_edge = |(site, expires_at)| {
+            let receiver = find_gateway(Some(site)).filter(|_| expires_at > now)?;
+            let cost = (length * server_count) as f64 / get_push_rate(topology.get_link_class(receiver));
+            let is_admitted =
+                self.interests.budgets.lock().entry(site).or_default().try_acquire(Duration::from_secs_f64(cost), now);
+            is_admitted.then(|| PushEdge {
+                sender: topology.local_peer,
+                receiver,
+                priority: select_push_priority(length),
+            })
+        };
+        sites.into_iter().filter_map(plan_edge).collect()
+    }
+}

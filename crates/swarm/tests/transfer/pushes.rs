@@ -1,0 +1,66 @@
+//! Small saves reach other sites before their records do.
+
+use meshdrive_core::ids::PeerId;
+
+use crate::cluster::{Cluster, WAN_ROUND_TRIP};
+use crate::files::{SMALL_LENGTH, SavedFile, assert_copies, assert_round_trips};
+use crate::uploads::make_first_site_slow;
+
+const SITE_COUNT: u16 = 9;
+const WRITER: PeerId = PeerId(5);
+
+/// Saves, and waits for as long as the Accept and the announcement of the record would take.
+fn save_and_announce(cluster: &Cluster, base: Option<&SavedFile>, length: usize) -> SavedFile {
+    let file = cluster.save_file(WRITER, base, length);
+    cluster.run_for(WAN_ROUND_TRIP * 3 / 2);
+    file
+}
+
+#[track_caller]
+fn assert_read_from_lan(cluster: &Cluster, site: u16, file: &SavedFile) {
+    let (result, elapsed) = cluster.measure(cluster.peers[usize::from(site) * 3 + 2].read_file(file));
+    result.unwrap();
+    assert_round_trips(elapsed, 0);
+}
+
+#[test]
+fn small_save_enters_each_well_connected_site_once_during_the_commit() {
+    let cluster = Cluster::start(SITE_COUNT, 2, 1);
+    let file = save_and_announce(&cluster, None, SMALL_LENGTH);
+    for site in 0..SITE_COUNT {
+        assert_read_from_lan(&cluster, site, &file);
+        assert_copies(cluster.count_wan_bytes(site.into(), "received"), SMALL_LENGTH, 1.02);
+    }
+}
+
+#[test]
+fn short_save_reaches_each_site_with_any_server_paused() {
+    for server in (0..u32::from(SITE_COUNT) * 3).filter(|index| index % 3 < 2) {
+        let cluster = Cluster::start(SITE_COUNT, 2, 1);
+        cluster.simulation.pause_peer(PeerId(server));
+        let file = save_and_announce(&cluster, None, 10_000);
+        (0..SITE_COUNT).for_each(|site| assert_read_from_lan(&cluster, site, &file));
+    }
+}
+
+#[test]
+fn site_that_missed_the_base_of_an_append_fetches_it_during_the_commit() {
+    let mut cluster = Cluster::start(SITE_COUNT, 2, 1);
+    let base = save_and_announce(&cluster, None, SMALL_LENGTH);
+    let peers = (0..u32::from(SITE_COUNT) * 3).map(PeerId);
+    peers
+        .filter(|peer| *peer != WRITER && !base.list_holders().contains(peer))
+        .for_each(|peer| cluster.wipe_peer(peer));
+    let file = save_and_announce(&cluster, Some(&base), 100);
+    (0..SITE_COUNT).for_each(|site| assert_read_from_lan(&cluster, site, &file));
+}
+
+#[test]
+fn slow_site_receives_pushes_only_after_it_has_read_in_the_directory() {
+    let cluster = Cluster::start_with(SITE_COUNT, 2, 1, make_first_site_slow);
+    let first = save_and_announce(&cluster, None, 10_000);
+    assert_eq!(cluster.count_wan_bytes(0, "received"), 0);
+    cluster.run(cluster.peers[2].read_file(&first)).unwrap();
+    assert_read_from_lan(&cluster, 0, &save_and_announce(&cluster, None, 10_000));
+    assert_copies(cluster.count_wan_bytes(0, "received"), 20_000, 1.02);
+}
