@@ -103,6 +103,7 @@ impl FileSaver {
         let base = base.filter(|_| reuses_base(&mode));
         let options = UploadOptions {
             file_key: write.get_file_key(),
+            author: None,
             path_hashes: path.hash_ancestors(&self.namespace.get_naming_key()?),
             base: base.as_ref().and_then(|base| base.entry.content.clone()),
             length: chunker.get_length(),

@@ -104,6 +104,7 @@ impl ContentCopier for Uploader {
         let base = source.entry.content.as_ref();
         let options = UploadOptions {
             file_key: destination,
+            author: None,
             path_hashes: Vec::new(),
             base: base.cloned(),
             length: Some(0),

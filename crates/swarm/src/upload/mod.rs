@@ -33,6 +33,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct UploadOptions {
     /// The log that will name the content.
     pub file_key: FileKey,
+    /// The peer whose client saves, if it is not this peer. The author is never a holder.
+    pub author: Option<PeerId>,
     /// The hashes of the path and its ancestors, which select the pinned peers that prefetch the chunks.
     pub path_hashes: Vec<PathHash>,
     /// The probable base version, if its chunks will be reused. Its holders are kept.

@@ -96,8 +96,8 @@ impl<'a> ReceiptCollector<'a> {
         let (swarm, tolerance) = (self.swarm, self.get_tolerance());
         let topology = swarm.get_topology();
         let file_key = self.upload.options.file_key;
-        let planner =
-            Planner::new(&topology, file_key, Some(topology.local_peer), &|peer| swarm.get_health(peer, tolerance));
+        let author = self.upload.options.author.or(Some(topology.local_peer));
+        let planner = Planner::new(&topology, file_key, author, &|peer| swarm.get_health(peer, tolerance));
         let is_striped = self.placement.is_striped();
         planner.remove_ineligible(&mut self.placement);
         let server_count = REPLICA_COUNT + if self.is_eager { SPARE_COUNT } else { 0 };

@@ -174,7 +174,7 @@ fn complete_placement(
 ) -> Result<Placement, ContentError> {
     let topology = swarm.get_topology();
     let get_health = |server| swarm.get_health(server, Tolerance::High);
-    let planner = Planner::new(&topology, options.file_key, Some(topology.local_peer), &get_health);
+    let planner = Planner::new(&topology, options.file_key, options.author.or(Some(topology.local_peer)), &get_health);
     planner.remove_ineligible(&mut placement);
     planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, excluded);
     match planner.count_missing_servers(&placement) {

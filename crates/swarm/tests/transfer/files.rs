@@ -49,6 +49,7 @@ impl<'a> PendingSave<'a> {
     pub fn begin(writer: &TestPeer, base: Option<&'a SavedFile>, length: usize) -> Self {
         let upload = writer.swarm.begin_upload(UploadOptions {
             file_key: FILE_KEY,
+            author: None,
             path_hashes: vec![PATH_HASH],
             base: base.map(|base| base.content.clone()),
             length: Some(length as u64),
