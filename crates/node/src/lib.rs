@@ -136,6 +136,11 @@ impl Node {
         }))
     }
 
+    /// Returns the metadata database, in which a front end may keep tables of its own.
+    pub fn get_database(&self) -> Arc<dyn Database> {
+        self.database.clone()
+    }
+
     /// Closes the connections, so that other peers route around this one at once.
     pub async fn stop(&self) {
         self.network.close().await;
