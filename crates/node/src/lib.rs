@@ -75,6 +75,12 @@ impl Node {
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
         let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness.clone());
         network::admit_guests(&network, &roster, &membership);
+        environment.spawn(network::confirm_removal(
+            network.clone(),
+            roster.clone(),
+            membership.clone(),
+            directory.identity.clone(),
+        ));
         let swarm = Swarm::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
         let catalog = Catalog::start(
             environment.clone(),
