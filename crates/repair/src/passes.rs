@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use meshdrive_core::content::count_replicas;
+use meshdrive_core::content::{Holder, count_replicas};
 
 use crate::census::PassReport;
 use crate::reviews::ReviewedHold;
@@ -126,7 +126,9 @@ impl Repair {
         let holders = &reviewed.review.holders;
         if count_replicas(holders, |holder| view.is_confirmed(holder)) < view.target_replica_count {
             report.under_replicated_count += 1;
-            report.draining_count += u64::from(holders.iter().any(|holder| view.draining.contains(&holder.peer)));
+            // A tree that is lost already must not hold up a removal.
+            let is_source = |holder: &Holder| view.is_counted(holder) || view.get_boot_id(holder.peer).is_some();
+            report.draining_count += u64::from(count_replicas(holders, is_source) > 0 && holders.iter().any(|holder| view.draining.contains(&holder.peer)));
         }
         report.damaged_count += u64::from(is_local_copy_checked && !self.is_local_copy_complete(reviewed));
     }
