@@ -128,7 +128,10 @@ impl Repair {
             report.under_replicated_count += 1;
             // A tree that is lost already must not hold up a removal.
             let is_source = |holder: &Holder| view.is_counted(holder) || view.get_boot_id(holder.peer).is_some();
-            report.draining_count += u64::from(count_replicas(holders, is_source) > 0 && holders.iter().any(|holder| view.draining.contains(&holder.peer)));
+            report.draining_count += u64::from(
+                count_replicas(holders, is_source) > 0
+                    && holders.iter().any(|holder| view.draining.contains(&holder.peer)),
+            );
         }
         report.damaged_count += u64::from(is_local_copy_checked && !self.is_local_copy_complete(reviewed));
     }
