@@ -23,7 +23,7 @@ use crate::payload::{Payload, PayloadIo};
 use crate::wire::{Failure, RequestHeader, check_length, encode_header, read_reply_header};
 
 /// The largest payload of a guest's request.
-pub const MAX_GUEST_REQUEST_BYTES: usize = 64 << 10;
+pub const MAX_GUEST_REQUEST_BYTES: usize = 1 << 20;
 /// Requests of all guests together that are handled at once.
 pub(crate) const MAX_GUEST_REQUEST_COUNT: usize = 32;
 pub(crate) const MAX_GUEST_CONNECTION_COUNT: usize = 128;

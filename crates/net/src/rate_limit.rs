@@ -16,10 +16,12 @@ const BYTES_PER_OVERTAKING_MESSAGE: usize = 256;
 const STREAM_PRIORITY_RANGE: u64 = 1 << 29;
 /// Unused capacity accumulates for this long, which compensates for late timers.
 const MAX_BURST_TIME: Duration = Duration::from_millis(20);
-/// A slice takes 2 ms at the limit, and an urgent message waits for at most one slice.
+/// A slice takes 2 ms at the limit.
 const SLICES_PER_SECOND: u64 = 500;
-/// About one packet.
-const MIN_SLICE_BYTES: u64 = 1024;
+/// Each slice costs a timer, a system call and an acknowledgement. This one holds a 16 KiB chunk with its headers.
+const MIN_SLICE_BYTES: u64 = 17 << 10;
+/// Each priority may run this many slices ahead of the one below it, so it does not wait for that one's last slice.
+const SLICES_AHEAD_PER_PRIORITY: usize = 2;
 
 /// The position of a message in the sending order; the highest goes first.
 ///
@@ -29,6 +31,7 @@ const MIN_SLICE_BYTES: u64 = 1024;
 pub(crate) struct Rank {
     pub(crate) stream_priority: i32,
     sequence_number: u64,
+    priority: Priority,
 }
 
 impl Rank {
@@ -36,7 +39,11 @@ impl Rank {
         static NEXT_SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
         let sequence_number = NEXT_SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
         let position = (sequence_number + (length / BYTES_PER_OVERTAKING_MESSAGE) as u64) % STREAM_PRIORITY_RANGE;
-        Self { stream_priority: ((priority as u64 + 1) * STREAM_PRIORITY_RANGE - position) as i32, sequence_number }
+        Self {
+            stream_priority: ((priority as u64 + 1) * STREAM_PRIORITY_RANGE - position) as i32,
+            sequence_number,
+            priority,
+        }
     }
 }
 
@@ -66,6 +73,8 @@ impl RateLimiter {
 
     pub(crate) async fn acquire_bytes(&self, rank: Rank, byte_count: usize) {
         let Some(bytes_per_second) = self.bytes_per_second else { return };
+        let get_transfer_time = |byte_count| Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+        let max_debt = get_transfer_time(rank.priority as usize * SLICES_AHEAD_PER_PRIORITY * self.get_slice_length());
         let became_first = Arc::new(Notify::new());
         self.state.lock().waiters.insert(rank, became_first.clone());
         scopeguard::defer! {
@@ -79,12 +88,13 @@ impl RateLimiter {
             let wake_time = {
                 let (mut state, now) = (self.state.lock(), Instant::now());
                 let is_first = state.waiters.last_key_value().is_some_and(|(first, _)| *first == rank);
-                if is_first && state.busy_until <= now {
-                    let start = now - (now - state.busy_until).min(MAX_BURST_TIME);
-                    state.busy_until = start + Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+                let delay = (state.busy_until - now).saturating_sub(max_debt);
+                if is_first && delay.is_zero() {
+                    let start = state.busy_until + (now - state.busy_until).saturating_sub(MAX_BURST_TIME);
+                    state.busy_until = start + get_transfer_time(byte_count);
                     return;
                 }
-                is_first.then_some(state.busy_until)
+                is_first.then_some(now + delay)
             };
             match wake_time {
                 Some(wake_time) => sleep_until(wake_time).await,
@@ -98,6 +108,8 @@ impl RateLimiter {
 mod tests {
     use super::*;
 
+    const LIMIT: usize = 10_000_000;
+
     /// Returns the virtual milliseconds until `length` bytes have passed.
     async fn time_message(limiter: &RateLimiter, priority: Priority, length: usize) -> u128 {
         let (start, rank) = (Instant::now(), Rank::new(priority, length));
@@ -109,26 +121,27 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn messages_pass_at_the_limit_by_priority_then_arrival() {
-        let limiter = RateLimiter::new(Some(1_000_000));
+        let limiter = RateLimiter::new(Some(LIMIT as u64));
         let finish_times = tokio::join!(
-            time_message(&limiter, Priority::Bulk, 1_000_000),
-            time_message(&limiter, Priority::Bulk, 1_000_000),
-            time_message(&limiter, Priority::Interactive, 1_000_000),
-            time_message(&limiter, Priority::Control, 2000),
+            time_message(&limiter, Priority::Bulk, LIMIT),
+            time_message(&limiter, Priority::Bulk, LIMIT),
+            time_message(&limiter, Priority::Interactive, LIMIT),
+            time_message(&limiter, Priority::Control, limiter.get_slice_length()),
         );
-        assert_eq!(finish_times, (2000, 3000, 1002, 2));
+        assert_eq!(finish_times, (2000, 3000, 998, 0));
     }
 
     #[tokio::test(start_paused = true)]
     async fn cancelled_waiter_unblocks_the_next() {
-        let limiter = RateLimiter::new(Some(1_000_000));
-        let control = time_message(&limiter, Priority::Control, 1_000_000);
+        let limiter = RateLimiter::new(Some(LIMIT as u64));
+        let control = time_message(&limiter, Priority::Control, LIMIT);
         let (control_result, bulk_time) = tokio::join!(
             tokio::time::timeout(Duration::from_millis(99), control),
-            time_message(&limiter, Priority::Bulk, 2000),
+            time_message(&limiter, Priority::Bulk, limiter.get_slice_length()),
         );
         assert!(control_result.is_err());
-        assert_eq!(bulk_time, 100);
+        // The control message had run four slices of 2 ms ahead.
+        assert_eq!(bulk_time, 108);
     }
 
     #[test]

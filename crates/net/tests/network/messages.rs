@@ -102,8 +102,9 @@ async fn rate_limits_delay_transfers() {
         (cluster.upload_limit, cluster.download_limit) = limits;
         let cluster = cluster.start_peers().await;
         let start = Instant::now();
-        cluster.call_echo(0, 1, 300_000).await.unwrap();
-        assert!(start.elapsed() >= Duration::from_millis(550));
+        cluster.call_echo(0, 1, 600_000).await.unwrap();
+        // Each direction may begin with a burst of about 110 kB.
+        assert!(start.elapsed() >= Duration::from_millis(950));
     }
 }
 
