@@ -1,0 +1,6 @@
+//! Tests of moves, pins and repair on real peer processes, through the `Drive` interface of the HTTP client.
+
+mod moves;
+mod pins;
+mod repair;
+mod support;

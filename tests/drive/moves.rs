@@ -1,0 +1,110 @@
+//! Moves, and creations that race the removal of their directory.
+
+use anyhow::{Result, ensure};
+use meshdrive_client::HttpDrive;
+use meshdrive_drive::{Drive, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_testbed::{FleetSpec, retry_until_ok};
+
+use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_latest, save_file};
+
+fn build_move(from: &VersionInfo, to: &str) -> MoveRequest {
+    MoveRequest {
+        from: from.path.clone(),
+        to: parse_path(to),
+        from_etag: Some(from.etag.clone()),
+        ..Default::default()
+    }
+}
+
+async fn move_entry(drive: &HttpDrive, from: &VersionInfo, to: &str) -> DriveResult<VersionInfo> {
+    drive.move_entry(build_move(from, to), WriteOptions::default()).await
+}
+
+#[tokio::test]
+async fn file_move_continues_the_history_of_its_destination() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let content = build_content(1, 50_000);
+    let original = save_file(&drives[4], "plans/site.dwg", None, b"old").await?;
+    let temporary = save_file(&drives[4], "tmp/save.tmp", None, &content).await?;
+    let refusal = move_entry(&drives[0], &temporary, "plans/site.dwg").await;
+    assert!(matches!(refusal, Err(DriveError::PreconditionRequired(_))), "{refusal:?}");
+
+    let request = MoveRequest { to_etag: Some(original.etag), ..build_move(&temporary, "plans/site.dwg") };
+    let options = WriteOptions { idempotency_key: Some("move-1".into()), ..WriteOptions::default() };
+    let moved = drives[0].move_entry(request.clone(), options.clone()).await?;
+    assert_eq!((moved.version, &moved.file_id), (2, &original.file_id));
+    assert_eq!(drives[1].move_entry(request, options).await?, moved);
+    assert_eq!(read_latest(&drives[4], "plans/site.dwg").await?, content);
+    assert!(matches!(
+        read_latest(&drives[4], "tmp/save.tmp").await,
+        Err(DriveError::NotFound { version: Some(2), .. })
+    ));
+
+    move_entry(&drives[4], &moved, "plans/Site.DWG").await?;
+    assert_eq!(list_names(&drives[1], "plans").await?, ["Site.DWG"]);
+    assert_eq!(read_latest(&drives[1], "plans/site.dwg").await?, content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn crossing_directory_moves_form_no_cycle() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    for round in 0..10 {
+        let create_directory = async |name| {
+            save_file(&drives[0], &format!("{round}/{name}/file"), None, b"content").await?;
+            drives[0].create_directory(&parse_path(&format!("{round}/{name}")), WriteOptions::default()).await
+        };
+        let (north, south) = (create_directory("north").await?, create_directory("south").await?);
+        let destinations = [format!("{round}/south/north"), format!("{round}/north/south")];
+        let results = tokio::join!(
+            move_entry(&drives[1], &north, &destinations[0]),
+            move_entry(&drives[2], &south, &destinations[1])
+        );
+        assert!(results.0.is_ok() || results.1.is_ok(), "{results:?}");
+        for moved in [results.0, results.1].into_iter().flatten() {
+            assert_eq!(read_latest(&drives[3], &format!("{}/file", moved.path)).await?, b"content");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_created_in_a_removed_directory_stays_reachable() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    for (directory, is_name_taken) in [("removed", false), ("replaced", true)] {
+        // The upload resolves its directory after its first chunk, and commits when the sender is dropped.
+        let (sender, receiver) = futures::channel::mpsc::unbounded();
+        let content = build_content(2, 20_000);
+        sender.unbounded_send(Ok(content.clone().into()))?;
+        let body = meshdrive_drive::Body { stream: Box::pin(receiver), length: None };
+        let path = parse_path(&format!("{directory}/late"));
+        let options = WriteOptions { timeout: LONG_TIMEOUT, ..WriteOptions::default() };
+        let upload = drives[0].write_file(&path, meshdrive_drive::WriteMode::Replace, body, options);
+        let removal = async {
+            let remove_directory =
+                async || anyhow::Ok(drives[1].remove_directory(&parse_path(directory), Default::default()).await?);
+            retry_until_ok(LONG_TIMEOUT, remove_directory).await?;
+            if is_name_taken {
+                save_file(&drives[1], directory, None, b"a file").await?;
+            }
+            drop(sender);
+            anyhow::Ok(())
+        };
+        let (saved, removed) = tokio::join!(upload, removal);
+        removed.and(saved.map_err(Into::into))?;
+        retry_until_ok(LONG_TIMEOUT, async || {
+            let parent = match is_name_taken {
+                true => format!(
+                    "lost+found/{}",
+                    list_names(&drives[2], "lost+found").await?.first().map_or("none", |name| name)
+                ),
+                false => directory.to_owned(),
+            };
+            ensure!(list_names(&drives[2], &parent).await? == ["late"]);
+            ensure!(read_latest(&drives[2], &format!("{parent}/late")).await? == content);
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Pinned paths follow the drive and stay readable offline.
+
+use anyhow::{Result, ensure};
+use meshdrive_client::HttpDrive;
+use meshdrive_drive::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_testbed::{FleetSpec, retry_until_ok};
+
+use crate::support::{
+    LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file,
+};
+
+async fn wait_for_pinned_bytes(drive: &HttpDrive, expected_bytes: u64) -> Result<()> {
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = drive.list_pins().await?.remove(0);
+        ensure!(pin.complete && (pin.total_bytes, pin.local_bytes) == (expected_bytes, expected_bytes), "{pin:?}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn pinned_tree_follows_changes_and_reads_offline_after_a_restart() -> Result<()> {
+    let (fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let (writer, laptop) = (&drives[1], &drives[4]);
+    laptop.add_pin(&parse_path("jobs/north")).await?;
+    let first = save_file(writer, "jobs/north/scans/a.las", None, &build_content(1, 30_000)).await?;
+    let deleted = save_file(writer, "jobs/north/notes.txt", None, &build_content(2, 100)).await?;
+    save_file(writer, "jobs/south/b.las", None, &build_content(3, 7_000)).await?;
+    wait_for_pinned_bytes(laptop, 30_100).await?;
+
+    save_file(writer, "jobs/north/scans/a.las", Some(&first), &build_content(4, 2_000_000)).await?;
+    writer.delete_file(&deleted.path, WriteOptions { base_etag: Some(deleted.etag), ..Default::default() }).await?;
+    let south = writer.get_info(&parse_path("jobs/south"), Default::default()).await?;
+    let (to, from_etag) = (parse_path("jobs/north/south"), Some(south.etag));
+    writer
+        .move_entry(MoveRequest { from: south.path, to, from_etag, ..Default::default() }, Default::default())
+        .await?;
+    wait_for_pinned_bytes(laptop, 2_007_000).await?;
+
+    fleet.kill_all()?;
+    fleet.peers[4].start()?;
+    retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
+    let offline = build_read_options(Consistency::Offline);
+    assert_eq!(read_file(laptop, "jobs/north/scans/a.las", offline).await?, build_content(4, 2_000_000));
+    assert_eq!(read_file(laptop, "jobs/north/south/b.las", offline).await?, build_content(3, 7_000));
+    Ok(())
+}
+
+#[tokio::test]
+async fn pin_of_one_file_ignores_its_neighbours() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let (writer, laptop) = (&drives[1], &drives[4]);
+    let first = save_file(writer, "jobs/a.las", None, &build_content(1, 9_000)).await?;
+    laptop.add_pin(&parse_path("Jobs/A.las")).await?;
+    wait_for_pinned_bytes(laptop, 9_000).await?;
+    save_file(writer, "jobs/b.las", None, &build_content(2, 500)).await?;
+    save_file(writer, "jobs/a.las", Some(&first), &build_content(3, 12_000)).await?;
+    wait_for_pinned_bytes(laptop, 12_000).await?;
+
+    laptop.remove_pin(&first.path).await?;
+    assert_eq!(laptop.list_pins().await?, []);
+    assert!(matches!(laptop.remove_pin(&first.path).await, Err(DriveError::NotFound { .. })));
+    Ok(())
+}

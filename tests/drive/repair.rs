@@ -1,0 +1,123 @@
+//! Lost replicas are restored, and expired versions are discarded.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use meshdrive_client::HttpDrive;
+use meshdrive_drive::{Administration, ReadOptions};
+use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
+
+use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file};
+
+const FILE_COUNT: usize = 12;
+
+fn build_spec(server_count: usize, setting: &str, value: &str) -> FleetSpec {
+    let mut spec = FleetSpec::new(3, server_count, 0);
+    spec.extra.insert(setting.to_owned(), value.into());
+    spec.extra.insert("shard_count".to_owned(), 8.into());
+    spec
+}
+
+/// The last file is long enough to be striped.
+fn build_file(index: usize) -> (String, Vec<u8>) {
+    (format!("file-{index}"), build_content(index, if index + 1 == FILE_COUNT { 3_000_000 } else { 3_000 * index + 1 }))
+}
+
+async fn save_files(drive: &HttpDrive) -> Result<()> {
+    for (path, content) in (0..FILE_COUNT).map(build_file) {
+        let first = save_file(drive, &path, None, &content).await?;
+        save_file(drive, &path, Some(&first), path.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+async fn check_files(drive: &HttpDrive) -> Result<()> {
+    for (path, content) in (0..FILE_COUNT).map(build_file) {
+        ensure!(read_latest(drive, &path).await? == path.as_bytes());
+        ensure!(read_file(drive, &path, ReadOptions { version: Some(1), ..Default::default() }).await? == content);
+    }
+    Ok(())
+}
+
+/// Restarts the fleet with almost no cache, so that only replicas keep content.
+async fn shrink_caches(fleet: &Fleet) -> Result<()> {
+    fleet.kill_all()?;
+    for peer in &fleet.peers {
+        let path = peer.data_directory.join("config.toml");
+        let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
+        config.insert("cache_quota".to_owned(), 1.into());
+        std::fs::write(path, config.to_string())?;
+    }
+    fleet.start_all().await
+}
+
+async fn wait_for_repair(drives: &[HttpDrive], expected_codes: &[&str]) -> Result<()> {
+    retry_until_ok(LONG_TIMEOUT, async || {
+        for drive in drives {
+            let status = drive.get_status().await?;
+            ensure!(
+                status.ready && status.problems.iter().map(|problem| &problem.code).eq(expected_codes),
+                "{status:?}"
+            );
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn wiping_every_server_in_turn_loses_no_version() -> Result<()> {
+    let (fleet, drives) = launch_drives(build_spec(6, "repair_delay", "1h")).await?;
+    shrink_caches(&fleet).await?;
+    save_files(&drives[0]).await?;
+    for pair in fleet.peers.chunks(2) {
+        pair.iter().try_for_each(|peer| peer.kill().and_then(|()| peer.wipe_disk()))?;
+        pair.iter().try_for_each(|peer| peer.start())?;
+        wait_for_repair(&drives, &[]).await?;
+    }
+    check_files(&drives[0]).await
+}
+
+#[tokio::test]
+async fn servers_that_stay_away_are_replaced_as_holders() -> Result<()> {
+    let (fleet, drives) = launch_drives(build_spec(9, "repair_delay", "1s")).await?;
+    shrink_caches(&fleet).await?;
+    save_files(&drives[8]).await?;
+    for stopped_count in [2, 4] {
+        fleet.peers[stopped_count - 2..stopped_count].iter().try_for_each(|peer| peer.kill())?;
+        retry_until_ok(LONG_TIMEOUT, async || {
+            let peers = drives[8].list_peers().await?;
+            ensure!(peers[..stopped_count].iter().all(|peer| peer.shard_count == 0), "{peers:?}");
+            Ok(())
+        })
+        .await?;
+        wait_for_repair(&drives[stopped_count..], &["servers_unreachable"]).await?;
+    }
+    // The remaining 5 servers are the acceptors of every shard, and hold 3 replicas again.
+    fleet.peers[7..].iter().try_for_each(|peer| peer.kill())?;
+    check_files(&drives[4]).await
+}
+
+#[tokio::test]
+async fn expired_versions_and_refused_uploads_are_discarded() -> Result<()> {
+    const LENGTH: usize = 500_000;
+    let (fleet, drives) = launch_drives(build_spec(4, "retention", "1s")).await?;
+    shrink_caches(&fleet).await?;
+    let stale_base = save_file(&drives[0], "file", None, &build_content(0, LENGTH)).await?;
+    let mut base = stale_base.clone();
+    for seed in 1..=20 {
+        base = save_file(&drives[0], "file", Some(&base), &build_content(seed, LENGTH)).await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(save_file(&drives[0], "file", Some(&stale_base), &build_content(21, LENGTH)).await.is_err());
+    for drive in &drives {
+        retry_until_ok(LONG_TIMEOUT, async || {
+            let stored_bytes = drive.get_status().await?.stored_bytes;
+            ensure!(stored_bytes < 2 * LENGTH as u64, "{stored_bytes} bytes are stored");
+            Ok(())
+        })
+        .await?;
+    }
+    assert_eq!(read_latest(&drives[1], "file").await?, build_content(20, LENGTH));
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Short forms of the calls that the tests share.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use meshdrive_client::HttpDrive;
+use meshdrive_drive::{Consistency, Drive, DrivePath, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_testbed::{Fleet, FleetSpec};
+
+/// The limit on waiting for something that must happen.
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Starts a fleet, and returns it with a client for each peer.
+pub async fn launch_drives(spec: FleetSpec) -> Result<(Fleet, Vec<HttpDrive>)> {
+    let fleet = Fleet::launch(env!("CARGO_BIN_EXE_meshdrive"), spec.with_chunk_size(4096)).await?;
+    let drives = fleet.peers.iter().map(|peer| HttpDrive::from_data_directory(&peer.data_directory));
+    let drives = drives.collect::<Result<_, _>>()?;
+    Ok((fleet, drives))
+}
+
+pub fn parse_path(path: &str) -> DrivePath {
+    path.parse().expect("test paths are valid")
+}
+
+/// Returns `length` bytes that differ for each `seed`.
+pub fn build_content(seed: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|index| (index % 251 + seed) as u8).collect()
+}
+
+pub async fn save_file(
+    drive: &HttpDrive,
+    path: &str,
+    base: Option<&VersionInfo>,
+    content: &[u8],
+) -> DriveResult<VersionInfo> {
+    let options = WriteOptions { base_etag: base.map(|base| base.etag.clone()), ..WriteOptions::default() };
+    drive.write_file(&parse_path(path), WriteMode::Replace, Bytes::copy_from_slice(content).into(), options).await
+}
+
+pub async fn read_file(drive: &HttpDrive, path: &str, options: ReadOptions) -> DriveResult<Vec<u8>> {
+    let reader = drive.open_file(&parse_path(path), options).await?;
+    let pieces: Vec<Bytes> = reader.read_range(0..u64::MAX, options.timeout).await?.try_collect().await?;
+    Ok(pieces.concat())
+}
+
+pub fn build_read_options(consistency: Consistency) -> ReadOptions {
+    ReadOptions { consistency, ..ReadOptions::default() }
+}
+
+pub async fn read_latest(drive: &HttpDrive, path: &str) -> DriveResult<Vec<u8>> {
+    read_file(drive, path, build_read_options(Consistency::Latest)).await
+}
+
+pub async fn list_names(drive: &HttpDrive, path: &str) -> DriveResult<Vec<String>> {
+    let page =
+        drive.list_directory(&parse_path(path), Default::default(), build_read_options(Consistency::Latest)).await?;
+    Ok(page.entries.into_iter().map(|entry| entry.name).collect())
+}
