@@ -9,6 +9,9 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::{Method, Priority, Request};
 use meshdrive_core::ids::{PeerId, ShardId, Slot};
 use meshdrive_core::record::LogId;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{self, Fingerprint, LogRange};
@@ -123,7 +126,11 @@ impl HeadStore {
                 steps.push(handle);
             }
             let Some(result) = steps.next().await else { return Ok(()) };
-            let PendingWork { ranges, logs } = result?;
+            let PendingWork { mut ranges, mut logs } = result?;
+            // A catch-up pulls from several sources at once. In equal orders they would all fetch and verify each head.
+            let mut random = SmallRng::seed_from_u64(self.environment.draw_u64());
+            ranges.shuffle(&mut random);
+            logs.shuffle(&mut random);
             pending.ranges.extend(ranges);
             pending.logs.extend(logs);
         }

@@ -63,14 +63,10 @@ async fn pull_differences(context: &Context, partner: PeerId, pulls: &Semaphore)
     let digests = environment.call(partner, &CompareShards(heads.get_fingerprint()), timeout).await?;
     let select_different =
         |(shard, digest)| (heads.get_shard_fingerprint(shard).get_digest() != digest).then_some(shard);
-    let mut shards: Vec<ShardId> =
-        context.list_shards().into_iter().zip(digests).filter_map(select_different).collect();
+    let shards: Vec<ShardId> = context.list_shards().into_iter().zip(digests).filter_map(select_different).collect();
     if !shards.is_empty()
         && let Ok(_permit) = pulls.try_acquire()
     {
-        // Concurrent pulls start at different shards, so that they do not fetch the same heads.
-        let offset = environment.draw_u64() as usize % shards.len();
-        shards.rotate_left(offset);
         heads.pull_shards(partner, &shards, timeout).await?;
     }
     Ok(())
