@@ -52,6 +52,9 @@ pub struct FleetOptions {
     /// What each peer may send in a second, such as 50MB. Default: the profile's limit, if it has one.
     #[arg(long)]
     pub upload_limit: Option<ByteSize>,
+    /// The size of each peer's chunk cache. Default: the binary's.
+    #[arg(long)]
+    cache_quota: Option<ByteSize>,
     /// A top-level line of the fleet file, such as chunk_size=4096. May be repeated.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
@@ -69,6 +72,7 @@ impl FleetOptions {
         }
         for peer in &mut spec.peers {
             peer.upload_limit = self.upload_limit.map(|limit| limit.0);
+            peer.cache_quota = self.cache_quota.map(|quota| quota.0);
         }
         Ok(spec)
     }

@@ -21,15 +21,20 @@ pub(super) fn check_durability(index: &Index<'_>, requirements: Requirements, vi
     }
 }
 
-/// Checks the first attempt only: a retry may just repeat the result, through a peer that is one of the replicas.
+/// If the write was sent through several peers before a success, any of them can be its writer.
 fn check_replicas(log: &WriteLog<'_>, violations: &mut Violations) {
-    let call = log.attempts[0];
-    let Reply::Versions(versions) = &call.reply else { return };
-    for version in versions.iter().filter(|version| !version.deleted) {
-        let replicas: BTreeSet<_> = version.replicas.iter().filter(|name| **name != call.peer).collect();
-        if replicas.len() < REPLICA_COUNT {
-            let message = format!("{}: the replicas besides the writer are {replicas:?}", version.path);
-            violations.add(Rule::Replication, message, [call]);
+    for &call in &log.attempts {
+        let Reply::Versions(versions) = &call.reply else { continue };
+        let possible_writers =
+            log.attempts.iter().filter(|attempt| attempt.start <= call.end).map(|attempt| &attempt.peer);
+        for version in versions.iter().filter(|version| !version.deleted) {
+            let count_replicas =
+                |writer| BTreeSet::from_iter(version.replicas.iter().filter(|name| *name != writer)).len();
+            if possible_writers.clone().all(|writer| count_replicas(writer) < REPLICA_COUNT) {
+                let message =
+                    format!("{}: too few replicas besides the writer in {:?}", version.path, version.replicas);
+                violations.add(Rule::Replication, message, log.attempts.iter().copied());
+            }
         }
     }
 }

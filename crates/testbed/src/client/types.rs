@@ -20,6 +20,9 @@ pub enum Consistency {
 pub struct Version {
     /// The file's path.
     pub path: String,
+    /// `file` or `directory`.
+    #[serde(default, skip_serializing)]
+    pub kind: String,
     /// Versions compare within one file ID.
     pub file_id: String,
     /// Starts at 1 and rises by 1 with each write or delete.

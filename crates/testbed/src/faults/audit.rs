@@ -33,7 +33,7 @@ struct Auditor<'a> {
 }
 
 /// Appends to every file, has every peer list directories, destroys two servers, and reads every version of every file.
-pub(super) async fn run_audit(workload: &Workload, injector: &Injector<'_>, max_lost_peers: usize) -> Result<()> {
+pub(super) async fn run_audit(workload: &Workload, injector: &mut Injector<'_>, max_lost_peers: usize) -> Result<()> {
     let endpoints = find_ready_endpoints(workload.list_active_endpoints(), max_lost_peers).await?;
     let start = Timestamp::now();
     eprintln!("{start} final audit");
@@ -41,7 +41,7 @@ pub(super) async fn run_audit(workload: &Workload, injector: &Injector<'_>, max_
     let mut auditor = Auditor { recorder: &workload.recorder, endpoints, last_success: Mutex::new(start) };
     auditor.append_to_every_file().await;
     auditor.list_until_converged().await;
-    let destroyed = injector.destroy_servers()?;
+    let destroyed = injector.destroy_servers().await?;
     eprintln!("{} reading every version, without {destroyed:?}", Timestamp::now());
     auditor.endpoints.retain(|endpoint| !destroyed.contains(&endpoint.name.as_str()));
     // Reading the whole history over slow links would take longer than the load did.

@@ -14,13 +14,16 @@ use super::FaultOptions;
 use super::membership::{drain_temporarily, remove_two_members, replace_server};
 use super::plan::{FaultKind, PlannedFault, Planner};
 use super::workload::Workload;
-use crate::fleet::{Fleet, Peer};
+use crate::fleet::{Fleet, Peer, PeerKind};
 use crate::record::{Entry, Fault, Timestamp};
+use crate::retry_until_ok;
 
 const CRASH_LOOP_RESTART_COUNT: u32 = 4;
 const CRASH_LOOP_MAX_UPTIME: Duration = Duration::from_millis(600);
 /// Each kind of fault on one peer is drawn this many times for each fault of the whole drive.
 const PEER_FAULT_WEIGHT: usize = 3;
+const REPLICATION_PROBLEMS: [&str; 3] = ["under_replicated", "checking_replicas", "servers_unreachable"];
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Injector<'a> {
     workload: &'a Workload,
@@ -53,11 +56,12 @@ impl<'a> Injector<'a> {
             self.workload.recorder.append_entry(&Entry::Fault(fault));
             return Ok(());
         };
-        let list_candidates =
-            || (0..fleet.peers.len()).filter(|&index| self.workload.is_active(&fleet.peers[index].spec.name)).collect();
-        self.planner.redraw_state_loss_servers(list_candidates());
+        self.planner.redraw_state_loss_servers(self.list_active_indexes());
         while Timestamp::now() < end {
-            let round = self.planner.draw_round(list_candidates());
+            if self.ensure_fully_replicated().await.is_ok() {
+                self.planner.redraw_state_loss_servers(self.list_active_indexes());
+            }
+            let round = self.planner.draw_round(self.list_active_indexes());
             ensure!(!round.is_empty(), "no fault in --only applies to this profile");
             // Every fault runs to its recovery, even if another one fails.
             join_all(round.iter().map(|fault| self.run_fault(fleet, fault)))
@@ -69,9 +73,28 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
-    /// Kills and wipes two servers for good, and returns their names.
-    pub fn destroy_servers(&self) -> Result<Vec<&'a str>> {
+    fn list_active_indexes(&self) -> Vec<usize> {
+        let endpoints = &self.workload.deployment.endpoints;
+        (0..endpoints.len()).filter(|&index| self.workload.is_active(&endpoints[index].name)).collect()
+    }
+
+    /// Fails unless every server's status says that all replicas are in place.
+    async fn ensure_fully_replicated(&self) -> Result<()> {
+        for server in self.workload.list_active_endpoints().iter().filter(|peer| peer.kind == PeerKind::Server) {
+            let status = server.client.get_status().await?;
+            let problems = &status.extra["problems"];
+            let mut codes = problems.as_array().into_iter().flatten().filter_map(|problem| problem["code"].as_str());
+            let is_replicated = status.ready && !codes.any(|code| REPLICATION_PROBLEMS.contains(&code));
+            ensure!(is_replicated, "replicas are not restored: {} reports {problems}", server.name);
+        }
+        Ok(())
+    }
+
+    /// Waits for repair, then kills and wipes any two servers for good, and returns their names.
+    pub async fn destroy_servers(&mut self) -> Result<Vec<&'a str>> {
         let Some(fleet) = &self.workload.deployment.fleet else { return Ok(Vec::new()) };
+        retry_until_ok(REPAIR_TIMEOUT, || self.ensure_fully_replicated()).await?;
+        self.planner.redraw_state_loss_servers(self.list_active_indexes());
         let victims = self.planner.state_loss_servers.iter().map(|&index| &fleet.peers[index]);
         victims.map(|peer| peer.wipe_disk().map(|()| peer.spec.name.as_str())).collect()
     }

@@ -72,7 +72,7 @@ async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) ->
 
     // The record is checked even if the fleet did not recover, since its violations often show why.
     let audit_result = match injection_result {
-        Ok(()) => audit::run_audit(&workload, &injector, options.max_lost_peers).await,
+        Ok(()) => audit::run_audit(&workload, &mut injector, options.max_lost_peers).await,
         Err(error) => Err(error),
     };
     let report = workload.recorder.check_record(Requirements { needs_audit: true })?;

@@ -81,7 +81,8 @@ impl Planner {
     /// Call only when every chunk has all of its replicas.
     pub fn redraw_state_loss_servers(&mut self, candidates: Vec<usize>) {
         let servers = candidates.into_iter().filter(|&index| self.peer_kinds[index] == PeerKind::Server);
-        self.state_loss_servers = servers.sample(&mut self.rng, MAX_STATE_LOSSES);
+        // The times of these calls depend on the drive, so they must not advance the plan's generator.
+        self.state_loss_servers = servers.sample(&mut self.rng.clone(), MAX_STATE_LOSSES);
     }
 
     /// Draws faults on distinct peers among `candidates`. A restart of all peers is a round by itself.

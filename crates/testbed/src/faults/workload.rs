@@ -310,6 +310,9 @@ impl Workload {
         loop {
             if let Ok(mut events) = endpoint.client.watch_events(&self.recorder.run_name).await {
                 while let Some(Ok(version)) = events.next().await {
+                    if version.kind == "directory" {
+                        continue;
+                    }
                     let (now, reply) = (Timestamp::now(), Reply::Versions(vec![version]));
                     let call = Call {
                         start: now,

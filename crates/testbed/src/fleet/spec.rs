@@ -40,6 +40,8 @@ pub struct PeerSpec {
     pub api: Option<String>,
     /// Bytes a second to all other peers together.
     pub upload_limit: Option<u64>,
+    /// Bytes of evictable chunks.
+    pub cache_quota: Option<u64>,
 }
 
 /// One `[[site]]` table.
@@ -93,7 +95,18 @@ impl FleetSpec {
             let listen = format!("127.{b}.{c}.{d}:{port}");
             let site = sites[index % site_count].name.clone();
             let api = Some(listen.clone());
-            PeerSpec { name, member, site, host: None, kind, listen, advertise: None, api, upload_limit: None }
+            PeerSpec {
+                name,
+                member,
+                site,
+                host: None,
+                kind,
+                listen,
+                advertise: None,
+                api,
+                upload_limit: None,
+                cache_quota: None,
+            }
         });
         Self { name: "testbed".to_owned(), chunk_size: None, extra: toml::Table::new(), peers: peers.collect(), sites }
     }

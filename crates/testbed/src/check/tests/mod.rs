@@ -34,6 +34,12 @@ fn the_writer_and_duplicates_do_not_count_as_replicas() {
 }
 
 #[test]
+fn a_retry_may_pass_through_a_replica() {
+    let reply = Reply::Versions(vec![build_version(2, 2)]);
+    RecordBuilder::new().add_call("s1", Request::Write(build_append(2)), reply).assert_violations(&[]);
+}
+
+#[test]
 fn a_lost_version_is_detected() {
     let mut record = RecordBuilder::new();
     record.add_audit_history(1).add_read("auditor", ReadMode::Version(1), build_file(1, &[1]));

@@ -1,0 +1,90 @@
+//! Directories, listings and moves.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt};
+use meshdrive_testbed::Consistency;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_directory_is_created_listed_and_removed_only_when_empty() -> Result<()> {
+    let (_fleet, client, _) = launch_small_fleet().await?;
+    client.create_directory("top/empty").await?;
+    let file = client.create("top/file", "abc").await?;
+    let mut entries = client.list_directory("top").await?.items;
+    entries.sort_by(|left, right| left.name.cmp(&right.name));
+    let names: Vec<_> = entries.iter().map(|entry| (entry.name.as_str(), entry.kind.as_str())).collect();
+    assert_eq!(names, [("empty", "directory"), ("file", "file")]);
+    assert_eq!((entries[1].size, entries[1].version, entries[1].etag.as_ref()), (Some(3), Some(1), Some(&file.etag)));
+
+    client.remove_directory("top/empty").await?;
+    assert_problem(client.remove_directory("top").await, 409, "path_conflict");
+    client.delete("top/file", &file.etag).await?;
+    assert_eq!(client.list_directory("top").await?.items, []);
+    client.remove_directory("top").await?;
+    assert_problem(client.list_directory("top").await, 404, "not_found");
+
+    let recreated = client.create("top/file", "new").await?;
+    assert_eq!((recreated.version, recreated.file_id), (3, file.file_id));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_and_a_directory_cannot_share_a_path() -> Result<()> {
+    let (_fleet, first, second) = launch_small_fleet().await?;
+    first.create("directory/file", "x").await?;
+    assert_problem(second.create("directory", "x").await, 409, "path_conflict");
+    assert_problem(second.append("directory", "x").await, 409, "path_conflict");
+    assert_problem(second.create("directory/file/child", "x").await, 409, "path_conflict");
+    assert_problem(second.create_directory("directory/file").await, 409, "path_conflict");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_large_listing_is_paged_without_gaps_or_repeats() -> Result<()> {
+    let (_fleet, client, _) = launch_small_fleet().await?;
+    let names: BTreeSet<_> = (0..1100).map(|index| format!("file-{index}")).collect();
+    let creates = futures::stream::iter(&names).map(|name| client.create(&format!("large/{name}"), "").into_future());
+    creates.buffer_unordered(32).try_collect::<Vec<_>>().await?;
+    assert!(client.list_directory("large").await?.next_cursor.is_some());
+    let mut listed: Vec<_> =
+        client.list_directory("large").collect_pages().await?.into_iter().map(|entry| entry.name).collect();
+    listed.sort();
+    assert_eq!(listed, Vec::from_iter(names));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_adds_a_version_at_the_target_and_a_tombstone_at_the_source() -> Result<()> {
+    let (_fleet, writer, reader) = launch_small_fleet().await?;
+    let (source, target) = (writer.create("a/source", "moved").await?, writer.create("b/target", "replaced").await?);
+    let send_move = |from_etag, to_etag| writer.move_path("a/source", from_etag, "b/target", to_etag);
+    assert_problem(send_move(&source.etag, None).await, 428, "precondition_required");
+    assert_problem(send_move(&source.etag, Some(&source.etag)).await, 412, "stale_version");
+    assert_problem(send_move(&target.etag, Some(&target.etag)).await, 412, "stale_version");
+    for _ in 0..2 {
+        let moved = send_move(&source.etag, Some(&target.etag)).with_idempotency_key("key").await?;
+        assert_eq!((moved.path.as_str(), moved.version, &moved.file_id), ("b/target", 2, &target.file_id));
+    }
+    assert_eq!(reader.read("b/target").with_min_version(2).await?.bytes, "moved");
+    assert_eq!(assert_problem(reader.read("a/source").await, 404, "not_found").version, Some(2));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_directory_moves_with_its_files_but_not_into_itself() -> Result<()> {
+    let (_fleet, writer, reader) = launch_small_fleet().await?;
+    let original = writer.create("old/deep/file", "moved").await?;
+    let etag = writer.list_directory("").await?.items.remove(0).etag.context("a directory has an etag")?;
+    let cycle = writer.move_path("old", &etag, "old/deep/inside", None).await.unwrap_err();
+    assert!(matches!(cycle.get_code(), Some("path_conflict" | "invalid_request")), "{cycle}");
+
+    assert_eq!(writer.move_path("old", &etag, "new", None).await?.path, "new");
+    assert_eq!(read_latest(&reader, "new/deep/file").await?, "moved");
+    assert_problem(reader.read("old/deep/file").with_consistency(Consistency::Latest).await, 404, "not_found");
+    assert_ne!(reader.create("old/deep/file", "other").await?.file_id, original.file_id);
+    assert_eq!(read_latest(&writer, "new/deep/file").await?, "moved");
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! Explicit leases.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use meshdrive_testbed::retry_until_ok;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_lease_excludes_every_write_without_its_epoch() -> Result<()> {
+    let (_fleet, holder, rival) = launch_small_fleet().await?;
+    let base = holder.create("file", "a").await?;
+    let lease = holder.acquire_lease("file", LONG_TIMEOUT).await?;
+    assert_eq!(
+        (lease.lease_epoch, lease.ttl_ms, lease.version, lease.etag.as_ref()),
+        (2, 60_000, Some(1), Some(&base.etag))
+    );
+    for client in [&holder, &rival] {
+        assert_problem(client.acquire_lease("file", LONG_TIMEOUT).await, 423, "lease_held");
+        assert_problem(client.delete("file", &base.etag).await, 423, "lease_held");
+        assert_problem(client.move_path("file", &base.etag, "other", None).await, 423, "lease_held");
+        let body = assert_problem(client.append("file", "x").await, 423, "lease_held").body;
+        assert_eq!((body["member"].as_str(), body["peer"].as_str()), (Some("user-0"), Some("laptop-0")));
+        assert!(body["remaining_ms"].as_u64().is_some_and(|remaining| (1..=60_000).contains(&remaining)), "{body}");
+    }
+
+    holder.renew_lease("file", 2).await?;
+    assert_eq!(holder.append("file", "b").with_lease(2).await?.lease_epoch, 2);
+    assert_problem(holder.overwrite("file", &base.etag, "x").with_lease(2).await, 412, "stale_version");
+    assert_problem(rival.append("file", "x").await, 423, "lease_held");
+    holder.release_lease("file", 2).await?;
+    assert_problem(holder.append("file", "x").with_lease(2).await, 409, "stale_lease");
+    assert_eq!(rival.append("file", "c").await?.lease_epoch, 3);
+    assert_eq!(read_latest(&holder, "file").await?, "abc");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lease_on_a_missing_file_reserves_its_path_across_a_restart() -> Result<()> {
+    let (fleet, holder, rival) = launch_small_fleet().await?;
+    let lease = holder.acquire_lease("new/file", LONG_TIMEOUT).await?;
+    assert_eq!((lease.version.unwrap_or(0), lease.etag), (0, None));
+    assert_problem(read_latest(&rival, "new/file").await, 404, "not_found");
+    fleet.kill_all()?;
+    fleet.start_all().await?;
+    assert_problem(rival.create("new/file", "x").await, 423, "lease_held");
+    assert_eq!(holder.create("new/file", "a").with_lease(lease.lease_epoch).await?.version, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_lease_takes_precedence_over_lease_held_and_stale_version() -> Result<()> {
+    let (_fleet, holder, rival) = launch_small_fleet().await?;
+    let base = holder.create("file", "a").await?;
+    let old = holder.acquire_lease("file", Duration::from_secs(1)).await?.lease_epoch;
+    let new = retry_until_ok(LONG_TIMEOUT, || rival.acquire_lease("file", LONG_TIMEOUT)).await?.lease_epoch;
+    rival.append("file", "b").with_lease(new).await?;
+    assert_problem(holder.overwrite("file", &base.etag, "x").with_lease(old).await, 409, "stale_lease");
+    assert_problem(holder.renew_lease("file", old).await, 409, "stale_lease");
+    assert_problem(holder.release_lease("file", old).await, 409, "stale_lease");
+    assert_problem(holder.append("file", "x").await, 423, "lease_held");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_expired_lease_is_stale_even_without_a_takeover() -> Result<()> {
+    let (_fleet, holder, _) = launch_small_fleet().await?;
+    let lease = holder.acquire_lease("file", Duration::from_secs(1)).await?;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_problem(holder.append("file", "x").with_lease(lease.lease_epoch).await, 409, "stale_lease");
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! Black-box tests of real peer processes, written from the API's documentation. Each test starts its own fleet.
+
+mod api_access;
+mod api_directories;
+mod api_files;
+mod api_leases;
+mod api_reads;
+mod bad_environment;
+mod scenarios;
+mod support;
