@@ -67,10 +67,10 @@ pub struct VersionSelection {
     #[command(flatten)]
     consistency: ConsistencyArgument,
     /// Read this version from the history
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = parse_version)]
     version: Option<u64>,
     /// Wait for this version or a later one
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = parse_version)]
     min_version: Option<u64>,
 }
 
@@ -85,6 +85,11 @@ impl VersionSelection {
 pub fn parse_drive_path(text: &str) -> Result<DrivePath, PathError> {
     let relative_path = if text == "." { "" } else { text.strip_prefix("./").unwrap_or(text) };
     relative_path.trim_matches('/').parse()
+}
+
+/// Parses a version as a number, or as `ls` and `log` print it: `v7`.
+pub fn parse_version(text: &str) -> Result<u64, std::num::ParseIntError> {
+    text.strip_prefix(['v', 'V']).unwrap_or(text).parse()
 }
 
 /// Parses the variants of an API enum by their `names`, which also appear in help and completions.

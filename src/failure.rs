@@ -66,18 +66,27 @@ pub fn report_failure(error: &anyhow::Error, format: OutputFormat) -> u8 {
         OutputFormat::Json => {
             let mut problem =
                 drive_error.clone().map_or(json!({"code": "failed"}), |error| json!(ProblemDetails::from(error)));
-            problem["detail"] = json!(format!("{error:#}"));
+            problem["detail"] = json!(describe_error(error));
             problem["path"] = json!(path);
             print_diagnostic(problem.to_string());
         }
         OutputFormat::Text => {
-            print_diagnostic(format!("error: {error:#}"));
+            print_diagnostic(format!("error: {}", describe_error(error)));
             for line in drive_error.iter().flat_map(|error| suggest_next_steps(error, path)) {
                 print_diagnostic(format!("  {line}"));
             }
         }
     }
     drive_error.as_ref().map_or(EXIT_FAILED, select_exit_code)
+}
+
+/// Joins the error's causes, without the leading path if the root cause names it too.
+fn describe_error(error: &anyhow::Error) -> String {
+    let cause = error.root_cause().to_string();
+    match error.downcast_ref::<DrivePath>() {
+        Some(path) if cause.contains(&format!("{:?}", path.as_str())) => cause,
+        _ => format!("{error:#}"),
+    }
 }
 
 fn select_exit_code(error: &DriveError) -> u8 {

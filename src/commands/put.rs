@@ -10,7 +10,7 @@ use meshdrive_client::retry_write;
 use meshdrive_drive::{Drive, DrivePath, MAX_FILE_SET_PARTS, VersionInfo, WriteMode};
 use walkdir::WalkDir;
 
-use crate::arguments::{STANDARD_STREAM, parse_drive_path};
+use crate::arguments::{STANDARD_STREAM, parse_drive_path, parse_version};
 use crate::failure::create_usage_error;
 use crate::session::Session;
 use crate::terminal::format_size;
@@ -35,7 +35,7 @@ pub struct PutArguments {
     #[arg(long)]
     atomic: bool,
     /// Replace this version, instead of the one that the local file was fetched as
-    #[arg(long, value_name = "VERSION", conflicts_with_all = ["force", "recursive"])]
+    #[arg(long, value_name = "VERSION", value_parser = parse_version, conflicts_with_all = ["force", "recursive"])]
     base: Option<u64>,
     /// Replace the newest version, even if someone else saved it; it stays in the history
     #[arg(long, short)]

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
 use meshdrive_drive::{Drive, DriveError, DrivePath, FileKind, VersionInfo, WriteMode};
 
-use crate::arguments::parse_drive_path;
+use crate::arguments::{parse_drive_path, parse_version};
 use crate::base_versions::BaseVersionStore;
 use crate::failure::create_usage_error;
 use crate::session::Session;
@@ -26,7 +26,7 @@ pub struct RemoveArguments {
     #[arg(long, short, short_alias = 'R')]
     recursive: bool,
     /// Delete the file only if this is still its newest version
-    #[arg(long, value_name = "VERSION", conflicts_with = "recursive")]
+    #[arg(long, value_name = "VERSION", value_parser = parse_version, conflicts_with = "recursive")]
     base: Option<u64>,
     #[command(flatten)]
     batch: BatchOptions,
@@ -38,6 +38,7 @@ pub struct RestoreArguments {
     #[arg(value_parser = parse_drive_path)]
     path: DrivePath,
     /// The version to restore, from `meshdrive log` [default for a deleted file: its last content]
+    #[arg(value_parser = parse_version)]
     version: Option<u64>,
 }
 

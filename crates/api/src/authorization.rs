@@ -6,10 +6,14 @@ use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use meshdrive_drive::DriveError;
 
 use crate::web::{LinkSigner, create_download_link, render_page};
 use crate::wire::ApiResult;
+
+/// The URL path of WebDAV. Only there is the token also accepted as a Basic password, which a browser would remember.
+pub const WEBDAV_PREFIX: &str = "/dav";
 
 #[derive(Clone, Copy)]
 struct Credentials {
@@ -32,9 +36,17 @@ async fn authorize_request(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let has_token = get_bearer_token(request.headers()).map(hash_token) == Some(credentials.token_hash);
+    let has_token = get_credentials(request.headers(), "bearer").map(hash_token) == Some(credentials.token_hash);
     let is_authorized =
         has_token || request.method() == Method::GET && credentials.link_signer.is_valid_link(request.uri());
+    let is_webdav = request.uri().path().starts_with(WEBDAV_PREFIX);
+    let is_authorized =
+        is_authorized || is_webdav && hash_basic_password(request.headers()) == Some(credentials.token_hash);
+    if !is_authorized && is_webdav {
+        let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"meshdrive\"")];
+        let detail = "the password is the content of the data directory's api-token file, with any user name\n";
+        return Ok((StatusCode::UNAUTHORIZED, challenge, detail).into_response());
+    }
     if !is_authorized && is_page_navigation(&request) {
         // A browser shows the body of this refusal, which asks for the token.
         let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
@@ -54,9 +66,15 @@ fn hash_token(token: &str) -> blake3::Hash {
     blake3::hash(token.trim().as_bytes())
 }
 
-fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+fn hash_basic_password(headers: &HeaderMap) -> Option<blake3::Hash> {
+    let user_and_password =
+        String::from_utf8(BASE64_STANDARD.decode(get_credentials(headers, "basic")?.trim()).ok()?).ok()?;
+    Some(hash_token(user_and_password.split_once(':')?.1))
+}
+
+fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.trim().split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token)
+    scheme.eq_ignore_ascii_case(expected_scheme).then_some(token)
 }
 
 fn is_page_navigation(request: &Request) -> bool {

@@ -19,8 +19,10 @@ use std::sync::Arc;
 
 use meshdrive_drive::{Administration, Drive};
 
+pub use authorization::WEBDAV_PREFIX;
+pub use extract::Upload;
 pub use openapi::generate_openapi;
-pub use routes::create_router;
+pub use routes::{create_router, respond_with_content};
 pub use server::{ApiServer, serve_tcp};
 pub use socket::SocketPath;
 

@@ -31,7 +31,7 @@ impl Drive for HttpDrive {
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
         let info = self.get_info(path, options).await?;
         if info.kind == FileKind::Directory {
-            return Err(DriveError::PathConflict(format!("/{path} is a directory")));
+            return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
         let is_offline = options.consistency == Consistency::Offline;
         Ok(Arc::new(HttpFileReader { peer: self.clone(), info, is_offline }))

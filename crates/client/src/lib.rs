@@ -18,9 +18,11 @@ mod administration;
 mod call;
 mod drive;
 mod endpoint;
+mod lease;
 mod reader;
 mod request_body;
 mod retry;
 
 pub use endpoint::HttpDrive;
+pub use lease::Lease;
 pub use retry::retry_write;

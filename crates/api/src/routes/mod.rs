@@ -14,6 +14,7 @@ use meshdrive_drive::DriveError;
 use utoipa_axum::router::UtoipaMethodRouter;
 use utoipa_axum::routes;
 
+pub use self::reads::respond_with_content;
 use crate::Backend;
 use crate::wire::ProblemDetails;
 

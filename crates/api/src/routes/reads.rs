@@ -1,11 +1,15 @@
 //! Reading a file's content, metadata and history.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, IntoResponseParts, Response};
-use meshdrive_drive::{DriveError, DrivePath, DriveResult, HistoryPage, PageRequest, ReadOptions, VersionInfo};
+use meshdrive_drive::{
+    DriveError, DrivePath, DriveResult, FileReader, HistoryPage, PageRequest, ReadOptions, VersionInfo,
+};
 
 use crate::Backend;
 use crate::byte_range::{RangeSelection, select_range};
@@ -40,8 +44,17 @@ pub async fn read_file(
     request_headers: HeaderMap,
 ) -> ApiResult<Response> {
     let reader = backend.drive.open_file(&path, options).await?;
+    Ok(respond_with_content(&*reader, &request_headers, options.timeout).await?)
+}
+
+/// Answers a `GET` with the content of `reader`, or with the part that the `Range` in `request_headers` selects.
+pub async fn respond_with_content(
+    reader: &dyn FileReader,
+    request_headers: &HeaderMap,
+    timeout: Duration,
+) -> DriveResult<Response> {
     let info = reader.get_info();
-    let (status, content_range, range) = match evaluate_conditions(&request_headers, info)? {
+    let (status, content_range, range) = match evaluate_conditions(request_headers, info)? {
         RangeSelection::Whole => (StatusCode::OK, None, 0..info.size),
         RangeSelection::Partial(range) => {
             let content_range = format!("bytes {}-{}/{}", range.start, range.end - 1, info.size);
@@ -54,7 +67,7 @@ pub async fn read_file(
         }
     };
     let headers = create_content_headers(info, range.end - range.start);
-    let content = reader.read_range(range, options.timeout).await?;
+    let content = reader.read_range(range, timeout).await?;
     Ok((status, headers, content_range, Body::from_stream(content)).into_response())
 }
 

@@ -107,7 +107,7 @@ fn parse_etag(text: &str) -> Option<String> {
 }
 
 /// Parses the header `name`, which may occur at most once. `expected` describes a valid value.
-pub(crate) fn parse_header<'a, T>(
+pub fn parse_header<'a, T>(
     headers: &'a HeaderMap,
     name: &HeaderName,
     expected: &str,

@@ -50,7 +50,7 @@ impl ProblemDetails {
     }
 
     /// Describes an `invalid_request` for which HTTP has a more specific `status` than 400.
-    pub(crate) fn from_status(status: StatusCode, detail: String) -> Self {
+    pub fn from_status(status: StatusCode, detail: String) -> Self {
         Self::new(status, "invalid_request", detail)
     }
 }
@@ -135,7 +135,7 @@ impl IntoResponse for ProblemDetails {
 }
 
 /// A [`DriveError`] that a handler or an extractor returns.
-pub struct ApiError(DriveError);
+pub struct ApiError(pub DriveError);
 
 pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
