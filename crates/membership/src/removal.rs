@@ -101,7 +101,7 @@ impl Membership {
         Ok(Removal::default().merge(&removal))
     }
 
-    /// Signs that the servers of `request` are lost. A false statement can lose data, so it refuses reachable ones.
+    /// Signs that the servers of `request` are lost. It refuses a reachable acceptor, whose votes would be ignored.
     async fn declare_lost(&self, request: &RemovalRequest, timeout: Duration) -> DriveResult<()> {
         let roster = self.roster.get_roster();
         let removal = self.resolve_removal(&roster, request)?;
@@ -111,8 +111,10 @@ impl Membership {
         }
         self.roster.validate_change(&RosterChange::BeginRemoval(removal)).map_err(convert_roster_error)?;
         let start_time = self.environment.get_time();
+        let is_live_acceptor =
+            |server| self.liveness.is_live(server) && !list_served_shards(&roster, server).is_empty();
         while let Some(server) =
-            roster.iterate_servers().find(|server| servers.contains(&server.id) && self.liveness.is_live(server.id))
+            roster.iterate_servers().find(|server| servers.contains(&server.id) && is_live_acceptor(server.id))
         {
             if self.environment.get_time() - start_time >= timeout {
                 return Err(DriveError::InvalidRequest(format!(

@@ -76,6 +76,14 @@ fn server_is_removed_only_after_its_replicas_are_copied() {
 }
 
 #[test]
+fn reachable_server_without_shards_cannot_delay_its_removal_as_lost() {
+    let drive = Drive::start(6);
+    (0..8).for_each(|id| drive.get_membership(id).set_replica_census(Arc::new(FixedCensus(AtomicU64::new(1)))));
+    assert_eq!(drive.remove_members(ADMIN, &[2], false), Err(DriveError::OutcomeUnknown));
+    assert_eq!(drive.remove_members(ADMIN, &[2], true), Ok(2));
+}
+
+#[test]
 fn lost_statement_unblocks_a_cold_start_and_is_refused_for_a_reachable_server() {
     let mut drive = Drive::start(5);
     assert!(drive.remove_members(ADMIN, &[6], true).unwrap_err().to_string().contains("is reachable"));

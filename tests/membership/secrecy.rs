@@ -1,0 +1,132 @@
+//! A removed member with all its keys and every peer's stored data decrypts the earlier versions and nothing else.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::{fs, io};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
+use meshdrive_content::{ObjectSource, Tree, list_chunks, read_range};
+use meshdrive_core::content::TreeRoot;
+use meshdrive_core::encryption::{SecretKey, TAG_LENGTH};
+use meshdrive_provision::DataDirectory;
+use meshdrive_testbed::client::Body;
+use meshdrive_testbed::{Fleet, Peer};
+use walkdir::WalkDir;
+
+use crate::stored_data::StoredData;
+use crate::support::{BINARY, TIMEOUT, create_spec, run_meshdrive};
+
+const CHUNK_SIZE: usize = 64 << 10;
+/// Exceeds the socket's buffers, so the writer has encrypted chunks once the client has sent this much.
+const UPLOAD_PART_SIZE: usize = 2 << 20;
+const EARLIER_NAMES: [&str; 5] = ["appended", "patched", "overwritten", "moved", "restored"];
+/// Part of every name and content that is first saved after the removal.
+const LATER_MARKER: &str = "confidential-after-removal";
+
+/// Returns three and a half chunks that differ between files.
+fn create_content(name: &str) -> Vec<u8> {
+    name.bytes().cycle().take(CHUNK_SIZE * 7 / 2).collect()
+}
+
+/// Saves each of [`EARLIER_NAMES`], removes `user-0` during an upload, and returns the number of later file versions.
+async fn save_around_removal(admin: &Peer, writer: &Peer) -> Result<usize> {
+    let (client, mut etags) = (&writer.client, Vec::new());
+    for name in EARLIER_NAMES {
+        etags.push(client.create(name, create_content(name)).with_timeout(TIMEOUT).await?.etag);
+    }
+    let (mut sender, receiver) = futures::channel::mpsc::channel::<io::Result<Bytes>>(0);
+    let upload =
+        tokio::spawn(client.create(LATER_MARKER, Body::wrap_stream(receiver)).with_timeout(TIMEOUT).into_future());
+    let part = Bytes::from_iter(LATER_MARKER.bytes().cycle().take(UPLOAD_PART_SIZE));
+    for _ in 0..3 {
+        sender.send(Ok(part.clone())).await?;
+    }
+
+    admin.client.remove_member("user-0").with_timeout(TIMEOUT).await?;
+
+    sender.send(Ok(part)).await?;
+    drop(sender);
+    assert_eq!(upload.await??.key_version, 2);
+    let saves = [
+        client.append("appended", LATER_MARKER),
+        client.append("appended", LATER_MARKER),
+        client.patch("patched", &etags[1], CHUNK_SIZE as u64, LATER_MARKER),
+        client.overwrite("overwritten", &etags[2], [create_content("overwritten"), LATER_MARKER.into()].concat()),
+        client.move_path("moved", &etags[3], &format!("{LATER_MARKER}-directory/{LATER_MARKER}"), None),
+        client.overwrite("restored", &etags[4], LATER_MARKER),
+    ];
+    let version_count = saves.len() + ["upload", "restore"].len();
+    for save in saves {
+        assert_eq!(save.with_timeout(TIMEOUT).await?.key_version, 2);
+    }
+    run_meshdrive(&writer.data_directory, "restore restored 1").await?;
+    Ok(version_count)
+}
+
+/// What the removed member's keys open.
+#[derive(Default)]
+struct DecryptedData {
+    files: BTreeSet<(String, Vec<u8>)>,
+    chunk_keys: Vec<SecretKey>,
+    /// The objects of each file version whose manifest no key opens.
+    sealed_versions: Vec<BTreeSet<TreeRoot>>,
+}
+
+async fn read_tree(tree: Tree, stored: &Arc<StoredData>) -> Result<Vec<u8>> {
+    let size = tree.size;
+    Ok(read_range(tree, 0..size, stored.clone()).try_collect::<Vec<_>>().await?.concat())
+}
+
+async fn decrypt_entries(stored: &Arc<StoredData>, removed: &DataDirectory) -> Result<DecryptedData> {
+    let (drive_keys, mut decrypted) = (stored.unwrap_drive_keys(removed)?, DecryptedData::default());
+    for (file_key, entry) in stored.list_entries(removed) {
+        let Some(manifest) = drive_keys.iter().find_map(|key| entry.manifest.open(key, (file_key, entry.version)).ok())
+        else {
+            decrypted
+                .sealed_versions
+                .extend(Some(stored.list_objects(&entry).await?).filter(|objects| !objects.is_empty()));
+            continue;
+        };
+        let mut bytes = Vec::new();
+        if let Some((content, key)) = entry.content.zip(manifest.content_key) {
+            let tree = Tree { root: content.root, key, size: manifest.size };
+            decrypted
+                .chunk_keys
+                .extend(list_chunks(&tree, 0..tree.size, &**stored).await?.into_iter().map(|(_, chunk)| chunk.key));
+            bytes = read_tree(tree, stored).await?;
+        }
+        decrypted.files.insert((manifest.name, bytes));
+    }
+    Ok(decrypted)
+}
+
+#[tokio::test]
+async fn removed_member_decrypts_only_the_versions_saved_before_its_removal() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(6, 2).with_chunk_size(CHUNK_SIZE as u32)).await?;
+    let later_version_count = save_around_removal(&fleet.peers[0], &fleet.peers[7]).await?;
+    fleet.kill_all()?;
+
+    for file in WalkDir::new(&fleet.directory).into_iter().flatten().filter(|entry| entry.file_type().is_file()) {
+        let has_plaintext =
+            fs::read(file.path())?.windows(LATER_MARKER.len()).any(|window| window == LATER_MARKER.as_bytes());
+        assert!(!has_plaintext, "{} holds plaintext", file.path().display());
+    }
+    let stored = Arc::new(StoredData::open(&fleet.peers)?);
+    let decrypted = decrypt_entries(&stored, &DataDirectory::open(&fleet.peers[6].data_directory)?).await?;
+    let expected = BTreeSet::from(EARLIER_NAMES.map(|name| (name.to_owned(), create_content(name))));
+    assert!(
+        decrypted.files == expected,
+        "decrypted {:?}",
+        Vec::from_iter(decrypted.files.iter().map(|(name, bytes)| (name, bytes.len())))
+    );
+    assert_eq!(decrypted.sealed_versions.len(), later_version_count);
+    for &root in decrypted.sealed_versions.iter().flatten().filter(|object| object.height == 0) {
+        let size = (stored.get_object(root).await?.len() - TAG_LENGTH) as u64;
+        for key in decrypted.chunk_keys.iter().cloned() {
+            assert!(read_tree(Tree { root, key, size }, &stored).await.is_err(), "an old key opens chunk {}", root.id);
+        }
+    }
+    Ok(())
+}
