@@ -185,6 +185,8 @@ pub struct Round<'a, T> {
     begin_call: Box<dyn Fn(usize) -> Call<'a, T> + Send + Sync + 'a>,
     /// The acceptors that are not asked.
     excluded: Vec<PeerId>,
+    /// The acceptors that are asked only when the request is sent again.
+    deferred: Vec<PeerId>,
     calls: FuturesUnordered<Call<'a, T>>,
     tally: Tally<T>,
     rejections: BTreeMap<usize, Rejection>,
@@ -200,12 +202,16 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             answers: group.acceptors.iter().map(|_| None).collect(),
             highest_incarnations: vec![Incarnation::default(); group.acceptors.len()],
         };
-        let (excluded, calls, rejections) = Default::default();
-        Self { environment, group, begin_call: Box::new(begin_call), excluded, calls, tally, rejections }
+        let (excluded, deferred, calls, rejections) = Default::default();
+        Self { environment, group, begin_call: Box::new(begin_call), excluded, deferred, calls, tally, rejections }
     }
 
     pub fn exclude_acceptors(self, excluded: Vec<PeerId>) -> Self {
         Self { excluded, ..self }
+    }
+
+    pub fn defer_acceptors(self, deferred: Vec<PeerId>) -> Self {
+        Self { deferred, ..self }
     }
 
     /// Returns the first quorum of answers.
@@ -265,9 +271,10 @@ impl<'a, T: Send + 'a> Round<'a, T> {
     }
 
     fn send_requests(&mut self, is_preferred: impl Fn(&T) -> bool) {
+        let deferred = std::mem::take(&mut self.deferred);
         for (index, acceptor) in self.group.acceptors.iter().enumerate() {
             let is_answered = self.tally.answers[index].as_ref().is_some_and(|answer| is_preferred(&answer.value));
-            if !is_answered && !self.excluded.contains(acceptor) {
+            if !is_answered && !self.excluded.contains(acceptor) && !deferred.contains(acceptor) {
                 self.calls.push((self.begin_call)(index));
             }
         }

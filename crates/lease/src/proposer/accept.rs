@@ -14,6 +14,10 @@ use crate::Consensus;
 use crate::messages::{Accept, Decided, Proposal, Rejection, Vote};
 use crate::quorum::{Answer, Round};
 
+/// With commits to this many logs in progress, a peer favours throughput: it asks only for the votes that it needs, and
+/// a voter that fails between the two phases costs one resend interval.
+const BUSY_LOG_COUNT: usize = 8;
+
 /// A record that this peer has certified.
 pub struct Decision {
     pub head: Arc<CertifiedRecord>,
@@ -43,7 +47,8 @@ impl Consensus {
         let (ballot, group) = (prepared.turn.ballot, &prepared.turn.group);
         let record_hash = proposal.record.compute_hash();
         let request_vote = |acceptor| self.request_vote(&prepared, &proposal, record_hash, acceptor);
-        let mut round = Round::new(&self.environment, group, request_vote);
+        let mut round =
+            Round::new(&self.environment, group, request_vote).defer_acceptors(self.list_spare_acceptors(&prepared));
         let answers = round.collect_quorum(retry.get_remaining_time()).await?;
         let votes = answers.into_iter().map(|Answer { acceptor, incarnations, value, .. }| SignedVote {
             acceptor,
@@ -66,6 +71,17 @@ impl Consensus {
         drop(round);
         prepared.turn.is_certified = true;
         Ok(Decision { head, replicas })
+    }
+
+    /// Returns the acceptors that a busy peer does not ask for votes at first. Those that have just promised are alive.
+    fn list_spare_acceptors(&self, prepared: &Prepared) -> Vec<PeerId> {
+        if self.commit_locks.count_busy_logs() < BUSY_LOG_COUNT {
+            return Vec::new();
+        }
+        let has_promised = |peer: &PeerId| prepared.view.answers.iter().any(|answer| answer.acceptor == *peer);
+        let others = prepared.turn.group.acceptors.iter().copied().filter(|peer| !has_promised(peer));
+        // This peer's own vote is not one of the replicas that a save needs.
+        others.skip(has_promised(&self.environment.peer_id).into()).collect()
     }
 
     async fn request_vote(

@@ -21,6 +21,10 @@ pub struct LogLock<'a> {
 }
 
 impl LogLocks {
+    pub fn count_busy_logs(&self) -> usize {
+        self.0.lock().len()
+    }
+
     pub fn get_lock(&self, log: LogId) -> LogLock<'_> {
         let mut locks = self.0.lock();
         let (mutex, user_count) = locks.entry(log).or_default();
