@@ -12,7 +12,7 @@ use quinn::{ConnectionError, RecvStream, SendStream};
 use scopeguard::ScopeGuard;
 use tokio::time::{Instant, timeout};
 
-use crate::link::{INITIAL_STREAM_LIMIT, Link};
+use crate::link::{INITIAL_STREAM_LIMIT, Link, Probing};
 use crate::network::Network;
 use crate::outbound::{Message, Reply, reset_on_drop};
 use crate::payload::Payload;
@@ -199,7 +199,7 @@ impl Network {
             tokio::select! {
                 biased;
                 result = reader => result,
-                () = reply.link.wait_until_stalled(BULK_STALL_TOLERANCE) => {
+                () = reply.link.wait_until_stalled(BULK_STALL_TOLERANCE, Probing::Continuously) => {
                     Err(Failure::from_route_error("the next hop stalled during its reply"))
                 }
             }

@@ -3,11 +3,14 @@
 //! QUIC runs in the remote process, so its acknowledgements stop when that process is killed, paused or cut off. A
 //! link is *stalled* once a request and then a probe have both gone unacknowledged, until the next acknowledgement.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use event_listener::Event;
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::PublicKey;
 use quinn::Connection;
@@ -42,6 +45,16 @@ pub(crate) const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
 pub(crate) const INITIAL_STREAM_LIMIT: u32 = 100;
 /// More streams than the three outbound budgets admit.
 const MAX_STREAM_LIMIT: u32 = (4 * OUTBOUND_BUDGET_BYTES / MIN_MESSAGE_COST) as u32;
+
+/// For how long a request checks that its link responds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Probing {
+    /// For the link to the destination. No other route replaces a destination that fails later, and a long poll would
+    /// cause many probes.
+    UntilAcknowledged,
+    /// For the link to a relay, which may fail before the reply passes.
+    Continuously,
+}
 
 /// The state that a link shares with its congestion controller.
 #[derive(Default)]
@@ -125,24 +138,30 @@ impl Link {
     }
 
     /// Completes when `is_stalled(tolerance)` holds. The caller has a request in progress on this link.
-    pub(crate) async fn wait_until_stalled(&self, tolerance: Duration) {
-        let request_start = Instant::now();
+    pub(crate) async fn wait_until_stalled(&self, tolerance: Duration, probing: Probing) {
         let mut stalled_since = self.stalled_since.subscribe();
+        let mut probe_requests = pin!(self.request_probes(tolerance, probing).fuse());
         loop {
-            let stall_start = *stalled_since.borrow_and_update();
-            let ack_count = self.controller.acks.get_count();
-            // A request whose handler takes long causes ever fewer probes.
-            let check_time = Instant::now() + self.get_ack_timeout().max(request_start.elapsed() / 4);
+            let deadline = stalled_since.borrow_and_update().map(|start| start + tolerance);
             tokio::select! {
                 biased;
                 _ = stalled_since.changed() => {}
-                () = sleep_until(stall_start.map_or(check_time, |start| start + tolerance)) => {
-                    if stall_start.is_some() {
-                        return;
-                    } else if self.controller.acks.get_count() == ack_count {
-                        self.probe_requested.notify_one();
-                    }
-                }
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => return,
+                () = &mut probe_requests => {}
+            }
+        }
+    }
+
+    /// Requests a probe after each interval without an acknowledgement. The intervals grow with the request's age.
+    async fn request_probes(&self, min_interval: Duration, probing: Probing) {
+        let request_start = Instant::now();
+        loop {
+            let ack_count = self.controller.acks.get_count();
+            sleep(self.get_ack_timeout().max(min_interval).max(request_start.elapsed() / 3)).await;
+            if self.controller.acks.get_count() == ack_count {
+                self.probe_requested.notify_one();
+            } else if probing == Probing::UntilAcknowledged {
+                return;
             }
         }
     }

@@ -11,7 +11,7 @@ use scopeguard::ScopeGuard;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
-use crate::link::Link;
+use crate::link::{Link, Probing};
 use crate::network::Network;
 use crate::payload::Payload;
 use crate::routing::{Route, RouteChoice, RouteSearch};
@@ -58,10 +58,12 @@ impl Network {
         loop {
             let live_route = active_routes.iter().find(|route| !route.link.is_stalled(route.stall_tolerance));
             let finished_attempt = if let Some(route) = live_route {
+                let is_last_hop = route.next_hop == message.envelope.destination;
+                let probing = if is_last_hop { Probing::UntilAcknowledged } else { Probing::Continuously };
                 tokio::select! {
                     biased;
                     attempt = attempts.next() => attempt,
-                    () = route.link.wait_until_stalled(route.stall_tolerance) => None,
+                    () = route.link.wait_until_stalled(route.stall_tolerance, probing) => None,
                 }
             } else {
                 match (search.choose_route()?, link_change.take()) {
