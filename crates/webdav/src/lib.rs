@@ -1,0 +1,73 @@
+//! WebDAV (RFC 4918, classes 1 and 2) as a thin layer over [`Drive`]. docs/webdav.md describes its behaviour.
+//!
+//! A write takes its base version from `opened_versions` and its lease from `locks`, so the drive refuses a stale
+//! WebDAV save as it refuses any other.
+
+mod conditions;
+mod if_header;
+mod lease;
+mod locks;
+mod methods;
+mod opened_versions;
+mod path_table;
+mod properties;
+mod request;
+mod xml;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::any;
+use meshdrive_api::WEBDAV_PREFIX;
+use meshdrive_core::environment::Database;
+use meshdrive_drive::Drive;
+
+use crate::locks::LockTable;
+use crate::opened_versions::OpenedVersions;
+use crate::path_table::PathTable;
+use crate::properties::DEAD_PROPERTIES;
+use crate::request::{DavResult, parse_request};
+
+const ALLOWED_METHODS: &str = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK";
+
+struct WebDav {
+    drive: Arc<dyn Drive>,
+    locks: Arc<LockTable>,
+    opened_versions: OpenedVersions,
+    dead_properties: PathTable,
+}
+
+/// Builds the routes under `/dav`. They check no token: [`meshdrive_api::ApiServer`] adds that for TCP.
+///
+/// `database` keeps the versions that clients have opened, and the properties that they have set.
+pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>) -> Router {
+    let service = WebDav {
+        locks: Arc::new(LockTable::new(drive.clone())),
+        opened_versions: OpenedVersions::new(database.clone()),
+        dead_properties: PathTable::new(database, DEAD_PROPERTIES),
+        drive,
+    };
+    let add_route = |router: Router<_>, suffix| router.route(&format!("{WEBDAV_PREFIX}{suffix}"), any(handle_request));
+    ["", "/", "/{*path}"].into_iter().fold(Router::new(), add_route).with_state(Arc::new(service))
+}
+
+async fn handle_request(State(service): State<Arc<WebDav>>, request: Request) -> DavResult<Response> {
+    let (request, body) = parse_request(request).await?;
+    match request.method.as_str() {
+        "OPTIONS" => Ok([("allow", ALLOWED_METHODS), ("dav", "1, 2"), ("ms-author-via", "DAV")].into_response()),
+        "GET" | "HEAD" => service.read_file(&request).await,
+        "PUT" => service.write_file(&request, body).await,
+        "MKCOL" => service.create_directory(&request, body).await,
+        "DELETE" => service.delete_resource(&request).await,
+        "COPY" => service.copy_resource(&request).await,
+        "MOVE" => service.move_resource(&request).await,
+        "PROPFIND" => service.find_properties(&request, body).await,
+        "PROPPATCH" => service.patch_properties(&request, body).await,
+        "LOCK" => service.lock_resource(&request, body).await,
+        "UNLOCK" => service.unlock_resource(&request).await,
+        _ => Ok((StatusCode::METHOD_NOT_ALLOWED, [("allow", ALLOWED_METHODS)]).into_response()),
+    }
+}

@@ -1,0 +1,8 @@
+//! WebDAV on a running drive, checked through the HTTP API of a peer at another site.
+#![cfg(test)]
+
+mod conformance;
+mod drive;
+mod locks;
+mod resources;
+mod saves;

@@ -1,0 +1,56 @@
+//! Authentication, listings, properties and directory trees.
+
+use meshdrive_testbed::{Client, Consistency};
+
+use crate::drive::TestDrive;
+
+#[tokio::test]
+async fn request_without_the_token_or_from_another_origin_is_refused() {
+    let drive = TestDrive::start_fleet().await;
+    let client = Client::from_address(drive.get_address(), None).unwrap();
+    // The second value encodes "user:wrong".
+    for authorization in ["", "Basic dXNlcjp3cm9uZw==", "Basic !"] {
+        let call = client.build_call::<()>("PROPFIND".parse().unwrap(), "/dav/");
+        let response = call.with_header("authorization", authorization).send_raw().await.unwrap();
+        assert_eq!(response.status(), 401);
+        assert_eq!(response.headers()["www-authenticate"], "Basic realm=\"meshdrive\"");
+    }
+    drive.create_client("browser").expect_status(403, "PUT a", &[("origin", "http://localhost:1")], "").await;
+}
+
+#[tokio::test]
+async fn spelling_and_extreme_modification_times_survive() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    client.expect_status(201, "PUT %3Ca%3E%26", &[], "content").await;
+    client.expect_status(201, "MOVE %3Ca%3E%26", &[("destination", "/dav/%3CA%3E%26")], "").await;
+    for date in ["Sun, 20 Jul 1969 20:17:40 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"] {
+        let update = format!(
+            "<propertyupdate xmlns='DAV:' xmlns:Z='urn:schemas-microsoft-com:'><set><prop>\
+             <Z:Win32LastModifiedTime>{date}</Z:Win32LastModifiedTime></prop></set></propertyupdate>"
+        );
+        client.expect_status(207, "PROPPATCH %3Ca%3E%26", &[], &update).await;
+        let listing = client.expect_status(207, "PROPFIND ", &[("depth", "1")], "").await.text;
+        assert!(listing.contains("<D:href>/dav/%3CA%3E%26</D:href>") && listing.contains(date), "{listing}");
+        assert_eq!(client.expect_status(206, "GET %3Ca%3E%26", &[("range", "bytes=3-")], "").await.text, "tent");
+    }
+    assert_eq!(drive.read_latest("<A>&").await, Some((4, "content".into())));
+}
+
+#[tokio::test]
+async fn trees_are_copied_moved_and_deleted_but_never_onto_themselves() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    drive.append_as_colleague("a/b/file", "content").await;
+    for (request_line, destination) in
+        [("COPY a", "/dav/A/b/c"), ("MOVE a/b", "/dav/a"), ("COPY a", "/dav/A"), ("DELETE ", "/")]
+    {
+        client.expect_status(403, request_line, &[("destination", destination)], "").await;
+    }
+    client.expect_status(201, "COPY a/", &[("destination", "/dav/copy/")], "").await;
+    client.expect_status(201, "MOVE copy/", &[("destination", "/dav/moved/")], "").await;
+    client.expect_status(204, "DELETE a/", &[], "").await;
+    let listing = drive.get_colleague().list_directory("").with_consistency(Consistency::Latest).collect_pages().await;
+    assert_eq!(Vec::from_iter(listing.unwrap().into_iter().map(|entry| entry.name)), ["moved"]);
+    assert_eq!(drive.read_latest("moved/b/file").await, Some((1, "content".into())));
+}
