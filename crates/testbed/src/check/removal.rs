@@ -41,9 +41,16 @@ fn check_file(removal: &Removal<'_>, path: &str, file: &FileLog<'_>, violations:
             }
             continue;
         }
-        let mut calls = version.observations.iter().map(|seen| seen.call).chain(write.map(|log| log.attempts[0]));
-        if let Some(call) = calls.find(|call| removal.peers.contains(&call.peer)) {
-            add_violation("was read or written by the removed member", call);
+        let is_removed = |call: &&Call| removal.peers.contains(&call.peer);
+        if let Some(call) = version.observations.iter().map(|seen| seen.call).find(is_removed) {
+            add_violation("was shown by a removed peer", call);
+        }
+        // A write that a removed peer began may still be saved by a retry through a remaining peer.
+        let attempts = write.into_iter().flat_map(|log| log.attempts.iter().copied());
+        let attempts: Vec<_> =
+            attempts.filter(|call| call.reply.is_success() || call.reply.is_indeterminate()).collect();
+        if !attempts.is_empty() && attempts.iter().all(is_removed) {
+            add_violation("was written by a removed peer", attempts[0]);
         }
     }
 }

@@ -102,12 +102,11 @@ impl<'a> Injector<'a> {
     async fn run_fault(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {
         sleep(fault.delay).await;
         let target = &fleet.peers[fault.target];
+        let active_peers = self.list_active_indexes().into_iter().map(|index| &fleet.peers[index]);
         let affected: Vec<_> = match fault.kind {
-            FaultKind::RestartAll => {
-                fleet.peers.iter().filter(|peer| self.workload.is_active(&peer.spec.name)).collect()
-            }
+            FaultKind::RestartAll => active_peers.collect(),
             FaultKind::RemoveMembers | FaultKind::Drain => Vec::new(),
-            kind if kind.needs_wan() => fleet.peers.iter().filter(|peer| peer.spec.site == target.spec.site).collect(),
+            kind if kind.needs_wan() => active_peers.filter(|peer| peer.spec.site == target.spec.site).collect(),
             _ => vec![target],
         };
         let peers: Vec<_> = affected.iter().map(|peer| peer.spec.name.clone()).collect();

@@ -282,6 +282,18 @@ fn a_removed_member_that_sees_a_new_version_is_detected() {
 }
 
 #[test]
+fn a_removed_peers_write_may_be_saved_only_by_a_retry_elsewhere() {
+    let saved = Reply::Versions(vec![Version { key_version: 2, ..build_version(3, 3) }]);
+    for (retry_reply, expected) in [(saved.clone(), &[][..]), (build_problem(503, "unavailable"), &[Rule::Revocation])]
+    {
+        let mut record = RecordBuilder::new();
+        record.add_removal().add_call("reader", Request::Write(build_append(3)), Reply::Interrupted(String::new()));
+        record.add_write(build_append(3), retry_reply).add_call("other", Request::ReceiveEvent, saved.clone());
+        record.assert_violations(expected);
+    }
+}
+
+#[test]
 fn too_few_successes_or_an_unwritable_file_fail_the_run() {
     let mut record = RecordBuilder::new();
     for id in 3..6 {
