@@ -132,6 +132,16 @@ impl World {
         self.lock().get_machine(peer).disk.image.clone()
     }
 
+    /// Returns whether a value that `peer` would still have after [`World::cut_power`] satisfies `predicate`.
+    pub fn has_durable_value(&self, peer: PeerId, predicate: impl Fn(&[u8]) -> bool) -> bool {
+        let mut state = self.lock();
+        let Disk { image, undo_log, .. } = &mut state.get_machine(peer).disk;
+        let redo_log: Vec<_> = undo_log.iter().rev().map(|(_, inverse)| image.apply_batch(inverse.clone())).collect();
+        let is_found = image.tables.values().flat_map(BTreeMap::values).any(|value| predicate(value));
+        redo_log.into_iter().rev().for_each(|batch| drop(image.apply_batch(batch)));
+        is_found
+    }
+
     /// Stops `peer` and replaces its database with `image`.
     pub fn restore_disk(&self, peer: PeerId, image: DiskImage) {
         self.stop_peer(peer);

@@ -1,0 +1,153 @@
+//! An omniscient model of the drive, built from votes, against which every result is checked.
+//!
+//! It shares no logic with the protocol crates: it counts quorums, settles intents and orders versions itself.
+
+mod ballots;
+mod reads;
+mod requests;
+mod versions;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::task::AtomicWaker;
+use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::record::LogId;
+use meshdrive_simenv::World;
+use parking_lot::{Mutex, MutexGuard};
+
+pub use self::ballots::{Promise, Responder};
+pub use self::requests::Preconditions;
+
+/// A property that every schedule must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// Invariant 1: a slot decides at most one record, and no later ballot proposes another.
+    OneRecordPerSlot,
+    /// Invariant 6: a quorum of promises shows each slot that was decided before the Prepare or at a lower ballot.
+    PromisesShowDecisions,
+    /// Invariant 1: whatever is stored as a head, reported as saved or shown to a reader is decided.
+    OnlyDecidedRecordsAreUsed,
+    /// Invariant 2: a write that was reported as refused is never decided.
+    RefusalIsFinal,
+    /// Invariant 2: no log decides a request ID twice.
+    RequestAppliesOnce,
+    /// Invariant 3 and P2: versions rise by 1, and each builds on the base that its client named.
+    LinearHistory,
+    /// Invariant 3 and P2: epochs never fall, a stale lease writes nothing, and a lease lasts its lifetime.
+    LeasesFence,
+    /// Invariant 4: after a removal returns, no record under an older key becomes decided.
+    NoDecisionUnderOldKey,
+    /// Invariant 5: a write that begins after a removal returned never leaves its peer under an older key.
+    NoProposalUnderOldKey,
+    /// P5: a removed peer has no later key, and a removed or demoted member writes nothing under one.
+    RevocationHolds,
+    /// P1: 3 peers besides the writer have synced a saved record and its key grants, and have given receipts.
+    SavesAreReplicated,
+    /// P3: a version is shown only if the peer can decrypt it and its content is available.
+    ShownVersionsAreReadable,
+    /// P4: reads on one peer never go backward, and `latest` reads are linearizable.
+    ReadsAreMonotonic,
+    /// All parts of a move or file set take effect, and are exposed, together.
+    TransactionsAreAtomic,
+    /// No directory is its own ancestor or has two names.
+    DirectoriesFormTree,
+    /// After healing, operations succeed, all peers converge, and a path leads to every file.
+    Recovery,
+    /// A seed gives the same run each time.
+    Determinism,
+    /// Stopping a peer frees its services.
+    NoLeak,
+}
+
+/// A broken rule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The rule.
+    pub rule: Rule,
+    /// The records, peers and values involved.
+    pub detail: String,
+}
+
+impl Violation {
+    /// Describes a violation of `rule`.
+    pub fn new(rule: Rule, detail: impl Into<String>) -> Self {
+        Self { rule, detail: detail.into() }
+    }
+}
+
+/// Counts of events by name.
+pub type Statistics = BTreeMap<&'static str, u64>;
+
+pub type CheckResult = Result<(), Violation>;
+
+/// Returns a violation of `$rule` with a formatted detail unless `$condition` holds.
+macro_rules! ensure {
+    ($condition:expr, $rule:ident, $($detail:tt)+) => {
+        let is_met: bool = $condition;
+        if !is_met {
+            return Err($crate::Violation::new($crate::Rule::$rule, format!($($detail)+)));
+        }
+    };
+}
+pub(crate) use ensure;
+
+pub struct Model {
+    world: World,
+    peers: Vec<PeerId>,
+    logs: BTreeMap<LogId, ballots::Log>,
+    files: BTreeMap<FileKey, versions::File>,
+    requests: requests::Requests,
+    floors: reads::Floors,
+    statistics: Statistics,
+}
+
+impl Model {
+    fn count_event(&mut self, name: &'static str) {
+        *self.statistics.entry(name).or_default() += 1;
+    }
+}
+
+pub struct Checker {
+    model: Mutex<Model>,
+    violation: Mutex<Option<Violation>>,
+    violation_waker: AtomicWaker,
+}
+
+impl Checker {
+    pub fn new(world: World, peers: Vec<PeerId>) -> Arc<Self> {
+        let (logs, files, requests, floors, statistics) = Default::default();
+        let model = Mutex::new(Model { world, peers, logs, files, requests, floors, statistics });
+        Arc::new(Self { model, violation: Mutex::default(), violation_waker: AtomicWaker::new() })
+    }
+
+    pub fn lock_model(&self) -> MutexGuard<'_, Model> {
+        self.model.lock()
+    }
+
+    /// Runs `update`, and ends the schedule if it fails.
+    pub fn check(&self, update: impl FnOnce(&mut Model) -> CheckResult) {
+        if let Err(violation) = update(&mut self.model.lock()) {
+            tracing::error!(?violation);
+            self.violation.lock().get_or_insert(violation);
+            self.violation_waker.wake();
+        }
+    }
+
+    pub async fn wait_for_violation(&self) {
+        std::future::poll_fn(|context| {
+            self.violation_waker.register(context.waker());
+            if self.violation.lock().is_some() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    pub fn add_count(&self, name: &'static str, count: u64) {
+        *self.model.lock().statistics.entry(name).or_default() += count;
+    }
+
+    pub fn take_results(&self) -> (Option<Violation>, Statistics) {
+        (self.violation.lock().take(), std::mem::take(&mut self.model.lock().statistics))
+    }
+}

@@ -1,0 +1,158 @@
+//! Checks what reads, listings and events show.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, PeerId, Version};
+use meshdrive_drive::Consistency;
+use meshdrive_gossip::ListedEntry;
+
+use super::versions::iterate_other_parts;
+use super::{CheckResult, Model, Rule, Violation, ensure};
+use crate::cluster::Services;
+
+/// The lowest version of each file that a read may show, and the rule that requires it.
+type LowerBounds = BTreeMap<FileKey, (Version, Rule)>;
+
+/// The bounds of each peer across its restarts, and within each of its runs.
+pub type Floors = BTreeMap<(PeerId, Option<BootId>), LowerBounds>;
+
+/// What was true when a read began.
+pub struct ReadStart {
+    time: Duration,
+    lower_bounds: LowerBounds,
+}
+
+fn raise_bounds(bounds: &mut LowerBounds, file_key: FileKey, entry: &Entry) {
+    let parts =
+        iterate_other_parts(entry).map(|(file_key, version)| (file_key, (version, Rule::TransactionsAreAtomic)));
+    for (file_key, new_bound) in parts.chain([(file_key, (entry.version, Rule::ReadsAreMonotonic))]) {
+        bounds.entry(file_key).and_modify(|bound| *bound = new_bound.max(*bound)).or_insert(new_bound);
+    }
+}
+
+impl ReadStart {
+    fn check_version(&self, services: &Services, file_key: FileKey, version: Version) -> CheckResult {
+        match self.lower_bounds.get(&file_key) {
+            Some(&(bound, rule)) if version < bound => {
+                let peer = services.environment.peer_id;
+                Err(Violation::new(rule, format!("peer {peer} shows version {version} of {file_key:?}, below {bound}")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Model {
+    pub fn begin_read(&self, environment: &Environment, consistency: Consistency) -> ReadStart {
+        let get_floors = |boot_id| self.floors.get(&(environment.peer_id, boot_id)).cloned().unwrap_or_default();
+        let get_newest = |&file_key| (file_key, (self.get_entries(file_key).len() as Version, Rule::ReadsAreMonotonic));
+        let lower_bounds = match consistency {
+            Consistency::Latest => self.files.keys().map(get_newest).collect(),
+            Consistency::Local => get_floors(None),
+            Consistency::Offline => get_floors(Some(environment.boot_id)),
+        };
+        ReadStart { time: self.world.get_time(), lower_bounds }
+    }
+
+    /// Records that a client of the peer has seen or saved `entry`.
+    pub fn raise_floors(&mut self, environment: &Environment, file_key: FileKey, entry: &Entry) {
+        for boot_id in [None, Some(environment.boot_id)] {
+            raise_bounds(self.floors.entry((environment.peer_id, boot_id)).or_default(), file_key, entry);
+        }
+    }
+
+    pub fn check_decided_entry(&self, file_key: FileKey, entry: &Entry) -> CheckResult {
+        let is_decided = self.get_entry(file_key, entry.version) == Some(entry);
+        ensure!(
+            is_decided,
+            OnlyDecidedRecordsAreUsed,
+            "an undecided version {} of {file_key:?} is shown",
+            entry.version
+        );
+        Ok(())
+    }
+
+    /// Checks a version that has passed the gate since `start_time`.
+    fn check_exposure(
+        &mut self,
+        services: &Services,
+        start_time: Duration,
+        file_key: FileKey,
+        entry: &Entry,
+    ) -> CheckResult {
+        let (peer, version) = (services.environment.peer_id, entry.version);
+        self.check_decided_entry(file_key, entry)?;
+        let is_readable = services.namespace.open_version(file_key, entry.clone()).is_ok()
+            && entry.content.iter().all(|content| services.content.is_confirmed_since(content.root, start_time));
+        ensure!(
+            is_readable,
+            ShownVersionsAreReadable,
+            "peer {peer} shows but cannot read version {version} of {file_key:?}"
+        );
+        self.raise_floors(&services.environment, file_key, entry);
+        self.count_event("shown versions");
+        Ok(())
+    }
+
+    pub fn check_read(
+        &mut self,
+        services: &Services,
+        start: &ReadStart,
+        file_key: FileKey,
+        entry: Option<&Entry>,
+    ) -> CheckResult {
+        entry.map_or(Ok(()), |entry| self.check_exposure(services, start.time, file_key, entry))?;
+        start.check_version(services, file_key, entry.map_or(0, |entry| entry.version))
+    }
+
+    /// Checks the event of `entry`, which follows that of `previous_version` in the same stream.
+    pub fn check_event(
+        &mut self,
+        services: &Services,
+        previous_version: Option<Version>,
+        file_key: FileKey,
+        entry: &Entry,
+    ) -> CheckResult {
+        // A stream may begin while the gate is already checking its first versions.
+        self.check_exposure(services, Duration::ZERO, file_key, entry)?;
+        let (version, previous) = (entry.version, previous_version.unwrap_or(entry.version - 1));
+        let may_have_been_blocked = |skipped: &Entry| {
+            skipped.transaction.is_some()
+                || skipped.content.iter().any(|content| services.content.was_denied(content.root))
+        };
+        let mut skipped_entries = (previous + 1..version).filter_map(|version| self.get_entry(file_key, version));
+        let is_next = previous < version && skipped_entries.all(may_have_been_blocked);
+        ensure!(
+            is_next,
+            ReadsAreMonotonic,
+            "the event of version {version} of {file_key:?} follows that of {previous}"
+        );
+        Ok(())
+    }
+
+    /// Checks a complete `listing`. It must show the parts of a transaction together.
+    pub fn check_listing(
+        &mut self,
+        services: &Services,
+        mut start: ReadStart,
+        directory: DirectoryId,
+        listing: &[ListedEntry],
+    ) -> CheckResult {
+        for listed in listing.iter().filter(|listed| listed.is_available) {
+            self.check_exposure(services, start.time, listed.file_key, &listed.entry)?;
+            raise_bounds(&mut start.lower_bounds, listed.file_key, &listed.entry);
+        }
+        for &file_key in self.files.keys().filter(|file_key| file_key.directory == directory) {
+            let last_tombstone = self.get_entries(file_key).iter().rfind(|entry| entry.kind == EntryKind::Tombstone);
+            match listing.iter().find(|listed| listed.file_key == file_key) {
+                Some(listed) if listed.is_available => start.check_version(services, file_key, listed.entry.version)?,
+                Some(_) => {}
+                None => start.check_version(services, file_key, last_tombstone.map_or(0, |entry| entry.version))?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Checks the results of writes and removals against what is decided.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use memchr::memmem::Finder;
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Version};
+use meshdrive_core::record::{LogId, Record, RecordKind};
+use meshdrive_drive::VersionInfo;
+
+use super::{CheckResult, Model, Rule, Violation, ensure};
+
+/// What a client requires of the version before its write.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Preconditions {
+    pub base_version: Option<Version>,
+    pub must_be_absent: bool,
+    pub lease_epoch: Option<LeaseEpoch>,
+}
+
+struct Request {
+    preconditions: Preconditions,
+    start_time: Duration,
+    min_key_version: KeyVersion,
+    is_applied: bool,
+    is_refused: bool,
+}
+
+#[derive(Default)]
+pub struct Requests {
+    requests: BTreeMap<RequestId, Request>,
+    /// The highest key version that a removal has returned.
+    min_key_version: KeyVersion,
+    /// For each peer that lost write permission, the key version that its removal or demotion returned.
+    revocations: BTreeMap<PeerId, KeyVersion>,
+    disk_loss_times: BTreeMap<PeerId, Duration>,
+}
+
+impl Model {
+    pub fn begin_request(&mut self, request_id: RequestId, preconditions: Preconditions) {
+        let (start_time, min_key_version) = (self.world.get_time(), self.requests.min_key_version);
+        let request = Request { preconditions, start_time, min_key_version, is_applied: false, is_refused: false };
+        self.requests.requests.insert(request_id, request);
+    }
+
+    pub fn mark_refused(&mut self, request_id: RequestId) -> CheckResult {
+        self.update_request(request_id, |request| request.is_refused = true)
+    }
+
+    pub(super) fn mark_applied(&mut self, request_id: RequestId) -> CheckResult {
+        self.update_request(request_id, |request| request.is_applied = true)
+    }
+
+    fn update_request(&mut self, request_id: RequestId, update: impl FnOnce(&mut Request)) -> CheckResult {
+        let Some(request) = self.requests.requests.get_mut(&request_id) else { return Ok(()) };
+        update(request);
+        ensure!(!(request.is_applied && request.is_refused), RefusalIsFinal, "{request_id:?} is refused and decided");
+        Ok(())
+    }
+
+    /// Checks `entry`, which is about to become the next version of `file_key`.
+    pub(super) fn check_preconditions(&self, file_key: FileKey, entry: &Entry) -> CheckResult {
+        let Entry { version, lease_epoch, request_id, .. } = *entry;
+        let (key_version, min_key_version) = (entry.manifest.key_version, self.requests.min_key_version);
+        ensure!(
+            key_version >= min_key_version,
+            NoDecisionUnderOldKey,
+            "{request_id:?} takes effect under key {key_version}"
+        );
+        let Some(Request { preconditions, .. }) = self.requests.requests.get(&request_id) else { return Ok(()) };
+        let exists = self.get_entries(file_key).last().is_some_and(|base| base.kind != EntryKind::Tombstone);
+        let has_base = preconditions.base_version.is_none_or(|base| base + 1 == version)
+            && !(preconditions.must_be_absent && exists);
+        ensure!(has_base, LinearHistory, "{request_id:?} with {preconditions:?} becomes version {version}");
+        let has_lease = preconditions.lease_epoch.is_none_or(|epoch| epoch == lease_epoch);
+        ensure!(has_lease, LeasesFence, "{request_id:?} with {preconditions:?} is decided in epoch {lease_epoch}");
+        Ok(())
+    }
+
+    /// Returns the decided version that a successful write described as `info`.
+    pub fn find_saved_entry(&self, info: &VersionInfo) -> Result<(FileKey, Entry), Violation> {
+        let file_key = self.files.keys().copied().find(|file_key| file_key.to_string() == info.file_id);
+        let saved = file_key.and_then(|file_key| Some((file_key, self.get_entry(file_key, info.version)?.clone())));
+        saved.ok_or_else(|| {
+            Violation::new(Rule::OnlyDecidedRecordsAreUsed, format!("{info:?} is saved but not decided"))
+        })
+    }
+
+    pub fn add_disk_loss(&mut self, peer: PeerId) {
+        self.requests.disk_loss_times.insert(peer, self.world.get_time());
+    }
+
+    /// Searches the synced bytes of every disk for `entry` or a later version, and for the record that has its grants.
+    /// A disk that was lost since the request began counts as having had them.
+    pub fn check_replication(
+        &self,
+        writer: PeerId,
+        request_id: RequestId,
+        file_key: FileKey,
+        entry: &Entry,
+    ) -> CheckResult {
+        let later_entries = &self.get_entries(file_key)[entry.version as usize - 1..];
+        let salts: Vec<Finder> = later_entries.iter().map(|entry| Finder::new(&entry.manifest.salt)).collect();
+        // A roster record names the key version that it replaces.
+        let mut roster_records = self.logs.get(&LogId::Roster).into_iter().flat_map(|log| log.iterate_records());
+        let rotation = roster_records.rfind(|record| record.key_version < entry.manifest.key_version);
+        let rotation = rotation.map(|record| Finder::new(&record.signature.0));
+        let has_synced = |peer, patterns: &[Finder]| {
+            patterns.is_empty()
+                || self
+                    .world
+                    .has_durable_value(peer, |value| patterns.iter().any(|pattern| pattern.find(value).is_some()))
+        };
+        let start_time = self.requests.requests[&request_id].start_time;
+        let is_replica = |peer: &&PeerId| {
+            self.requests.disk_loss_times.get(peer).is_some_and(|time| *time >= start_time)
+                || has_synced(**peer, &salts) && has_synced(**peer, rotation.as_slice())
+        };
+        let count = self.peers.iter().filter(|peer| **peer != writer).filter(is_replica).take(REPLICA_COUNT).count();
+        ensure!(
+            count == REPLICA_COUNT,
+            SavesAreReplicated,
+            "{request_id:?} succeeds with {count} copies of {file_key:?}"
+        );
+        Ok(())
+    }
+
+    /// Records that a removal or demotion of `peers` has returned `key_version`.
+    pub fn add_revocation(&mut self, peers: &[PeerId], key_version: KeyVersion) {
+        self.requests.min_key_version = self.requests.min_key_version.max(key_version);
+        for &peer in peers {
+            self.requests.revocations.entry(peer).or_insert(key_version);
+        }
+        self.count_event("returned removals and demotions");
+    }
+
+    pub(super) fn check_proposed_key(&self, record: &Record) -> CheckResult {
+        for Entry { request_id, manifest, .. } in record.list_new_entries() {
+            let min_key_version = self.requests.requests.get(request_id).map_or(0, |request| request.min_key_version);
+            let key_version = manifest.key_version;
+            ensure!(
+                key_version >= min_key_version,
+                NoProposalUnderOldKey,
+                "{request_id:?} is sent under key {key_version}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_decided_key(&self, record: &Record) -> CheckResult {
+        let Record { log, slot, key_version, writer, .. } = *record;
+        let is_current = key_version >= self.requests.min_key_version;
+        ensure!(is_current, NoDecisionUnderOldKey, "slot {slot} of {log:?} is decided under key {key_version}");
+        let is_revoked = self.requests.revocations.get(&writer).is_some_and(|revoked_at| key_version >= *revoked_at);
+        ensure!(
+            !is_revoked || record.kind == RecordKind::Noop,
+            RevocationHolds,
+            "peer {writer} writes slot {slot} of {log:?}"
+        );
+        Ok(())
+    }
+}

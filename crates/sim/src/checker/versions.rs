@@ -1,0 +1,206 @@
+//! Turns decided records into versions, and checks the order of each log, transactions and the directory tree.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meshdrive_core::codec::decode;
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::{DirectoryId, FileKey, RecordHash, RequestId, Version};
+use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
+use meshdrive_roster::RosterChange;
+
+use super::{CheckResult, Model, ensure};
+use crate::faults::MAX_CLOCK_RATE;
+
+#[derive(Default)]
+pub struct File {
+    /// The versions that have taken effect, from version 1.
+    entries: Vec<Entry>,
+    request_ids: BTreeSet<RequestId>,
+    /// No acceptor's clock can show the current lease as expired before this virtual time.
+    earliest_lease_expiry: Duration,
+}
+
+pub(super) fn iterate_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
+    entry.transaction.iter().flat_map(|transaction| transaction.other_parts.clone())
+}
+
+fn describe_record(record: &Record) -> String {
+    let Record { log, slot, lease_epoch, key_version, request_id, writer, .. } = record;
+    let action = match &record.kind {
+        RecordKind::Write { .. } => {
+            let entries = record.list_new_entries().into_iter();
+            format!(
+                "Write {:?}",
+                entries
+                    .map(|entry| (entry.version, entry.kind, entry.directory_id, &entry.transaction))
+                    .collect::<Vec<_>>()
+            )
+        }
+        RecordKind::Intent(intent) => {
+            format!("Intent {} if {:?} slot {}", intent.entry.version, intent.primary, intent.primary_slot)
+        }
+        RecordKind::Control(body) if *log == LogId::Roster => format!("{:?}", decode::<RosterChange>(body)),
+        RecordKind::Control(_) => "Cutover".to_owned(),
+        kind => format!("{kind:?}"),
+    };
+    format!(
+        "{log:?} slot {slot} epoch {lease_epoch} key {key_version} request {request_id:?} by {writer}: {action:.400}"
+    )
+}
+
+impl Model {
+    /// Returns every version of `file_key` that has taken effect.
+    pub fn get_entries(&self, file_key: FileKey) -> &[Entry] {
+        self.files.get(&file_key).map_or(&[], |file| &file.entries)
+    }
+
+    pub fn get_entry(&self, file_key: FileKey, version: Version) -> Option<&Entry> {
+        self.get_entries(file_key).get(version.checked_sub(1)? as usize)
+    }
+
+    /// Returns the key of each path that has a decided record.
+    pub fn list_file_keys(&self) -> Vec<FileKey> {
+        self.files.keys().copied().filter(|file_key| *file_key != FileKey::DIRECTORY_MOVES).collect()
+    }
+
+    /// Handles the first quorum of votes for `record`, before it becomes the head of its log.
+    pub(super) fn apply_decision(&mut self, record: &SignedRecord) -> CheckResult {
+        let Record { log, slot, .. } = **record;
+        tracing::info!("decided {}", describe_record(record));
+        let previous = self.get_record(log, slot - 1).cloned();
+        // The roster's first record is founded, not decided.
+        let is_first = slot == 1 + u64::from(log == LogId::Roster);
+        let previous_hash: Option<RecordHash> = previous.as_ref().map(|previous| previous.compute_hash());
+        let is_chained = is_first || previous_hash == Some(record.previous_hash);
+        ensure!(is_chained, LinearHistory, "slot {slot} of {log:?} does not follow the decided record before it");
+        self.count_event(match log {
+            LogId::File(_) => "decided file records",
+            LogId::Control(_) => "decided cutover records",
+            LogId::Roster => "decided roster records",
+        });
+        let LogId::File(file_key) = log else { return Ok(()) };
+        self.check_decided_key(record)?;
+        self.check_lease(file_key, record, previous.as_deref())?;
+        if let Some(intent) = previous.as_ref().and_then(|previous| previous.get_intent()) {
+            let is_settled = self.get_record(LogId::File(intent.primary), intent.primary_slot).is_some();
+            ensure!(is_settled, TransactionsAreAtomic, "slot {slot} of {log:?} follows an intent of unknown outcome");
+        }
+        if let RecordKind::Write { batched } = &record.kind {
+            batched.iter().chain(&record.entry).try_for_each(|entry| self.add_entry(file_key, entry))?;
+            self.commit_intents(file_key, record)?;
+            return self.find_directory_parents().map(drop);
+        }
+        let is_unchanged = record.entry.as_ref() == self.get_entries(file_key).last();
+        ensure!(is_unchanged, LinearHistory, "slot {slot} of {log:?} changes the version without a write");
+        // An intent's request counts when its entry takes effect.
+        if record.get_intent().is_some() { Ok(()) } else { self.add_request_id(file_key, record.request_id) }
+    }
+
+    fn check_lease(&mut self, file_key: FileKey, record: &Record, previous: Option<&Record>) -> CheckResult {
+        let (now, previous_epoch) = (self.world.get_time(), previous.map_or(0, |previous| previous.lease_epoch));
+        let (Record { slot, lease_epoch, .. }, file) = (record, self.files.entry(file_key).or_default());
+        ensure!(*lease_epoch >= previous_epoch, LeasesFence, "the epoch falls in slot {slot} of {file_key:?}");
+        let is_early = *lease_epoch > previous_epoch && now < file.earliest_lease_expiry;
+        ensure!(
+            !is_early,
+            LeasesFence,
+            "slot {slot} of {file_key:?} supersedes epoch {previous_epoch} before its expiry"
+        );
+        match record.lease {
+            None => file.earliest_lease_expiry = Duration::ZERO,
+            Some(lease) if record.kind == RecordKind::Acquire => {
+                ensure!(*lease_epoch > previous_epoch, LeasesFence, "{file_key:?} grants epoch {lease_epoch} twice");
+                file.earliest_lease_expiry = now + Duration::from_millis(lease.ttl_ms.into()).div_f64(MAX_CLOCK_RATE);
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn add_request_id(&mut self, file_key: FileKey, request_id: RequestId) -> CheckResult {
+        let is_new = self.files.entry(file_key).or_default().request_ids.insert(request_id);
+        ensure!(is_new, RequestAppliesOnce, "{file_key:?} decides request {request_id:?} twice");
+        self.mark_applied(request_id)
+    }
+
+    fn add_entry(&mut self, file_key: FileKey, entry: &Entry) -> CheckResult {
+        let (version, expected) = (entry.version, self.get_entries(file_key).len() as u64 + 1);
+        ensure!(version == expected, LinearHistory, "{file_key:?} gets version {version} instead of {expected}");
+        if let Some(content) = &entry.content {
+            let holders = content.holders.iter().map(|holder| holder.peer).filter(|peer| *peer != entry.author);
+            let count = holders.collect::<BTreeSet<_>>().len();
+            ensure!(
+                count >= REPLICA_COUNT,
+                SavesAreReplicated,
+                "version {version} of {file_key:?} has {count} receipts"
+            );
+        }
+        self.add_request_id(file_key, entry.request_id)?;
+        self.check_preconditions(file_key, entry)?;
+        self.files.entry(file_key).or_default().entries.push(entry.clone());
+        Ok(())
+    }
+
+    /// Gives effect to the intents that `primary` commits.
+    fn commit_intents(&mut self, primary_key: FileKey, primary: &Record) -> CheckResult {
+        let Some(transaction) = primary.entry.as_ref().and_then(|entry| entry.transaction.as_ref()) else {
+            return Ok(());
+        };
+        let is_part = |entry: &Entry| entry.transaction.as_ref().is_some_and(|other| other.id == transaction.id);
+        let find_part = |head: &SignedRecord| {
+            let intent = head
+                .get_intent()
+                .filter(|intent| (intent.primary, intent.primary_slot) == (primary_key, primary.slot))?;
+            head.get_file_key().zip(is_part(&intent.entry).then(|| intent.entry.clone()))
+        };
+        let parts: Vec<_> = self.logs.values().filter_map(|log| find_part(log.get_head()?)).collect();
+        parts.iter().try_for_each(|(file_key, entry)| self.add_entry(*file_key, entry))?;
+        for &(file_key, version) in &transaction.other_parts {
+            let has_effect = self.get_entry(file_key, version).is_some_and(is_part);
+            ensure!(
+                has_effect,
+                TransactionsAreAtomic,
+                "{:?} commits without version {version} of {file_key:?}",
+                transaction.id
+            );
+        }
+        let moves_directory = parts.iter().any(|(file_key, _)| *file_key == FileKey::DIRECTORY_MOVES);
+        self.count_event(if moves_directory { "committed directory moves" } else { "committed file moves and sets" });
+        Ok(())
+    }
+
+    fn iterate_newest_entries(&self) -> impl Iterator<Item = (FileKey, &Entry)> {
+        self.files.iter().filter_map(|(file_key, file)| Some((*file_key, file.entries.last()?)))
+    }
+
+    /// Returns the parent of each existing directory, unless they do not form a forest.
+    fn find_directory_parents(&self) -> Result<BTreeMap<DirectoryId, DirectoryId>, super::Violation> {
+        let mut parents = BTreeMap::new();
+        for (file_key, entry) in self.iterate_newest_entries() {
+            if let Some(directory) = entry.directory_id.filter(|_| entry.kind == EntryKind::Directory) {
+                let is_new = parents.insert(directory, file_key.directory).is_none();
+                ensure!(is_new, DirectoriesFormTree, "directory {directory:?} has two names");
+            }
+        }
+        for directory in parents.keys() {
+            let mut ancestors = std::iter::successors(Some(directory), |child| parents.get(child));
+            ensure!(
+                ancestors.nth(parents.len() + 1).is_none(),
+                DirectoriesFormTree,
+                "{directory:?} is in or below a cycle"
+            );
+        }
+        Ok(parents)
+    }
+
+    /// Returns a file or directory whose parent does not exist.
+    pub fn find_orphan(&self) -> Option<FileKey> {
+        let parents = self.find_directory_parents().ok()?;
+        let existing = self.iterate_newest_entries().filter(|(_, entry)| entry.kind != EntryKind::Tombstone);
+        existing
+            .map(|(file_key, _)| file_key)
+            .find(|file_key| file_key.directory != DirectoryId::ROOT && !parents.contains_key(&file_key.directory))
+    }
+}

@@ -1,0 +1,177 @@
+//! Assembles the shipped services on each simulated peer.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::{PeerId, PublicKey, Signature};
+use meshdrive_core::roster::Roster;
+use meshdrive_core::signing::{Identity, Signer};
+use meshdrive_gossip::{Catalog, ServerLiveness};
+use meshdrive_heads::HeadStore;
+use meshdrive_lease::Consensus;
+use meshdrive_membership::Membership;
+use meshdrive_namespace::Namespace;
+use meshdrive_roster::testing::derive_grant_seed;
+use meshdrive_roster::{Genesis, RosterStore};
+use meshdrive_simenv::{FakeSigner, World};
+use parking_lot::Mutex;
+
+use crate::checker::Checker;
+use crate::content::ContentModel;
+use crate::observer::observe_transport;
+use crate::plan::Plan;
+
+/// The services of one run of one peer.
+pub struct Services {
+    pub environment: Environment,
+    pub roster: Arc<RosterStore>,
+    pub consensus: Arc<Consensus>,
+    pub catalog: Arc<Catalog>,
+    pub membership: Arc<Membership>,
+    pub namespace: Arc<Namespace>,
+    pub content: Arc<ContentModel>,
+}
+
+/// Also verifies real signatures, which tickets have.
+struct MixedSigner(FakeSigner);
+
+impl Signer for MixedSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.0.get_public_key()
+    }
+
+    fn sign(&self, digest: &[u8; 32]) -> Signature {
+        self.0.sign(digest)
+    }
+
+    fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
+        static VERIFIER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed(SecretKey::generate()));
+        self.0.verify(public_key, digest, signature) || VERIFIER.verify(public_key, digest, signature)
+    }
+}
+
+struct State {
+    /// The roster in the data directory of each peer that may be started. It survives the loss of the database.
+    provisioned_peers: BTreeMap<PeerId, Arc<Genesis>>,
+    running_peers: BTreeMap<PeerId, Arc<Services>>,
+    newest_roster: Arc<Roster>,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub plan: Plan,
+    pub checker: Arc<Checker>,
+    state: Mutex<State>,
+}
+
+impl Cluster {
+    pub fn start(world: World) -> Arc<Self> {
+        let plan = Plan::draw(&world);
+        tracing::info!(?plan);
+        let (peers, genesis) = (plan.topology.list_peers(), plan.topology.get_genesis());
+        for (index, &first) in peers.iter().enumerate() {
+            for &second in &peers[..index] {
+                let is_local = plan.topology.get_site(first) == plan.topology.get_site(second);
+                let latency = if is_local { Duration::from_micros(300) } else { plan.latency };
+                world.set_latency(first, second, latency.mul_f64(world.draw_range(0.5..1.5)));
+            }
+        }
+        let (provisioned_peers, running_peers) = Default::default();
+        let state = Mutex::new(State { provisioned_peers, running_peers, newest_roster: genesis.get_roster().into() });
+        let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world, plan, state });
+        (0..plan.topology.get_joining_peer().0)
+            .for_each(|index| cluster.provision_peer(PeerId(index), genesis.clone()));
+        cluster
+    }
+
+    pub fn provision_peer(&self, peer: PeerId, genesis: Arc<Genesis>) {
+        self.state.lock().provisioned_peers.insert(peer, genesis);
+        self.start_peer(peer);
+    }
+
+    /// Stops `peer` and prevents its restart.
+    pub fn decommission_peer(&self, peer: PeerId) {
+        self.state.lock().provisioned_peers.remove(&peer);
+        self.stop_peer(peer, World::stop_peer);
+    }
+
+    pub fn is_provisioned(&self, peer: PeerId) -> bool {
+        self.state.lock().provisioned_peers.contains_key(&peer)
+    }
+
+    /// Starts `peer` if it is provisioned and not running.
+    pub fn start_peer(&self, peer: PeerId) {
+        let genesis = self.state.lock().provisioned_peers.get(&peer).cloned();
+        let Some(genesis) = genesis.filter(|_| !self.world.is_running(peer)) else { return };
+        tracing::info!(%peer, "start");
+        let environment = self.world.start_peer(peer);
+        let environment = Environment { signer: Arc::new(MixedSigner(FakeSigner::new(peer))), ..environment };
+        let roster = RosterStore::start(environment.clone(), &genesis, derive_grant_seed(peer))
+            .expect("every crash leaves a valid roster");
+        let heads = HeadStore::start(environment.clone(), roster.clone());
+        let observed_environment = observe_transport(&environment, &roster, &self.checker);
+        let consensus = Consensus::start(observed_environment, roster.clone(), heads.clone());
+        let checker = self.checker.clone();
+        heads.add_observer(Box::new(move |head| checker.check(|model| model.check_stored_head(peer, head))));
+        let liveness = ServerLiveness::start(environment.clone(), roster.clone());
+        let content = ContentModel::new(self.world.clone(), environment.clone(), roster.clone(), self.plan);
+        let (store, gate_content) = (heads.clone(), content.clone());
+        let catalog = Catalog::start(
+            environment.clone(),
+            roster.clone(),
+            store,
+            consensus.clone(),
+            liveness.clone(),
+            gate_content,
+        );
+        let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness);
+        let copier = content.clone();
+        let namespace =
+            Namespace::start(environment.clone(), roster.clone(), heads, consensus.clone(), catalog.clone(), copier);
+        let services = Services { environment, roster, consensus, catalog, membership, namespace, content };
+        self.state.lock().running_peers.insert(peer, Arc::new(services));
+    }
+
+    /// Ends the process of `peer` with `end_process`, which decides what its disk keeps.
+    pub fn stop_peer(&self, peer: PeerId, end_process: impl FnOnce(&World, PeerId)) {
+        self.find_newest_roster();
+        end_process(&self.world, peer);
+        let services = self.state.lock().running_peers.remove(&peer);
+        drop(services);
+    }
+
+    pub fn get_services(&self, peer: PeerId) -> Option<Arc<Services>> {
+        self.state.lock().running_peers.get(&peer).cloned()
+    }
+
+    /// Returns the newest roster that any peer has had.
+    pub fn find_newest_roster(&self) -> Arc<Roster> {
+        let State { running_peers, newest_roster, .. } = &mut *self.state.lock();
+        for roster in running_peers.values().map(|services| services.roster.get_roster()) {
+            if roster.version > newest_roster.version {
+                *newest_roster = roster;
+            }
+        }
+        newest_roster.clone()
+    }
+
+    /// Runs `operation` as a task of `peer`. Returns `None` if the peer is down or crashes meanwhile.
+    pub async fn run_on_peer<F>(&self, peer: PeerId, operation: impl FnOnce(Arc<Services>) -> F) -> Option<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.world.spawn_on(peer, operation(self.get_services(peer)?)).await.ok()
+    }
+
+    /// Sleeps for `pace_count` times the plan's pace on average.
+    pub async fn sleep_paces(&self, pace_count: f64) {
+        self.world.sleep(self.plan.pace.mul_f64(self.world.draw_range(0.0..2.0 * pace_count))).await;
+    }
+
+    pub fn is_workload_running(&self) -> bool {
+        self.world.get_time() < self.plan.workload_deadline
+    }
+}

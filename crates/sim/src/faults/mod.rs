@@ -1,0 +1,230 @@
+//! Injects faults at random times, and just after the messages at which they are most likely to do harm.
+
+mod disks;
+mod messages;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use meshdrive_core::environment::{Method, Request};
+use meshdrive_core::ids::PeerId;
+use meshdrive_lease::messages::{EnvelopeBatch, ShardQuery};
+use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
+use parking_lot::Mutex;
+
+use self::disks::DiskLosses;
+use self::messages::FlowFaults;
+use crate::cluster::Cluster;
+use crate::observer::{ACCEPT, PREPARE};
+use crate::random::Distributions;
+
+/// No monotonic clock runs this many times faster than virtual time.
+pub const MAX_CLOCK_RATE: f64 = 1.5;
+/// The replies on which their sender relies afterwards: promises, votes, and the state given to a catch-up.
+const TRIGGER_METHODS: [Method; 3] = [PREPARE, ACCEPT, EnvelopeBatch::<ShardQuery>::METHOD];
+const FAST_SYNC_LATENCY: Duration = Duration::from_micros(500);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    PowerLossEverywhere,
+    OldDisk,
+    EmptyDisk,
+    Pause,
+    Suspend,
+    Isolation,
+    Partition,
+    OneWayPartition,
+    ClockSkew,
+    FullDisk,
+    SlowDisk,
+}
+
+const FAULTS: [Fault; 12] = {
+    use Fault::*;
+    [
+        Crash,
+        PowerLossEverywhere,
+        OldDisk,
+        EmptyDisk,
+        Pause,
+        Suspend,
+        Isolation,
+        Partition,
+        OneWayPartition,
+        ClockSkew,
+        FullDisk,
+        SlowDisk,
+    ]
+};
+const TRIGGERED_FAULTS: [Fault; 5] = [Fault::Crash, Fault::OldDisk, Fault::EmptyDisk, Fault::Pause, Fault::Isolation];
+
+pub struct FaultInjector {
+    cluster: Arc<Cluster>,
+    disk_losses: Arc<DiskLosses>,
+    /// `None` after the faults have stopped.
+    flow_faults: Mutex<Option<FlowFaults>>,
+    /// Most schedules let the first catch-up finish, so that there is state to lose.
+    start_time: Duration,
+    trigger_probabilities: [(Method, f64); TRIGGER_METHODS.len()],
+    triggered_faults: Vec<Fault>,
+    /// Each restart causes further trigger messages, so without a limit the drive would rarely decide anything.
+    remaining_trigger_count: AtomicI64,
+    /// The mean duration of a fault, in paces.
+    fault_duration: f64,
+    trace_hasher: Mutex<DefaultHasher>,
+}
+
+impl FaultInjector {
+    pub fn start(cluster: &Arc<Cluster>) -> Arc<Self> {
+        let Cluster { world, plan, .. } = &**cluster;
+        let injector = Arc::new(Self {
+            cluster: cluster.clone(),
+            disk_losses: DiskLosses::new(cluster),
+            flow_faults: Mutex::new(Some(FlowFaults::draw(world, *plan))),
+            start_time: if world.draw_bool(0.1) { Duration::ZERO } else { plan.workload_deadline / 6 },
+            trigger_probabilities: TRIGGER_METHODS.map(|method| (method, world.draw_choice(&[0.0, 0.0, 0.03, 0.15]))),
+            triggered_faults: [world.draw_mix(&TRIGGERED_FAULTS), vec![Fault::OldDisk, Fault::EmptyDisk]].concat(),
+            remaining_trigger_count: AtomicI64::new(world.draw_choice(&[2, 6, 20])),
+            fault_duration: world.draw_choice(&[0.01, 0.1, 1.0, 4.0]),
+            trace_hasher: Mutex::default(),
+        });
+        let filter = injector.clone();
+        world.set_message_filter(move |message| filter.judge_message(message));
+        world.spawn(injector.clone().inject_timed_faults());
+        world.spawn(injector.clone().destroy_expendable_server());
+        injector
+    }
+
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace_hasher.lock().finish()
+    }
+
+    fn judge_message(self: &Arc<Self>, message: &Message) -> Verdict {
+        let Message { source, destination, method, is_reply, ref payload } = *message;
+        let (world, now) = (&self.cluster.world, self.cluster.world.get_time());
+        (now, source, destination, method, payload.len()).hash(&mut *self.trace_hasher.lock());
+        let mut verdict = Verdict::Deliver;
+        if let Some(flow_faults) = self.flow_faults.lock().as_mut().filter(|_| now >= self.start_time) {
+            verdict = flow_faults.judge_message(world, message);
+            let trigger = self.trigger_probabilities.iter().find(|(trigger, _)| is_reply && *trigger == method);
+            if trigger.is_some_and(|(_, probability)| world.draw_bool(*probability))
+                && self.remaining_trigger_count.fetch_sub(1, Ordering::Relaxed) > 0
+            {
+                let (injector, fault) = (self.clone(), world.draw_choice(&self.triggered_faults));
+                let peer = world.draw_choice(&[source, source, source, destination]);
+                world.schedule_action(Duration::ZERO, move |_| injector.inject_fault(fault, peer));
+            }
+        }
+        tracing::trace!(%source, %destination, method = method.0, is_reply, length = payload.len(), ?verdict);
+        verdict
+    }
+
+    async fn inject_timed_faults(self: Arc<Self>) {
+        let Cluster { world, plan, .. } = &*self.cluster;
+        let (faults, peers) = (world.draw_mix(&FAULTS), plan.topology.list_peers());
+        let interval = world.draw_choice(&[0.5, 1.0, 2.0, 4.0]);
+        world.sleep(self.start_time).await;
+        while self.cluster.is_workload_running() && !faults.is_empty() {
+            self.disk_losses.create_backup(world.draw_choice(&peers));
+            self.cluster.sleep_paces(interval).await;
+            self.inject_fault(world.draw_choice(&faults), world.draw_choice(&peers));
+        }
+    }
+
+    async fn destroy_expendable_server(self: Arc<Self>) {
+        let Some(server) = self.cluster.plan.expendable_server else { return };
+        self.cluster.sleep_paces(6.0).await;
+        if self.cluster.is_workload_running() && self.disk_losses.replace_disk(server, false) {
+            tracing::info!(%server, "destroyed");
+            self.cluster.decommission_peer(server);
+            self.cluster.checker.add_count("destroyed servers", 1);
+        }
+    }
+
+    /// Begins `fault` and schedules its end.
+    fn inject_fault(self: &Arc<Self>, fault: Fault, peer: PeerId) {
+        if self.cluster.is_workload_running() && self.begin_fault(fault, peer) {
+            tracing::info!(?fault, %peer, "fault begins");
+            let is_disk_loss = matches!(fault, Fault::OldDisk | Fault::EmptyDisk);
+            self.cluster.checker.add_count(if is_disk_loss { "old or empty disks" } else { "other faults" }, 1);
+            let injector = self.clone();
+            self.cluster.world.spawn(async move {
+                injector.cluster.sleep_paces(injector.fault_duration).await;
+                if injector.flow_faults.lock().is_some() {
+                    tracing::info!(?fault, %peer, "fault ends");
+                    injector.end_fault(fault, peer);
+                }
+            });
+        }
+    }
+
+    fn begin_fault(&self, fault: Fault, peer: PeerId) -> bool {
+        let (cluster, world) = (&self.cluster, &self.cluster.world);
+        let peers = cluster.plan.topology.list_peers();
+        // The two sides need not cover all peers, which gives partial partitions.
+        let shuffled_peers = world.draw_sample(&peers, world.draw_range(3..=peers.len() + 2));
+        let (first_side, second_side) = shuffled_peers.split_at(world.draw_range(1..shuffled_peers.len()));
+        match fault {
+            Fault::OldDisk => return self.disk_losses.replace_disk(peer, true),
+            Fault::EmptyDisk => return self.disk_losses.replace_disk(peer, false),
+            Fault::Crash => {
+                cluster.stop_peer(peer, World::crash_peer);
+                self.disk_losses.create_backup(peer);
+            }
+            Fault::PowerLossEverywhere => peers.iter().for_each(|&peer| cluster.stop_peer(peer, World::cut_power)),
+            Fault::Pause => world.pause_peer(peer),
+            Fault::Suspend => world.suspend_peer(peer),
+            Fault::Isolation => world.isolate_peer(peer),
+            Fault::Partition => world.partition_network(first_side, second_side),
+            Fault::OneWayPartition => {
+                for &source in first_side {
+                    second_side.iter().for_each(|&destination| world.block_link(source, destination));
+                }
+            }
+            Fault::ClockSkew => {
+                let offset_ns = world.draw_milliseconds(1.0..=1e12).as_nanos() as i64;
+                world.set_wall_clock_offset(peer, offset_ns * world.draw_choice(&[-1, 1]));
+                world.set_clock_rate(peer, world.draw_range(1.0 / MAX_CLOCK_RATE..MAX_CLOCK_RATE));
+            }
+            Fault::FullDisk => world.set_disk_full(peer, true),
+            Fault::SlowDisk => world.set_sync_latency(peer, Duration::ZERO..=cluster.plan.pace * 2),
+        }
+        true
+    }
+
+    fn end_fault(&self, fault: Fault, peer: PeerId) {
+        let world = &self.cluster.world;
+        match fault {
+            Fault::Crash | Fault::OldDisk | Fault::EmptyDisk => self.restart_peer(peer),
+            Fault::PowerLossEverywhere => {
+                self.cluster.plan.topology.list_peers().into_iter().for_each(|peer| self.restart_peer(peer));
+            }
+            Fault::Pause | Fault::Suspend => world.resume_peer(peer),
+            Fault::Isolation | Fault::Partition | Fault::OneWayPartition => world.heal_network(),
+            // Nothing may depend on right clocks, so they stay wrong.
+            Fault::ClockSkew => {}
+            Fault::FullDisk => world.set_disk_full(peer, false),
+            Fault::SlowDisk => world.set_sync_latency(peer, Duration::ZERO..=FAST_SYNC_LATENCY),
+        }
+    }
+
+    fn restart_peer(&self, peer: PeerId) {
+        if !self.cluster.world.is_running(peer) {
+            self.cluster.start_peer(peer);
+            self.disk_losses.watch_recovery(peer);
+        }
+    }
+
+    /// Ends every fault. Delayed messages still arrive.
+    pub fn stop_faults(&self) {
+        tracing::info!("all faults end");
+        self.flow_faults.lock().take();
+        self.cluster.world.set_network_faults(NetworkFaults::default());
+        for peer in self.cluster.plan.topology.list_peers() {
+            FAULTS.into_iter().for_each(|fault| self.end_fault(fault, peer));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Progress and convergence after the faults have ended.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{Either, join_all, select};
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::roster::{Role, Roster};
+use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT};
+use meshdrive_gossip::ReadPolicy;
+
+use crate::checker::{CheckResult, Rule, Violation};
+use crate::cluster::Cluster;
+use crate::plan::MIN_SERVER_COUNT;
+use crate::random::Distributions;
+use crate::workload::{Client, Target, Write};
+
+/// The virtual time for each step. It covers a request that was lost just before healing and has the longest timeout,
+/// and several handovers in a row on the slowest links.
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
+pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
+    if let Either::Right(_) = select(pin!(operations), cluster.world.sleep(STEP_TIMEOUT)).await {
+        let cause = check_readiness(cluster).err().unwrap_or_default();
+        return Err(Violation::new(Rule::Recovery, format!("a client's or the admin's call does not finish. {cause}")));
+    }
+    wait_until(cluster, async || check_readiness(cluster)).await?;
+    let roster = cluster.find_newest_roster();
+    roster.peers.iter().filter(|peer| peer.removed_at.is_some()).for_each(|peer| cluster.decommission_peer(peer.id));
+    wait_until(cluster, async || check_convergence(cluster, &roster).await).await?;
+    wait_until(cluster, async || check_history(cluster, &roster).await).await?;
+    crash_spare_servers(cluster);
+    let client = create_client(cluster, draw_writer(cluster, &roster));
+    let describe_error = |error| format!("peer {} cannot save: {error}", client.peer);
+    wait_until(cluster, async || client.submit_write(Write::Append(Target::new("a"))).await.map_err(describe_error))
+        .await
+}
+
+/// Polls `condition`, whose error says what is still missing.
+async fn wait_until(cluster: &Cluster, condition: impl AsyncFn() -> Result<(), String>) -> CheckResult {
+    let deadline = cluster.world.get_time() + STEP_TIMEOUT;
+    loop {
+        match condition().await {
+            Err(_) if cluster.world.get_time() < deadline => cluster.world.sleep(POLL_INTERVAL).await,
+            result => return result.map_err(|detail| Violation::new(Rule::Recovery, detail)),
+        }
+    }
+}
+
+fn create_client(cluster: &Arc<Cluster>, peer: PeerId) -> Client {
+    Client { cluster: cluster.clone(), peer, timeout: DEFAULT_TIMEOUT }
+}
+
+fn check_readiness(cluster: &Cluster) -> Result<(), String> {
+    let roster = cluster.find_newest_roster();
+    for peer in roster.iterate_peers().map(|peer| peer.id) {
+        let services = cluster.get_services(peer).ok_or_else(|| format!("peer {peer} is down but not removed"))?;
+        let shards = [services.consensus.list_catching_up_shards(), services.catalog.list_unsynced_shards()];
+        if services.roster.get_roster() != roster {
+            return Err(format!("peer {peer} does not have roster version {}", roster.version));
+        } else if shards.iter().any(|shards| !shards.is_empty()) {
+            return Err(format!("peer {peer} is catching up on {:?} and has not synced {:?}", shards[0], shards[1]));
+        }
+    }
+    let handover = roster.iterate_shards().find(|(_, shard)| shard.get_active_sets().len() > 1);
+    handover.map_or(Ok(()), |(shard, _)| Err(format!("the handover of shard {shard} is incomplete")))
+}
+
+async fn check_convergence(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), String> {
+    if let Some(orphan) = cluster.checker.lock_model().find_orphan() {
+        return Err(format!("no path leads to {orphan:?}"));
+    }
+    let file_keys = cluster.checker.lock_model().list_file_keys();
+    let pairs = roster.iterate_peers().flat_map(|peer| file_keys.iter().map(|&file_key| (peer.id, file_key)));
+    let reads = pairs.map(async |(peer, file_key)| {
+        let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+        let version = create_client(cluster, peer).read_version(file_key, policy).await;
+        let expected = cluster.checker.lock_model().get_entries(file_key).len() as u64;
+        let describe = || format!("peer {peer} shows {version:?} instead of version {expected} of {file_key:?}");
+        (version == Some(expected)).then_some(()).ok_or_else(describe)
+    });
+    join_all(reads).await.into_iter().collect()
+}
+
+async fn check_history(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), String> {
+    let peers: Vec<PeerId> = roster.iterate_peers().map(|peer| peer.id).collect();
+    let (peer, file_keys) = (cluster.world.draw_choice(&peers), cluster.checker.lock_model().list_file_keys());
+    for file_key in file_keys {
+        let version_count = create_client(cluster, peer).read_history(file_key).await;
+        version_count.ok_or_else(|| format!("peer {peer} cannot read the history of {file_key:?}"))?;
+    }
+    Ok(())
+}
+
+/// Crashes up to 2 servers, so that saving needs every other acceptor to have recovered.
+fn crash_spare_servers(cluster: &Cluster) {
+    let roster = cluster.find_newest_roster();
+    let servers: Vec<PeerId> = roster.iterate_servers().map(|server| server.id).collect();
+    let victims = cluster.world.draw_sample(&servers[1..], servers.len().saturating_sub(MIN_SERVER_COUNT).min(2));
+    // After a change of the roster a further handover may begin at any time, and its cold start needs all acceptors.
+    if roster.version == 1 && cluster.plan.topology.repair_delay_seconds > STEP_TIMEOUT.as_secs() {
+        tracing::info!(?victims, "final crash");
+        victims.into_iter().for_each(|server| cluster.decommission_peer(server));
+    }
+}
+
+fn draw_writer(cluster: &Cluster, roster: &Roster) -> PeerId {
+    let peers = roster.iterate_peers().map(|peer| peer.id).filter(|&peer| cluster.is_provisioned(peer));
+    let writers: Vec<PeerId> =
+        peers.filter(|&peer| roster.get_role_at(peer, roster.version) >= Some(Role::Writer)).collect();
+    cluster.world.draw_choice(&writers)
+}

@@ -1,0 +1,111 @@
+//! Shows that the simulator detects the loss of each safety rule, by patching a copy of the source tree.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+
+use crate::campaign::FAILURE_PREFIX;
+
+/// Relative to the repository's root, as are all paths in it.
+const MUTATIONS_FILE: &str = "crates/sim/mutations.toml";
+
+#[derive(clap::Args)]
+pub struct MutationOptions {
+    /// The mutations to run [default: all].
+    names: Vec<String>,
+    /// Only checks that each patch still applies.
+    #[arg(long)]
+    check: bool,
+    /// Holds the copy of the tree and its build products.
+    #[arg(long, default_value = "target/mutations")]
+    scratch_directory: PathBuf,
+    /// The arguments of `run` for each mutant.
+    #[arg(last = true, default_value = "--count=200000")]
+    run_arguments: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct MutationsFile {
+    mutation: Vec<Mutation>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Mutation {
+    name: String,
+    file: PathBuf,
+    /// Occurs exactly once in `file`.
+    find: String,
+    replace: String,
+}
+
+impl Mutation {
+    fn read_patched_source(&self) -> anyhow::Result<String> {
+        let Self { name, file, find, replace } = self;
+        let source = fs::read_to_string(file).with_context(|| format!("cannot read {file:?} for mutation {name}"))?;
+        let count = source.matches(find).count();
+        ensure!(count == 1, "{file:?} has {find:?} {count} times, not once: update {name} in {MUTATIONS_FILE}");
+        Ok(source.replace(find, replace))
+    }
+}
+
+/// Prints one line for each mutation. Returns whether all were detected.
+pub fn run_mutations(options: &MutationOptions) -> anyhow::Result<bool> {
+    let text = fs::read_to_string(MUTATIONS_FILE).context("run this command in the repository's root directory")?;
+    let mut mutations = toml::from_str::<MutationsFile>(&text)?.mutation;
+    for name in &options.names {
+        ensure!(mutations.iter().any(|mutation| mutation.name == *name), "{MUTATIONS_FILE} has no mutation {name:?}");
+    }
+    mutations.retain(|mutation| options.names.is_empty() || options.names.contains(&mutation.name));
+    let sources = mutations.iter().map(Mutation::read_patched_source).collect::<anyhow::Result<Vec<_>>>()?;
+    if options.check {
+        println!("all {} patches apply", sources.len());
+        return Ok(true);
+    }
+    let tree = options.scratch_directory.join("tree");
+    copy_tracked_files(&tree)?;
+    let mut undetected_count = 0;
+    for (mutation, patched_source) in mutations.iter().zip(sources) {
+        let path = tree.join(&mutation.file);
+        let original_source = fs::read(&path)?;
+        fs::write(&path, patched_source)?;
+        let output =
+            run_mutant(&tree, &options.run_arguments).with_context(|| format!("mutation {}", mutation.name))?;
+        fs::write(&path, original_source)?;
+        let failure = output.lines().find_map(|line| line.strip_prefix(FAILURE_PREFIX));
+        let seed_and_rule = failure.map(|failure| failure.split(':').take(2).collect::<String>());
+        let verdict = seed_and_rule.map_or("NOT DETECTED".to_owned(), |failure| format!("seed {failure}"));
+        println!("{:<36} {verdict:<40} {}", mutation.name, output.lines().last().unwrap_or_default());
+        undetected_count += u32::from(failure.is_none());
+    }
+    println!("{} mutations, {undetected_count} not detected", mutations.len());
+    Ok(undetected_count == 0)
+}
+
+/// Copies only the files that differ, so that Cargo reuses the previous build.
+fn copy_tracked_files(destination: &Path) -> anyhow::Result<()> {
+    let listing =
+        Command::new("git").args(["ls-files", "-z", "--cached", "--others", "--exclude-standard"]).output()?;
+    ensure!(listing.status.success(), "git ls-files failed: {}", String::from_utf8_lossy(&listing.stderr));
+    for file in String::from_utf8(listing.stdout)?.split_terminator('\0').map(Path::new).filter(|file| file.is_file()) {
+        let (contents, copy) = (fs::read(file)?, destination.join(file));
+        if fs::read(&copy).ok().as_ref() != Some(&contents) {
+            fs::create_dir_all(copy.parent().unwrap_or(destination))?;
+            fs::write(copy, contents)?;
+        }
+    }
+    Ok(())
+}
+
+/// Builds the simulator in `tree`, runs it and returns its output.
+fn run_mutant(tree: &Path, run_arguments: &[String]) -> anyhow::Result<String> {
+    let mut cargo = Command::new("cargo");
+    cargo.args(["build", "--quiet", "--release", "--package=meshdrive-sim", "--target-dir=target"]);
+    let build = cargo.current_dir(tree).env("CARGO_INCREMENTAL", "1").output()?;
+    ensure!(build.status.success(), "the mutant does not compile:\n{}", String::from_utf8_lossy(&build.stderr));
+    let mut simulator = Command::new(tree.join("target/release/meshdrive-sim"));
+    Ok(String::from_utf8(simulator.arg("run").args(run_arguments).stderr(Stdio::inherit()).output()?.stdout)?)
+}

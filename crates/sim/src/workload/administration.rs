@@ -1,0 +1,228 @@
+//! Removals, demotions, joins and replacements of acceptors, concurrent with each other and with all faults.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{RemoteHandle, join_all};
+use meshdrive_core::ids::{PeerId, RequestId};
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::{AcceptorSet, PeerKind, Role, Roster};
+use meshdrive_drive::{DriveError, DriveResult, InvitationRequest, RemovalRequest};
+use meshdrive_lease::{CommitRequest, Draft, LeaseClaim};
+use meshdrive_membership::Ticket;
+use meshdrive_roster::RosterChange;
+use parking_lot::Mutex;
+
+use crate::checker::ensure;
+use crate::cluster::{Cluster, Services};
+use crate::plan::{ADMIN_PEER, MIN_SERVER_COUNT, get_peer_name};
+use crate::random::Distributions;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+const TICKET_TTL_SECONDS: u64 = 3600;
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    ReplaceAcceptors,
+    RemovePeer,
+    RemoveMember,
+    DemoteMember,
+    DrainServer,
+    Join,
+}
+
+const CHANGES: [Change; 8] = {
+    use Change::*;
+    [ReplaceAcceptors, ReplaceAcceptors, RemovePeer, RemoveMember, DemoteMember, DemoteMember, DrainServer, Join]
+};
+
+pub struct Administrator {
+    cluster: Arc<Cluster>,
+    /// The servers that are or may be drained, removed or destroyed.
+    leaving_servers: Mutex<BTreeSet<PeerId>>,
+    /// The kind of the joining peer, until its join begins.
+    joining_kind: Mutex<Option<PeerKind>>,
+}
+
+impl Administrator {
+    /// Begins changes at random times until the workload's deadline. The result completes when all have succeeded.
+    pub fn begin_changes(cluster: &Arc<Cluster>) -> impl Future<Output = Vec<()>> + use<> {
+        let world = &cluster.world;
+        let administrator = Arc::new(Self {
+            cluster: cluster.clone(),
+            leaving_servers: Mutex::new(cluster.plan.expendable_server.into_iter().collect()),
+            joining_kind: Mutex::new(Some(world.draw_choice(&[PeerKind::Server, PeerKind::Laptop]))),
+        });
+        let changes = world.draw_sample(&world.draw_mix(&CHANGES), world.draw_choice(&[0, 0, 1, 2, 4]));
+        let begin_task = |change: Option<Change>| -> RemoteHandle<()> {
+            let administrator = administrator.clone();
+            let (task, handle) = async move {
+                administrator.cluster.sleep_paces(7.0).await;
+                match change {
+                    Some(change) => administrator.apply_change(change).await,
+                    None => administrator.remove_destroyed_server().await,
+                }
+            }
+            .remote_handle();
+            world.spawn(task);
+            handle
+        };
+        join_all(changes.into_iter().map(Some).chain([None]).map(begin_task).collect::<Vec<_>>())
+    }
+
+    async fn apply_change(&self, change: Change) {
+        let (world, topology) = (&self.cluster.world, self.cluster.plan.topology);
+        let peer = PeerId(world.draw_range(1..topology.get_joining_peer().0));
+        let (name, member) = (get_peer_name(peer), topology.get_member_name(peer));
+        let member_peers = [peer, topology.get_sibling(peer)];
+        tracing::info!(?change, %peer, "change begins");
+        match change {
+            Change::ReplaceAcceptors => self.replace_acceptors().await,
+            Change::Join => self.enrol_peer().await,
+            Change::RemovePeer if self.reserve_servers(&[peer]) => {
+                self.remove_peers(&[peer], RemovalRequest { members: Vec::new(), peers: vec![name], lost: false })
+                    .await;
+            }
+            Change::RemoveMember if self.reserve_servers(&member_peers) => {
+                self.remove_peers(
+                    &member_peers,
+                    RemovalRequest { members: vec![member], peers: Vec::new(), lost: false },
+                )
+                .await;
+            }
+            Change::DrainServer if self.reserve_servers(&[peer]) && peer.0 < topology.server_count => {
+                let drain = async move |services: Arc<Services>| {
+                    services.membership.set_draining(&name, true, CALL_TIMEOUT).await
+                };
+                self.repeat_until_success(drain).await;
+            }
+            _ => {
+                let demote = async move |services: Arc<Services>| {
+                    services.membership.set_role(&member, Role::Reader, CALL_TIMEOUT).await
+                };
+                if let Some(rotation) = self.repeat_until_success(demote).await {
+                    self.cluster.checker.lock_model().add_revocation(&member_peers, rotation.key_version);
+                }
+            }
+        }
+        tracing::info!(?change, %peer, "change returns");
+    }
+
+    /// Returns whether enough servers stay if `peers` leave too, and if so counts them as leaving.
+    fn reserve_servers(&self, peers: &[PeerId]) -> bool {
+        let (servers, mut leaving_servers) = (self.cluster.plan.topology.list_servers(), self.leaving_servers.lock());
+        let staying = servers.iter().filter(|server| !leaving_servers.contains(server) && !peers.contains(server));
+        let is_allowed = staying.count() >= MIN_SERVER_COUNT;
+        if is_allowed {
+            leaving_servers.extend(peers);
+        }
+        is_allowed
+    }
+
+    /// Runs `call` on the admin's peer until it succeeds. Returns `None` if a concurrent change removed its subject.
+    async fn repeat_until_success<T: Send, F>(&self, call: impl FnOnce(Arc<Services>) -> F + Clone) -> Option<T>
+    where
+        F: Future<Output = DriveResult<T>> + Send + 'static,
+    {
+        loop {
+            match self.cluster.run_on_peer(ADMIN_PEER, call.clone()).await {
+                Some(Ok(result)) => return Some(result),
+                Some(Err(DriveError::NotFound { .. })) => return None,
+                Some(Err(error)) => tracing::info!(%error, "the admin's call failed"),
+                None => {}
+            }
+            self.cluster.world.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn remove_peers(&self, peers: &[PeerId], request: RemovalRequest) {
+        let remove =
+            async move |services: Arc<Services>| services.membership.remove_access(request, CALL_TIMEOUT).await;
+        let Some(rotation) = self.repeat_until_success(remove).await else { return };
+        let (roster, key_version) = (self.cluster.find_newest_roster(), rotation.key_version);
+        self.cluster.checker.lock_model().add_revocation(peers, key_version);
+        for &peer in peers {
+            let roster_version = roster.version;
+            // The simulated transport admits removed peers, so this one gets the record with the new grants.
+            let has_key = self.cluster.run_on_peer(peer, async move |services| {
+                let _ = services.roster.fetch_version(roster_version, ADMIN_PEER, RETRY_DELAY).await;
+                services.roster.get_drive_key(key_version).is_some()
+            });
+            let has_access = has_key.await == Some(true) || roster.iterate_peers().any(|member| member.id == peer);
+            self.cluster.checker.check(|_| {
+                ensure!(!has_access, RevocationHolds, "peer {peer} has key {key_version} or is still in the roster");
+                Ok(())
+            });
+        }
+    }
+
+    async fn remove_destroyed_server(&self) {
+        let Some(server) = self.cluster.plan.expendable_server else { return };
+        while self.cluster.is_provisioned(server) {
+            if !self.cluster.is_workload_running() {
+                return;
+            }
+            self.cluster.sleep_paces(1.0).await;
+        }
+        self.remove_peers(
+            &[server],
+            RemovalRequest { members: Vec::new(), peers: vec![get_peer_name(server)], lost: true },
+        )
+        .await;
+    }
+
+    async fn enrol_peer(&self) {
+        let Some(kind) = self.joining_kind.lock().take() else { return };
+        let topology = self.cluster.plan.topology;
+        let spec = topology.describe_peer(topology.get_joining_peer(), kind);
+        let enrol = async move |services: Arc<Services>| {
+            let member = spec.member.clone();
+            let request = InvitationRequest { member, role: None, kind, max_uses: 1, ttl_seconds: TICKET_TTL_SECONDS };
+            let invitation = services.membership.create_invitation(request, CALL_TIMEOUT).await?;
+            let ticket: Ticket = invitation.ticket.parse().expect("an issued ticket parses");
+            services.membership.enrol_peer(ticket.sign_request(spec)).await?;
+            Ok(services.roster.export_genesis(services.roster.get_roster().version).expect("the peer has its roster"))
+        };
+        if let Some(genesis) = self.repeat_until_success(enrol).await {
+            self.cluster.provision_peer(topology.get_joining_peer(), Arc::new(genesis));
+            self.cluster.checker.add_count("joined peers", 1);
+        }
+    }
+
+    /// Gives some shards random acceptors, once. The servers then move them back by themselves.
+    async fn replace_acceptors(&self) {
+        let cluster = self.cluster.clone();
+        let commit_change = async move |services: Arc<Services>| {
+            let request = CommitRequest {
+                log: LogId::Roster,
+                request_id: RequestId(services.environment.draw_bytes()),
+                batched_request_ids: Vec::new(),
+                claim: LeaseClaim::Ignored,
+                timeout: CALL_TIMEOUT,
+            };
+            let result = services.consensus.commit_with(request, |context| {
+                let idle_shards =
+                    context.roster.iterate_shards().filter(|(_, shard)| shard.get_active_sets().len() == 1);
+                let shards = idle_shards.filter(|_| cluster.world.draw_bool(0.7));
+                let sets: Vec<_> = shards.map(|(id, _)| (id, draw_acceptor_set(&cluster, &context.roster))).collect();
+                (!sets.is_empty()).then(|| Draft::Control(RosterChange::BeginGenerations(sets).encode())).ok_or(())
+            });
+            cluster.checker.add_count("random replacements of acceptors", result.await.is_ok().into());
+        };
+        self.cluster.run_on_peer(ADMIN_PEER, commit_change).await;
+    }
+}
+
+fn draw_acceptor_set(cluster: &Cluster, roster: &Roster) -> AcceptorSet {
+    let servers = roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.id);
+    let servers: Vec<PeerId> = servers.filter(|&server| Some(server) != cluster.plan.expendable_server).collect();
+    let mut acceptors = cluster.world.draw_sample(&servers, cluster.world.draw_choice(&[1, 2, 3, 3, 3, 3, 4, 5, 5]));
+    acceptors.sort();
+    let get_boot_id = |&acceptor: &PeerId| Some((acceptor, cluster.get_services(acceptor)?.environment.boot_id));
+    let boot_ids = acceptors.iter().filter(|_| cluster.world.draw_bool(0.8)).filter_map(get_boot_id).collect();
+    AcceptorSet { acceptors, boot_ids }
+}

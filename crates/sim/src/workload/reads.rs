@@ -1,0 +1,122 @@
+//! Reads, listings, history and events.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use meshdrive_core::ids::{DirectoryId, FileKey, Version};
+use meshdrive_drive::Consistency;
+use meshdrive_gossip::{Exposure, ReadPolicy};
+
+use super::{Client, Target};
+use crate::checker::{Checker, ensure};
+use crate::cluster::Services;
+use crate::random::Distributions;
+
+/// Reads in one operation. Local reads cost little, and a read goes backward only relative to an earlier one.
+const READ_COUNT: usize = 6;
+/// More entries than any directory of the workload has.
+const PAGE_LENGTH: usize = 100;
+
+impl Client {
+    async fn run_read<T: Send, F>(&self, read: impl FnOnce(Arc<Services>, Arc<Checker>) -> F) -> Option<T>
+    where
+        F: Future<Output = Option<T>> + Send + 'static,
+    {
+        self.cluster.run_on_peer(self.peer, |services| read(services, self.cluster.checker.clone())).await?
+    }
+
+    /// Draws the key of a decided log or, before there is one, of a path that is never written.
+    pub(super) fn draw_file_key(&self) -> FileKey {
+        let file_keys = self.cluster.checker.lock_model().list_file_keys();
+        self.cluster.world.draw_sample(&file_keys, 1).pop().unwrap_or(FileKey::from_bytes([0; 32]))
+    }
+
+    /// Returns `path` with the version that this peer shows, if any.
+    pub(super) async fn read_target(&self, path: &str) -> Target {
+        let (target, policy) = (Target::new(path), ReadPolicy::new(self.draw_consistency(), self.timeout));
+        let path = target.path.clone();
+        let base = self.run_read(async move |services, checker| {
+            let start = checker.lock_model().begin_read(&services.environment, policy.consistency);
+            let (found, info) = services.namespace.find_version(&path, None, policy).await.ok()?;
+            tracing::info!(%path, ?found.file_key, ?policy, info.version, "read");
+            checker.check(|model| model.check_read(&services, &start, found.file_key, Some(&found.entry)));
+            Some((info.version, info.etag))
+        });
+        Target { base: base.await, ..target }
+    }
+
+    /// Returns the version of `file_key` that this peer shows, or `None` if the read fails.
+    pub async fn read_version(&self, file_key: FileKey, policy: ReadPolicy) -> Option<Version> {
+        self.run_read(async move |services, checker| {
+            let start = checker.lock_model().begin_read(&services.environment, policy.consistency);
+            tracing::debug!(?file_key, ?policy, "read begins");
+            let entry =
+                services.catalog.get_entry(file_key, policy).await.inspect_err(|error| tracing::info!(%error)).ok()?;
+            let version = entry.as_ref().map_or(0, |entry| entry.version);
+            tracing::info!(?file_key, ?policy, version, "read");
+            checker.check(|model| model.check_read(&services, &start, file_key, entry.as_ref()));
+            Some(version)
+        })
+        .await
+    }
+
+    pub(super) async fn read_repeatedly(&self) {
+        for _ in (0..READ_COUNT).take_while(|_| self.cluster.is_workload_running()) {
+            let exposure = if self.cluster.world.draw_bool(0.2) { Exposure::Shown } else { Exposure::Newest };
+            let policy = ReadPolicy { exposure, ..ReadPolicy::new(self.draw_consistency(), self.timeout) };
+            self.read_version(self.draw_file_key(), policy).await;
+            self.cluster.sleep_paces(self.cluster.world.draw_choice(&[0.01, 0.5])).await;
+        }
+    }
+
+    pub(super) async fn list_directory(&self) {
+        let (directory, policy) =
+            (self.draw_file_key().directory, ReadPolicy::new(self.draw_consistency(), self.timeout));
+        self.run_read(async move |services, checker| {
+            let start = checker.lock_model().begin_read(&services.environment, policy.consistency);
+            tracing::info!(?directory, ?policy, "listing begins");
+            let page = services.catalog.list_directory(directory, None, PAGE_LENGTH, policy).await.ok()?;
+            let versions =
+                page.entries.iter().map(|listed| (listed.file_key, listed.entry.version, listed.is_available));
+            tracing::info!(?directory, ?policy, versions = ?versions.collect::<Vec<_>>(), "listing");
+            page.next
+                .is_none()
+                .then(|| checker.check(|model| model.check_listing(&services, start, directory, &page.entries)))
+        })
+        .await;
+    }
+
+    /// Reads every version of `file_key` up to the one that this peer shows, and returns their number.
+    pub async fn read_history(&self, file_key: FileKey) -> Option<Version> {
+        let timeout = self.timeout;
+        let newest = self.read_version(file_key, ReadPolicy::new(Consistency::Local, timeout)).await?;
+        self.run_read(async move |services, checker| {
+            let entries = services.consensus.read_versions(file_key, 1..=newest, timeout).await.ok()?;
+            checker.check(|model| {
+                let is_complete = entries.iter().map(|entry| entry.version).eq(1..=newest);
+                ensure!(is_complete, LinearHistory, "the history of {file_key:?} is not versions 1 to {newest}");
+                entries.iter().try_for_each(|entry| model.check_decided_entry(file_key, entry))
+            });
+            Some(newest)
+        })
+        .await
+    }
+
+    pub(super) async fn watch_events(&self) {
+        let (world, timeout) = (&self.cluster.world, self.timeout);
+        let end = world.sleep(self.cluster.plan.workload_deadline.saturating_sub(world.get_time()));
+        self.run_read(async move |services, checker| {
+            let events = services.catalog.watch_tree(DirectoryId::ROOT, Exposure::Newest, timeout).await.ok()?;
+            tracing::info!("watch begins");
+            let (mut events, mut last_versions) = (events.take_until(end), BTreeMap::new());
+            while let Some((file_key, entry)) = events.next().await {
+                let (version, previous) = (entry.version, last_versions.insert(file_key, entry.version));
+                tracing::info!(?file_key, version, "event");
+                checker.check(|model| model.check_event(&services, previous, file_key, &entry));
+            }
+            Some(())
+        })
+        .await;
+    }
+}
