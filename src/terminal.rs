@@ -1,8 +1,9 @@
 //! Output for people and for scripts. Names come from other members, so they never reach a terminal unescaped.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use serde::Serialize;
+use tracing_subscriber::EnvFilter;
 use unicode_width::UnicodeWidthStr;
 
 /// Whether a character could move the cursor, change colours or reorder the text around it.
@@ -22,6 +23,17 @@ pub fn escape_text(text: &str) -> String {
         }
     }
     escaped
+}
+
+/// Logs to standard error with the filter in `RUST_LOG`, or else with `default_filter`.
+pub fn initialize_logging(default_filter: &str) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new(std::env::var(EnvFilter::DEFAULT_ENV).as_deref().unwrap_or(default_filter))?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+    Ok(())
 }
 
 /// Prints one escaped line on standard output.

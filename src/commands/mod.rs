@@ -5,6 +5,8 @@ mod get;
 mod list;
 mod lock;
 mod membership;
+#[cfg(target_os = "linux")]
+mod mount;
 mod organize;
 mod pin;
 mod put;
@@ -24,6 +26,8 @@ use crate::session::Session;
 
 /// Each concurrent transfer needs a connection and a file, and the usual default of 1,024 descriptors is too few.
 const DESCRIPTOR_LIMIT: u64 = 65_536;
+/// The workers drive the connections, and the mount's requests, while the main thread runs the command.
+const CLIENT_WORKER_COUNT: usize = 4;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -81,6 +85,12 @@ pub enum ClientCommand {
     Pin(pin::PinArguments),
     /// Remove a pin
     Unpin(pin::UnpinArguments),
+    /// Mount the drive as a directory until Ctrl-C
+    #[cfg(target_os = "linux")]
+    Mount(mount::MountArguments),
+    /// List, export and retry the edits on the mount that could not be saved
+    #[cfg(target_os = "linux")]
+    Unsaved(mount::UnsavedArguments),
     /// Show the health of this peer and of the drive
     Status,
     /// Serve the web page on this machine, and print its link
@@ -113,8 +123,8 @@ pub fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    // The worker drives the connections while the main thread runs the command.
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_WORKER_COUNT).enable_all().build()?;
     let result = runtime.block_on(command);
     runtime.shutdown_background();
     result
@@ -136,6 +146,10 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Lock(arguments) => lock::run_under_lease(session, arguments).await,
         ClientCommand::Pin(arguments) => pin::add_or_list_pins(session, arguments).await,
         ClientCommand::Unpin(arguments) => pin::remove_pin(session, arguments).await,
+        #[cfg(target_os = "linux")]
+        ClientCommand::Mount(arguments) => mount::mount_drive(session, arguments).await,
+        #[cfg(target_os = "linux")]
+        ClientCommand::Unsaved(arguments) => mount::run_unsaved_command(session, arguments).await,
         ClientCommand::Status => status::show_status(session).await,
         ClientCommand::Web(arguments) => web::serve_web_page(session, arguments).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,

@@ -92,7 +92,7 @@ pub async fn append_to_file(session: &Session, AppendArguments { path, local }: 
     print_saved(session, &saved.context(path)?)
 }
 
-fn print_saved(session: &Session, saved: &VersionInfo) -> Result<()> {
+pub fn print_saved(session: &Session, saved: &VersionInfo) -> Result<()> {
     let text = format!("saved {} as version {} ({})", saved.path, saved.version, format_size(saved.size));
     Ok(session.format.print_result(saved, text)?)
 }

@@ -1,6 +1,6 @@
 //! `serve`: runs one peer in the foreground.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
@@ -11,10 +11,9 @@ use meshdrive_drive::PeerKind;
 use meshdrive_node::Node;
 use meshdrive_provision::DataDirectory;
 use tokio::runtime::{self, Runtime};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 use crate::signals::ShutdownSignals;
+use crate::terminal::initialize_logging;
 
 /// The most threads of a peer's runtime.
 struct ThreadLimits {
@@ -38,12 +37,7 @@ pub struct ServeArguments {
 }
 
 pub fn serve_peer(data_directory: &Path, arguments: &ServeArguments) -> Result<()> {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env()?;
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    initialize_logging("info")?;
     let directory = DataDirectory::open(data_directory)?;
     let runtime = build_runtime(directory.config.kind, arguments.threads)?;
     let result = runtime.block_on(run_until_stopped(directory, arguments));

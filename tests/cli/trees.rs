@@ -4,7 +4,9 @@ use anyhow::Result;
 
 use crate::user::{assert_contains, launch_drive};
 
-const CREATE_TREE: &str = "
+pub const DESCRIBE_TREE: &str =
+    r"find survey -printf '%p %y %l\n' -type f -printf '%p %m %T@\n' -exec cksum {} + | sort";
+pub const CREATE_TREE: &str = "
     mkdir -p survey/north/empty 'survey/södra linjen'
     head -c 40000000 /dev/urandom > survey/north/scan.las
     echo old > 'survey/södra linjen/50% #1?.txt'
@@ -20,8 +22,7 @@ async fn tree_keeps_its_content_times_modes_links_and_empty_directories() -> Res
     ana.run_script(CREATE_TREE).await?;
     assert_contains(&ana.run_script("meshdrive put -r survey").await?, &["saved 4 files"]);
     assert_contains(&ben.run_script("meshdrive get -r --consistency latest survey").await?, &["fetched 4 files"]);
-    let describe_tree = r"find survey -printf '%p %y %l\n' -type f -printf '%p %m %T@\n' -exec cksum {} + | sort";
-    assert_eq!(ben.run_script(describe_tree).await?, ana.run_script(describe_tree).await?);
+    assert_eq!(ben.run_script(DESCRIBE_TREE).await?, ana.run_script(DESCRIBE_TREE).await?);
     Ok(())
 }
 

@@ -11,15 +11,14 @@ use meshdrive_api::wire::{
     VersionQuery,
 };
 use meshdrive_drive::{
-    Body, Consistency, DirectoryPage, Drive, DriveError, DrivePath, DriveResult, DriveStream, FileKind, FileReader,
-    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo,
-    WriteMode, WriteOptions,
+    Body, DirectoryPage, Drive, DriveError, DrivePath, DriveResult, DriveStream, FileKind, FileReader, FileSetPart,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode,
+    WriteOptions,
 };
 use reqwest::Method;
 
 use crate::HttpDrive;
 use crate::call::{Call, create_lost_reply_error};
-use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 
 #[async_trait]
@@ -33,8 +32,7 @@ impl Drive for HttpDrive {
         if info.kind == FileKind::Directory {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
-        let is_offline = options.consistency == Consistency::Offline;
-        Ok(Arc::new(HttpFileReader { peer: self.clone(), info, is_offline }))
+        Ok(self.open_version(info))
     }
 
     async fn write_file(

@@ -25,4 +25,4 @@ mod retry;
 
 pub use endpoint::HttpDrive;
 pub use lease::Lease;
-pub use retry::retry_write;
+pub use retry::{generate_idempotency_key, retry_write};

@@ -1,6 +1,7 @@
 //! Reading one version of a file with range requests.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,10 +16,16 @@ use crate::HttpDrive;
 use crate::call::{Call, convert_error, create_lost_reply_error};
 
 /// Names its version and etag in every request, so two ranges never come from different versions.
-pub struct HttpFileReader {
-    pub peer: HttpDrive,
-    pub info: VersionInfo,
-    pub is_offline: bool,
+struct HttpFileReader {
+    peer: HttpDrive,
+    info: VersionInfo,
+}
+
+impl HttpDrive {
+    /// Opens a version that the caller has already been shown, without a request.
+    pub fn open_version(&self, info: VersionInfo) -> Arc<dyn FileReader> {
+        Arc::new(HttpFileReader { peer: self.clone(), info })
+    }
 }
 
 #[async_trait]
@@ -33,7 +40,8 @@ impl FileReader for HttpFileReader {
         if range.is_empty() {
             return Ok(stream::empty().boxed());
         }
-        let consistency = if self.is_offline { Consistency::Offline } else { Consistency::Local };
+        // The etag fixes the content, so the peer need not have caught up.
+        let consistency = Consistency::Offline;
         let call = Call::for_path(&self.peer, Method::GET, "files", path)
             .with_read_options(ReadOptions { consistency, version: Some(*version), timeout, ..ReadOptions::default() })
             .with_header(header::IF_MATCH, etag.clone())

@@ -10,6 +10,11 @@ const RETRY_PERIOD_IN_TIMEOUTS: u32 = 3;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Returns a random key that no other write has.
+pub fn generate_idempotency_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
 /// Calls `write` with one idempotency key until its outcome is settled, so that it is applied at most once.
 ///
 /// The key is random unless `options` has one. The result is [`DriveError::OutcomeUnknown`] if an attempt may have been
@@ -18,7 +23,7 @@ pub async fn retry_write<T, F>(mut options: WriteOptions, mut write: impl FnMut(
 where
     F: Future<Output = DriveResult<T>>,
 {
-    options.idempotency_key.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));
+    options.idempotency_key.get_or_insert_with(generate_idempotency_key);
     let mut first_failure_time = None;
     let mut is_outcome_unknown = false;
     let mut delay = FIRST_RETRY_DELAY;

@@ -1,0 +1,10 @@
+#!/bin/bash
+# Runs the tests of the FUSE mount, with real programs on it.
+set -euo pipefail
+
+packages=(attr fuse3 gdal-bin git perl rsync sqlite3 vim)
+if ! dpkg --status "${packages[@]}" > /dev/null 2>&1; then
+    apt-get update -qq && apt-get install -y -qq --no-install-recommends "${packages[@]}"
+fi
+# The tests mostly wait, for leases to expire and for calls to time out.
+cargo test --workspace --test cli -- --ignored --test-threads 4

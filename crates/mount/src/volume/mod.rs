@@ -1,0 +1,152 @@
+//! The state of one mount, and the resolution of names. Each submodule adds one group of operations.
+
+mod attributes;
+mod content;
+mod entries;
+mod listing;
+mod opening;
+mod renaming;
+mod saving;
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fuser::{Errno, FileHandle, INodeNo};
+use hashlink::LruCache;
+use meshdrive_client::{HttpDrive, Lease};
+use meshdrive_drive::{
+    Administration, Consistency, Drive, DrivePath, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
+};
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::attributes::AttributeChanges;
+use self::listing::DirectoryListing;
+pub use self::listing::select_file_type;
+use self::opening::OpenFile;
+pub use self::saving::Writer;
+use crate::UnsavedStore;
+use crate::block_cache::BlockCache;
+use crate::error::MountResult;
+use crate::inodes::{Inode, InodeTable, Metadata};
+use crate::opened_versions::OpenedVersions;
+use crate::processes::ProcessKey;
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The bound of each table that has an entry for a recent thread or process.
+const MAX_RECENT_CALLERS: usize = 1024;
+
+pub struct Volume {
+    drive: HttpDrive,
+    mount_point: PathBuf,
+    timeout: Duration,
+    pub unsaved: UnsavedStore,
+    blocks: BlockCache,
+    pub inodes: Mutex<InodeTable>,
+    opened_versions: Mutex<OpenedVersions>,
+    open_files: Mutex<HashMap<FileHandle, Arc<OpenFile>>>,
+    open_directories: Mutex<HashMap<FileHandle, Arc<tokio::sync::Mutex<DirectoryListing>>>>,
+    next_handle: AtomicU64,
+    /// Renames alone lock several inodes. That of a directory excludes all others, which rules out a deadlock.
+    rename_lock: tokio::sync::RwLock<()>,
+    /// The threads whose `open` the kernel is repeating, each with the lease that its first attempt acquired.
+    reopening_threads: Mutex<LruCache<u32, Option<Lease>>>,
+    /// The file that each process created last, which may be the temporary file of a save.
+    last_created_files: Mutex<LruCache<ProcessKey, Weak<Inode>>>,
+    /// Runs from the start of a mount without a ready peer until the peer is ready for the first time.
+    offline_start: Option<AbortOnDropHandle<()>>,
+}
+
+impl Volume {
+    pub async fn connect(
+        drive: HttpDrive,
+        mount_point: PathBuf,
+        unsaved: UnsavedStore,
+        timeout: Duration,
+    ) -> DriveResult<Self> {
+        let is_ready = drive.get_status().await?.ready;
+        Ok(Self {
+            offline_start: (!is_ready).then(|| AbortOnDropHandle::new(tokio::spawn(wait_until_ready(drive.clone())))),
+            blocks: BlockCache::new(drive.clone(), timeout),
+            inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755))),
+            opened_versions: Mutex::default(),
+            open_files: Mutex::default(),
+            open_directories: Mutex::default(),
+            rename_lock: Default::default(),
+            next_handle: AtomicU64::new(1),
+            reopening_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            last_created_files: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            drive,
+            mount_point,
+            timeout,
+            unsaved,
+        })
+    }
+
+    pub fn get_inode(&self, number: INodeNo) -> Result<Arc<Inode>, Errno> {
+        self.inodes.lock().get_inode(number)
+    }
+
+    pub fn get_child_path(&self, parent: INodeNo, name: &OsStr) -> MountResult<DrivePath> {
+        Ok(self.get_inode(parent)?.get_path().join(name.to_str().ok_or(Errno::EILSEQ)?)?)
+    }
+
+    /// Returns the inode at `path`, with one more reference.
+    pub async fn look_up_path(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
+        if let Some(inode) = self.inodes.lock().resolve_local_change(&path) {
+            return Ok(inode);
+        }
+        let prefer_pinned = !self.reopening_threads.lock().contains_key(&thread_id);
+        let version = self.drive.get_info(&path, ReadOptions { prefer_pinned, ..self.create_read_options() }).await?;
+        Ok(self.inodes.lock().resolve_version(path, version))
+    }
+
+    pub async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {
+        let holder = self.drive.get_lease_holder(path, self.timeout).await?.ok_or(Errno::ENODATA)?;
+        Ok(format!("{} on {}", holder.member, holder.peer))
+    }
+
+    /// A mount never returns to offline reads: a peer that restarts with an old disk would show older versions.
+    fn create_read_options(&self) -> ReadOptions {
+        let is_offline = self.offline_start.as_ref().is_some_and(|task| !task.is_finished());
+        let consistency = if is_offline { Consistency::Offline } else { Consistency::Local };
+        ReadOptions { consistency, timeout: self.timeout, ..ReadOptions::default() }
+    }
+
+    fn create_write_options(&self, base: Option<&VersionInfo>) -> WriteOptions {
+        WriteOptions { base_etag: base.map(|base| base.etag.clone()), timeout: self.timeout, ..WriteOptions::default() }
+    }
+
+    fn allocate_handle(&self) -> FileHandle {
+        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Records that this mount saved `version` as the successor of the inode's version.
+    fn advance_inode(&self, inode: &Inode, version: VersionInfo) {
+        match inode.get_saved_version() {
+            Some(old_version) => self.opened_versions.lock().advance_version(&old_version, Some(&version)),
+            None => self.opened_versions.lock().record_creation(&version),
+        }
+        inode.set_saved_version(version);
+    }
+}
+
+async fn wait_until_ready(drive: HttpDrive) {
+    while !drive.get_status().await.is_ok_and(|status| status.ready) {
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the time in nanoseconds since 1970.
+pub fn get_current_time() -> i64 {
+    jiff::Timestamp::now().as_nanosecond().try_into().unwrap_or(i64::MAX)
+}
+
+fn create_metadata(kind: FileKind, mode: u32) -> Metadata {
+    let now = get_current_time();
+    Metadata { kind, is_symlink: false, size: 0, mode, modified_ns: now, changed_ns: now }
+}

@@ -1,0 +1,160 @@
+//! `mount` and `unsaved`.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use meshdrive_drive::{Administration, DriveError, VersionInfo};
+use meshdrive_mount::{Mount, UnsavedEdit, UnsavedStore};
+use serde_json::json;
+
+use super::put::print_saved;
+use crate::arguments::{STANDARD_STREAM, parse_version};
+use crate::failure::{SilentExit, report_failure};
+use crate::locations::get_unsaved_directory;
+use crate::session::{Session, allow_missing};
+use crate::signals::ShutdownSignals;
+use crate::terminal::{format_size, format_time, initialize_logging};
+
+#[derive(Args)]
+pub struct MountArguments {
+    /// An empty directory; it is created if needed
+    directory: PathBuf,
+}
+
+#[derive(Args)]
+pub struct UnsavedArguments {
+    #[command(subcommand)]
+    command: Option<UnsavedCommand>,
+}
+
+#[derive(Subcommand)]
+enum UnsavedCommand {
+    /// List the edits (the default)
+    #[command(alias = "ls")]
+    List,
+    /// Copy an edit to a new local file
+    Export {
+        /// The edit's ID
+        id: String,
+        /// The file to create ("-" is standard output)
+        local: PathBuf,
+    },
+    /// Save edits on the drive, unless someone else has saved their files since
+    Retry(RetryArguments),
+    /// Delete an edit for good
+    Discard {
+        /// The edit's ID
+        id: String,
+    },
+}
+
+#[derive(Args)]
+struct RetryArguments {
+    /// The edit's ID [default: every edit, newest first]
+    id: Option<String>,
+    /// Replace this version, instead of the one that the edit was made from
+    #[arg(long, value_name = "VERSION", value_parser = parse_version, requires = "id", conflicts_with = "force")]
+    base: Option<u64>,
+    /// Replace the newest version, even if someone else saved it; it stays in the history
+    #[arg(long, short, requires = "id")]
+    force: bool,
+}
+
+async fn open_store(session: &Session) -> Result<UnsavedStore> {
+    let directory = get_unsaved_directory(&session.drive.get_status().await?.drive_id)?;
+    UnsavedStore::open(directory, session.drive.clone(), session.timeout)
+}
+
+pub async fn mount_drive(session: &Session, MountArguments { directory }: MountArguments) -> Result<()> {
+    initialize_logging("warn,fuser=error")?;
+    let mut signals = ShutdownSignals::install_handlers()?;
+    let store = open_store(session).await?;
+    fs::create_dir_all(&directory).with_context(|| {
+        format!(
+            "cannot use {} as a directory; if a mount there was killed, run fusermount3 -u on it",
+            directory.display()
+        )
+    })?;
+    let mut mount = Mount::start(session.drive.clone(), &directory, store, session.timeout).await?;
+    let text = format!("The drive is mounted on {}. Press Ctrl-C to unmount it.", directory.display());
+    session.format.print_result(&json!({"mount_point": directory.to_string_lossy()}), text)?;
+    tokio::select! {
+        result = mount.wait_until_closed() => return result,
+        _ = signals.receive_signal() => mount.unmount()?,
+    }
+    session
+        .format
+        .print_result(&json!({"mount_point": null}), "Unmounted. This ends once every open file is closed.")?;
+    mount.wait_until_closed().await
+}
+
+pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments) -> Result<()> {
+    let store = open_store(session).await?;
+    let edits = store.list_edits()?;
+    match arguments.command.unwrap_or(UnsavedCommand::List) {
+        UnsavedCommand::List => {
+            Ok(session.format.print_list(&edits, ["ID", "PATH", "SIZE", "TIME", "REASON"], |edit| {
+                [
+                    edit.id.clone(),
+                    edit.path.to_string(),
+                    format_size(edit.size),
+                    format_time(edit.failed_ns),
+                    edit.reason.clone(),
+                ]
+            })?)
+        }
+        UnsavedCommand::Export { id, local } => {
+            let mut content = store.open_content(find_edit(&edits, &id)?).await?;
+            if local.as_os_str() == STANDARD_STREAM {
+                return Ok(io::copy(&mut content, &mut io::stdout()).map(drop)?);
+            }
+            let mut copy = File::create_new(&local).with_context(|| format!("cannot create {}", local.display()))?;
+            io::copy(&mut content, &mut copy)?;
+            Ok(copy.sync_all()?)
+        }
+        UnsavedCommand::Retry(arguments) => retry_edits(session, &store, &edits, &arguments).await,
+        UnsavedCommand::Discard { id } => Ok(store.remove_edit(&find_edit(&edits, &id)?.id)?),
+    }
+}
+
+fn find_edit<'a>(edits: &'a [UnsavedEdit], id: &str) -> Result<&'a UnsavedEdit, DriveError> {
+    let edit = edits.iter().find(|edit| edit.id.eq_ignore_ascii_case(id));
+    edit.ok_or_else(|| DriveError::NotFound { detail: format!("no unsaved edit has the ID {id:?}"), version: None })
+}
+
+async fn retry_edits(
+    session: &Session,
+    store: &UnsavedStore,
+    edits: &[UnsavedEdit],
+    arguments: &RetryArguments,
+) -> Result<()> {
+    let edits = match &arguments.id {
+        Some(id) => std::slice::from_ref(find_edit(edits, id)?),
+        None => edits,
+    };
+    let mut exit_code = 0;
+    // Several offline saves of one file have the same base. The newest is saved, and the others are then refused.
+    for edit in edits.iter().rev() {
+        match retry_edit(session, store, edit, arguments).await.context(edit.path.clone()) {
+            Ok(saved) => print_saved(session, &saved)?,
+            Err(error) => exit_code = exit_code.max(report_failure(&error, session.format)),
+        }
+    }
+    if exit_code == 0 { Ok(()) } else { Err(SilentExit(exit_code).into()) }
+}
+
+async fn retry_edit(
+    session: &Session,
+    store: &UnsavedStore,
+    edit: &UnsavedEdit,
+    arguments: &RetryArguments,
+) -> Result<VersionInfo> {
+    if arguments.base.is_none() && !arguments.force {
+        return store.retry_edit(edit).await;
+    }
+    let base = allow_missing(session.get_version(&edit.path, arguments.base).await)?;
+    store.save_edit(edit, base.map(|base| base.etag)).await
+}

@@ -1,0 +1,145 @@
+//! The promises of the drive, as the mount keeps them.
+
+use std::fs::File;
+use std::io::{Read, Write};
+
+use anyhow::Result;
+
+use crate::mounted_user::{MountedUser, launch_mounted_drive};
+use crate::user::{assert_contains, launch_drive};
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn close_saves_one_version_and_frees_the_lease() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("{ echo a; /bin/echo b; ls drive > listing; echo c; } > drive/log").await?;
+    assert_eq!(ben.collect_field("echo d | meshdrive append --json log", "version").await?, [2]);
+    ana.run_script("echo e >> drive/log").await?;
+    assert_eq!(ben.run_script("echo f >> drive/log; cat drive/log").await?, "a\nb\nc\nd\ne\nf\n");
+    assert_eq!(ana.run_script("cat listing").await?, "log\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn second_writer_is_refused_and_sees_the_holder_through_renames() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("mkdir drive/old").await?;
+    let mut file = File::create(ana.get_path("drive/old/draft"))?;
+    file.write_all(b"first ")?;
+    ana.run_script("mv drive/old/draft drive/old/plan; mv drive/old drive/new").await?;
+    ben.retry_script("cat drive/new/plan").await?;
+    assert_contains(&ben.run_failing_script("echo ben | tee drive/new/plan", 1).await?, &["busy"]);
+    let holder = ben.run_script("getfattr --only-values -n user.meshdrive.lease drive/new/plan").await?;
+    assert_eq!(holder, "user-0 on laptop-0");
+
+    file.write_all(b"second")?;
+    file.sync_all()?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest new/plan").await?, "first second");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn open_file_stays_on_its_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("head -c 5000000 /dev/urandom > scan; meshdrive put scan").await?;
+    let mut file = File::open(ana.get_path("drive/scan"))?;
+    let mut content = vec![0; 100];
+    file.read_exact(&mut content)?;
+    ben.run_script("echo short | meshdrive put --force - scan").await?;
+    assert_eq!(ana.run_script("meshdrive cat --min-version 2 scan >&2; cat drive/scan").await?, "short\n");
+    ana.run_script("rm drive/scan").await?;
+    file.read_to_end(&mut content)?;
+    assert!(content == std::fs::read(ana.get_path("scan"))?);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn every_way_of_saving_is_refused_after_a_colleague_saved_even_if_an_indexer_read_since() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let ways_of_saving = [
+        r#"rename "drive/temp", "drive/plan""#,
+        r#"rename("drive/plan", "drive/plan.bak") && rename "drive/temp", "drive/plan""#,
+        r#"unlink("drive/plan") && rename "drive/temp", "drive/plan""#,
+        r#"open(F, ">", "drive/plan") && syswrite(F, "ana") && close F"#,
+        r#"open(F, "+<", "drive/plan") && syswrite(F, "ana") && close F"#,
+    ];
+    for save in ways_of_saving {
+        let editor = format!(
+            r#"perl -e '$| = 1; open F, "drive/plan"; close F; print "opened\n"; <STDIN>;
+                open F, ">", "drive/temp"; print F "ana"; close F; exit !({save})'"#
+        );
+        ana.run_script("printf old | meshdrive put --force - plan").await?;
+        let mut stale_editor = ana.spawn_command(&editor)?;
+        stale_editor.read_until("opened").await?;
+        ben.run_script("printf ben | meshdrive put --force - plan").await?;
+        ana.retry_script("grep ben drive/plan").await?;
+        assert_eq!(stale_editor.wait_for_exit_code().await?, Some(1), "{save}");
+        assert_eq!(ben.run_script("meshdrive cat --consistency latest plan").await?, "ben", "{save}");
+
+        ana.run_script(&editor).await?;
+        assert_eq!(ben.run_script("meshdrive cat --consistency latest plan").await?, "ana", "{save}");
+    }
+    assert_eq!(ben.run_script("meshdrive cat --version 1 plan").await?, "old");
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["plan"; 3]);
+    ana.run_failing_script("meshdrive unsaved retry", 3).await?;
+    let ids = ana.collect_field("meshdrive unsaved --json", "id").await?;
+    assert_eq!(ana.run_script(&format!("meshdrive unsaved export {} -", ids[0])).await?, "ana");
+    ana.run_script(&format!("meshdrive unsaved retry --force {}; meshdrive unsaved discard {}", ids[0], ids[1]))
+        .await?;
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "id").await?, ids[2..]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn writer_whose_lease_was_taken_over_is_refused_and_keeps_its_edit() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("printf 0123456789 | tee drive/plan drive/notes").await?;
+    let [plan, notes] = ["drive/plan", "drive/notes"].map(|path| File::options().write(true).open(ana.get_path(path)));
+    let (mut plan, mut notes) = (plan?, notes?);
+    plan.write_all(b"ana")?;
+    notes.write_all(b"ana")?;
+    fleet.peers[4].pause()?;
+    ben.run_script(
+        "meshdrive lock --wait notes -- true; printf ben | meshdrive lock --wait plan -- meshdrive put -f - plan",
+    )
+    .await?;
+    fleet.peers[4].resume()?;
+    fleet.peers[4].wait_until_ready().await?;
+
+    assert_eq!(plan.sync_all().map_err(|error| error.kind()), Err(std::io::ErrorKind::StaleNetworkFileHandle));
+    notes.sync_all()?;
+    drop(plan);
+    ana.retry_script("grep ben drive/plan").await?;
+    let ids = ana.collect_field("meshdrive unsaved --json", "id").await?;
+    assert_eq!(ids.len(), 1);
+    assert_eq!(ana.run_script(&format!("meshdrive unsaved export {} copy; cat copy", ids[0])).await?, "ana3456789");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn pinned_file_is_read_and_edited_offline_after_a_reboot() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("echo map | meshdrive put - maps/north; meshdrive pin maps").await?;
+    // A shutdown stops the peer with SIGTERM.
+    ana.run_script(&format!("kill {}", fleet.peers[4].get_pid()?.as_raw_nonzero())).await?;
+    ana.retry_script(&format!("grep stopped '{}'", fleet.peers[4].log_path.display())).await?;
+    fleet.kill_all()?;
+    fleet.peers[4].start()?;
+    ana.retry_script("meshdrive pin").await?;
+
+    let ana = MountedUser::mount(ana).await?;
+    assert_eq!(ana.run_script("ls drive/maps; cat drive/maps/north").await?, "north\nmap\n");
+    assert_contains(&ana.run_failing_script("echo edit | tee -a drive/maps/north", 1).await?, &["Input/output error"]);
+
+    fleet.peers[4].kill()?;
+    fleet.start_all().await?;
+    fleet.wait_until_ready().await?;
+    ana.run_script("meshdrive unsaved retry").await?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest maps/north").await?, "map\nedit\n");
+    Ok(())
+}

@@ -1,0 +1,42 @@
+//! A user who has the drive mounted on `~/drive`.
+
+use std::ops::Deref;
+use std::process::Command;
+
+use anyhow::Result;
+use meshdrive_testbed::Fleet;
+
+use crate::user::{BackgroundCommand, User, launch_drive};
+
+pub struct MountedUser {
+    _mount: BackgroundCommand,
+    user: User,
+}
+
+/// As [`launch_drive`], with both users' mounts.
+pub async fn launch_mounted_drive() -> Result<(Fleet, MountedUser, MountedUser)> {
+    let (fleet, first, second) = launch_drive().await?;
+    Ok((fleet, MountedUser::mount(first).await?, MountedUser::mount(second).await?))
+}
+
+impl MountedUser {
+    pub async fn mount(user: User) -> Result<Self> {
+        let mut mount = user.spawn_command("meshdrive mount drive")?;
+        mount.read_until("is mounted").await?;
+        Ok(Self { _mount: mount, user })
+    }
+}
+
+impl Deref for MountedUser {
+    type Target = User;
+
+    fn deref(&self) -> &User {
+        &self.user
+    }
+}
+
+impl Drop for MountedUser {
+    fn drop(&mut self) {
+        let _ = Command::new("fusermount3").arg("-uz").arg(self.get_path("drive")).status();
+    }
+}
