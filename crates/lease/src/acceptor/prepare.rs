@@ -9,12 +9,16 @@ use meshdrive_core::ids::{RequestId, Slot};
 use meshdrive_core::record::{LogId, SignedRecord};
 
 use super::AdmittedShard;
+use super::promises::MAX_TURN_DURATION;
 use crate::consensus::get_slot;
 use crate::history::list_request_ids;
 use crate::messages::{Envelope, LogView, Outcome, Prepare, ReadLog, Rejection, RequiredState};
-use crate::quorum::MAX_ROUND_DURATION;
 use crate::validation::require;
 use crate::{Consensus, LeaseClaim, MAX_BATCHED_REQUESTS};
+
+/// A Prepare waits for its turn at least this long, which covers two resend intervals. The ballots of proposers that
+/// have stopped resending therefore leave the queue together, instead of blocking it for one turn each.
+const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(2250);
 
 impl Consensus {
     pub(super) fn handle_read(&self, request: &Envelope<ReadLog>) -> Outcome<LogView> {
@@ -32,7 +36,8 @@ impl Consensus {
             Some(answer) => answer,
             None => {
                 self.lock_shard(request.shard).0.promises.add_waiter(log, ballot)?;
-                let result = self.environment.run_with_timeout(MAX_ROUND_DURATION, self.wait_for_turn(&request)).await;
+                let timeout = request.body.turn_duration.clamp(MIN_WAIT_TIMEOUT, MAX_TURN_DURATION);
+                let result = self.environment.run_with_timeout(timeout, self.wait_for_turn(&request)).await;
                 self.lock_shard(request.shard).0.promises.remove_waiter(log, ballot);
                 result.map_err(Rejection::from_transient)??
             }
@@ -58,13 +63,16 @@ impl Consensus {
         let (state, _) = self.lock_shard(request.shard);
         let (listener, turn_deadline) = state.promises.watch_queue(request.body.read.log, request.body.ballot)?;
         let remaining = self.environment.get_remaining_time(turn_deadline);
-        Ok((listener, if remaining.is_zero() { MAX_ROUND_DURATION } else { remaining }))
+        Ok((listener, if remaining.is_zero() { MAX_TURN_DURATION } else { remaining }))
     }
 
     /// Returns `None` while the ballot has to wait for its turn.
     fn try_promise(&self, request: &Envelope<Prepare>) -> Result<Option<(IncarnationVector, LogView)>, Rejection> {
         let Prepare { ref read, ballot, claim, turn_duration, target_slot } = request.body;
         let mut shard = self.admit_request(request, RequiredState::Active)?;
+        if shard.state.promises.is_abandoned(ballot) {
+            return Err(Rejection::Outdated);
+        }
         let now = self.environment.get_time();
         let is_reached = target_slot.is_some_and(|slot| self.get_head_slot(read.log) >= slot);
         if !is_reached && shard.state.promises.is_blocked(read.log, ballot, now) {

@@ -7,7 +7,7 @@
 //! Prepare waits until the promised ballot has ended or its turn has timed out. The lowest ballot, which is the
 //! oldest, goes next at every acceptor.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use event_listener::{Event, EventListener};
@@ -23,10 +23,11 @@ const ENDED_RETENTION: Duration = Duration::from_secs(20);
 /// How long an entry is kept for a ballot that has not ended. Its proposer may be encrypting a large file again.
 const OPEN_RETENTION: Duration = Duration::from_secs(3600);
 /// The longest time for which a paused proposer blocks a log.
-const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
+pub const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
 /// With this many entries in a shard, those without waiting ballots are replaced by the floor.
 const MAX_ENTRIES: usize = 1 << 17;
 const MAX_WAITING_BALLOTS: usize = 1024;
+const MAX_ABANDONED_BALLOTS: usize = 4096;
 /// No wall clock gives a higher counter.
 const MAX_CLOCK_COUNTER: u64 = i64::MAX as u64 / 1000;
 /// The largest step above every known counter, so that one malformed ballot cannot exhaust the counters.
@@ -38,13 +39,19 @@ struct LogPromise {
     /// The end of the turn of `promised`.
     turn_deadline: MonotonicTime,
     eviction_time: MonotonicTime,
-    waiting: BTreeSet<Ballot>,
+    /// Each waiting ballot with its number of pending requests.
+    waiting: BTreeMap<Ballot, usize>,
     changes: Event,
 }
 
 impl LogPromise {
     fn end_turn(&mut self, now: MonotonicTime) {
         (self.turn_deadline, self.eviction_time) = (now, now + ENDED_RETENTION);
+    }
+
+    fn remove_ballot(&mut self, ballot: Ballot) {
+        self.wake_waiters();
+        self.waiting.remove(&ballot);
     }
 
     fn wake_waiters(&self) {
@@ -57,6 +64,8 @@ impl LogPromise {
 
 pub struct Promises {
     entries: BTreeMap<LogId, LogPromise>,
+    /// Each recently abandoned ballot with its eviction time. A late Prepare must not begin a turn that nobody ends.
+    abandoned: BTreeMap<Ballot, MonotonicTime>,
     /// Counters up to this one are rejected in every log.
     floor: u64,
     /// Counters up to this one are rejected in logs without an entry.
@@ -66,7 +75,7 @@ pub struct Promises {
 
 impl Promises {
     pub fn new(floor: u64) -> Self {
-        Self { entries: BTreeMap::new(), floor, evicted_counter: 0, highest_counter: floor }
+        Self { entries: BTreeMap::new(), abandoned: BTreeMap::new(), floor, evicted_counter: 0, highest_counter: floor }
     }
 
     /// Returns an upper bound of all promised counters.
@@ -127,7 +136,7 @@ impl Promises {
     /// Returns whether `ballot` must wait for another ballot.
     pub fn is_blocked(&self, log: LogId, ballot: Ballot, now: MonotonicTime) -> bool {
         self.entries.get(&log).is_some_and(|entry| {
-            let has_predecessor = entry.waiting.first().is_some_and(|first| *first < ballot);
+            let has_predecessor = entry.waiting.keys().next().is_some_and(|first| *first < ballot);
             ballot > entry.promised && (now < entry.turn_deadline || has_predecessor)
         })
     }
@@ -137,31 +146,42 @@ impl Promises {
         if entry.waiting.len() >= MAX_WAITING_BALLOTS {
             return Err(Rejection::Unavailable(format!("{MAX_WAITING_BALLOTS} proposers are waiting for the log")));
         }
-        entry.waiting.insert(ballot);
+        *entry.waiting.entry(ballot).or_default() += 1;
         Ok(())
     }
 
     /// Returns a listener for the next change of the queue in which `ballot` waits, and the end of the current turn.
     pub fn watch_queue(&self, log: LogId, ballot: Ballot) -> Result<(EventListener, MonotonicTime), Rejection> {
-        let has_ballot = |entry: &&LogPromise| entry.promised == ballot || entry.waiting.contains(&ballot);
+        let has_ballot = |entry: &&LogPromise| entry.promised == ballot || entry.waiting.contains_key(&ballot);
         let entry = self.entries.get(&log).filter(has_ballot).ok_or_else(|| self.build_rejection())?;
         Ok((entry.changes.listen(), entry.turn_deadline))
     }
 
+    /// Undoes one [`Self::add_waiter`]. The ballot leaves the queue with its last pending request.
     pub fn remove_waiter(&mut self, log: LogId, ballot: Ballot) {
-        if let Some(entry) = self.entries.get_mut(&log).filter(|entry| entry.waiting.contains(&ballot)) {
-            entry.wake_waiters();
-            entry.waiting.remove(&ballot);
+        let Some(entry) = self.entries.get_mut(&log) else { return };
+        match entry.waiting.get_mut(&ballot) {
+            Some(1) => entry.remove_ballot(ballot),
+            Some(request_count) => *request_count -= 1,
+            None => {}
         }
     }
 
-    /// Ends the turn or the wait of `ballot`. Its promise stays.
-    pub fn end_turn(&mut self, log: LogId, ballot: Ballot, now: MonotonicTime) {
-        if let Some(entry) = self.entries.get_mut(&log).filter(|entry| entry.promised == ballot) {
-            entry.end_turn(now);
-            entry.wake_waiters();
+    /// Ends the turn or the wait of `ballot` for good. Its promise stays.
+    pub fn abandon_ballot(&mut self, log: LogId, ballot: Ballot, now: MonotonicTime) {
+        if self.abandoned.len() >= MAX_ABANDONED_BALLOTS {
+            self.abandoned.pop_first();
         }
-        self.remove_waiter(log, ballot);
+        self.abandoned.insert(ballot, now + ENDED_RETENTION);
+        let Some(entry) = self.entries.get_mut(&log) else { return };
+        if entry.promised == ballot {
+            entry.end_turn(now);
+        }
+        entry.remove_ballot(ballot);
+    }
+
+    pub fn is_abandoned(&self, ballot: Ballot) -> bool {
+        self.abandoned.contains_key(&ballot)
     }
 
     /// Ends the turns and waits of `ballot`, which has a certificate, and of all lower ballots.
@@ -171,11 +191,12 @@ impl Promises {
             entry.end_turn(now);
         }
         entry.wake_waiters();
-        entry.waiting.retain(|waiting| *waiting > ballot);
+        entry.waiting.retain(|waiting, _| *waiting > ballot);
     }
 
     /// Replaces the entries that are due at `now` by the floor.
     pub fn evict_entries(&mut self, now: MonotonicTime) {
+        self.abandoned.retain(|_, eviction_time| *eviction_time > now);
         let is_due = |_: &LogId, entry: &mut LogPromise| entry.eviction_time <= now && entry.waiting.is_empty();
         for (_, entry) in self.entries.extract_if(.., is_due) {
             self.evicted_counter = self.evicted_counter.max(entry.promised.counter);
@@ -224,7 +245,7 @@ mod tests {
         promises.add_waiter(LOG, second).unwrap();
         assert!(promises.is_blocked(LOG, second, START));
         assert!(!promises.is_blocked(LOG, second, TURN));
-        promises.end_turn(LOG, first, START);
+        promises.abandon_ballot(LOG, first, START);
         assert!(!promises.is_blocked(LOG, second, START));
         assert!(promises.is_blocked(LOG, third, START));
     }

@@ -45,7 +45,7 @@ impl Consensus {
         });
         environment.serve(self, |this, _, Abandon { log, ballot }| async move {
             if let Some(shard) = this.acceptor.shards.get(&this.roster.get_roster().get_log_shard(log)) {
-                shard.state.lock().promises.end_turn(log, ballot, this.environment.get_time());
+                shard.state.lock().promises.abandon_ballot(log, ballot, this.environment.get_time());
             }
         });
         environment.serve(self, |this, sender, KnownIncarnations(incarnations)| async move {

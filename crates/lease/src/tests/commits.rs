@@ -9,7 +9,7 @@ use meshdrive_simenv::{NetworkFaults, Verdict};
 
 use super::cluster::{Cluster, ROUND_TRIP, is_accept};
 use super::writes::{StaleVersion, create_entry, create_request, create_write};
-use crate::messages::{Accept, Envelope, ReadRecords};
+use crate::messages::{Accept, Envelope, Prepare, ReadRecords};
 use crate::{CommitError, CommitRequest, ConsensusError, Draft};
 
 #[test]
@@ -110,6 +110,32 @@ fn distant_writer_gets_through_while_a_near_one_never_stops() {
     let spawn = |number| cluster.spawn_append(near, CommitRequest { timeout: Duration::MAX, ..create_request(number) });
     let _near_commits: Vec<_> = (1..=200).map(spawn).collect();
     assert!(cluster.append_version(distant, 0) < 100);
+}
+
+#[test]
+fn prepares_that_arrive_after_their_ballots_were_abandoned_get_no_turn() {
+    let cluster = Cluster::launch(5, 2);
+    cluster.filter_messages(Verdict::Hold, |message| message.is_request::<Envelope<Prepare>>());
+    for number in 1..=50 {
+        cluster
+            .run_append(cluster.laptops[0], CommitRequest { timeout: ROUND_TRIP, ..create_request(number) })
+            .unwrap_err();
+    }
+    cluster.run_for(ROUND_TRIP);
+    cluster.clear_message_filter();
+    cluster.release_held_messages();
+    let (version, duration) = cluster.measure_duration(|| cluster.append_version(cluster.laptops[1], 0));
+    assert_eq!((version, duration.div_duration_f64(ROUND_TRIP).round()), (1, 2.0));
+}
+
+#[test]
+fn fifty_writers_that_die_in_the_queue_do_not_time_out_the_next() {
+    let cluster = Cluster::launch(5, 51);
+    let (survivor, others) = cluster.laptops.split_first().unwrap();
+    let _commits: Vec<_> = others.iter().map(|&laptop| cluster.spawn_append(laptop, create_request(1))).collect();
+    cluster.run_for(ROUND_TRIP * 3 / 4);
+    others.iter().for_each(|&laptop| cluster.crash_peer(laptop));
+    assert_eq!(cluster.append_version(*survivor, 2), 1);
 }
 
 #[test]
