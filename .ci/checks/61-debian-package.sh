@@ -2,10 +2,10 @@
 # Builds the Debian package, then saves at one site and reads at another with its binary, outside the checkout.
 set -euo pipefail
 
-if ! command -v shellcheck > /dev/null || ! command -v dpkg-shlibdeps > /dev/null; then
-    apt-get update -qq && apt-get install -y -qq dpkg-dev shellcheck
+if ! command -v dpkg-shlibdeps > /dev/null; then
+    apt-get update -qq && apt-get install -y -qq dpkg-dev
 fi
-shellcheck packaging/build-deb.sh packaging/debian/postinst packaging/debian/prerm
+shellcheck benchmarks/interfaces.sh packaging/build-deb.sh packaging/debian/postinst packaging/debian/prerm
 
 work_directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$work_directory"' EXIT

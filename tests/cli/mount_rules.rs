@@ -17,6 +17,10 @@ async fn close_saves_one_version_and_frees_the_lease() -> Result<()> {
     ana.run_script("echo e >> drive/log").await?;
     assert_eq!(ben.run_script("echo f >> drive/log; cat drive/log").await?, "a\nb\nc\nd\ne\nf\n");
     assert_eq!(ana.run_script("cat listing").await?, "log\n");
+
+    // `flock` creates its file through a read-only descriptor.
+    ana.run_script("flock drive/lock true").await?;
+    assert_eq!(ben.collect_field("echo d | meshdrive append --json lock", "version").await?, [2]);
     Ok(())
 }
 

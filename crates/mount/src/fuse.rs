@@ -15,8 +15,10 @@ use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
     Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
 };
+use meshdrive_drive::DrivePath;
 use rustix::fs::OFlags;
 
+use crate::error::MountResult;
 use crate::inodes::Inode;
 use crate::volume::{AttributeChanges, Volume, get_current_time, select_file_type};
 
@@ -83,6 +85,18 @@ fn describe_handle(handle: FileHandle, flags: OFlags) -> OpenResponse {
         handle,
         if flags.contains(OFlags::RDWR) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE },
     )
+}
+
+impl FuseAdapter {
+    /// Runs `change`, which adds or removes the entry `name` of the directory `parent`.
+    async fn change_entry<T, F>(&self, parent: INodeNo, name: &OsStr, change: impl FnOnce(DrivePath) -> F) -> Result<T>
+    where
+        F: Future<Output = MountResult<T>>,
+    {
+        let result = change(self.0.get_child_path(parent, name)?).await?;
+        self.0.touch_directory(parent);
+        Ok(result)
+    }
 }
 
 impl AsyncFilesystem for FuseAdapter {
@@ -161,7 +175,8 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        Ok(describe_entry(&*self.0.create_directory(self.0.get_child_path(parent, name)?, mode.bits().into()).await?))
+        let inode = self.change_entry(parent, name, |path| self.0.create_directory(path, mode.bits().into())).await?;
+        Ok(describe_entry(&inode))
     }
 
     async fn symlink(
@@ -174,7 +189,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        Ok(describe_entry(&*self.0.create_symlink(self.0.get_child_path(parent, name)?, target).await?))
+        Ok(describe_entry(&*self.change_entry(parent, name, |path| self.0.create_symlink(path, target)).await?))
     }
 
     async fn create(
@@ -189,17 +204,18 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let (path, flags) = (self.0.get_child_path(parent, name)?, convert_flags(flags));
-        let (inode, handle) = self.0.create_file(context.pid(), path, mode.bits().into(), flags).await?;
+        let flags = convert_flags(flags);
+        let create = |path| self.0.create_file(context.pid(), path, mode.bits().into(), flags);
+        let (inode, handle) = self.change_entry(parent, name, create).await?;
         Ok((describe_entry(&inode), describe_handle(handle, flags)))
     }
 
     async fn unlink(&self, context: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.0.remove_file(context.pid(), self.0.get_child_path(parent, name)?).await?)
+        self.change_entry(parent, name, |path| self.0.remove_file(context.pid(), path)).await
     }
 
     async fn rmdir(&self, _: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        Ok(self.0.remove_directory(&self.0.get_child_path(parent, name)?).await?)
+        self.change_entry(parent, name, |path| async move { self.0.remove_directory(&path).await }).await
     }
 
     async fn rename(
@@ -215,8 +231,10 @@ impl AsyncFilesystem for FuseAdapter {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        let (from, to) = (self.0.get_child_path(parent, name)?, self.0.get_child_path(new_parent, new_name)?);
-        Ok(self.0.rename_entry(context.pid(), from, to, flags.is_empty()).await?)
+        let to = self.0.get_child_path(new_parent, new_name)?;
+        self.change_entry(parent, name, |from| self.0.rename_entry(context.pid(), from, to, flags.is_empty())).await?;
+        self.0.touch_directory(new_parent);
+        Ok(())
     }
 
     async fn open(&self, context: &Context, number: INodeNo, flags: OpenFlags, _: bool) -> Result<OpenResponse> {

@@ -137,7 +137,8 @@ impl InodeTable {
             inode.set_saved_version(version);
             return inode;
         };
-        if version.kind == FileKind::Directory && !inode.is_being_changed() {
+        let is_new_version = inode.get_saved_version().is_some_and(|saved| saved.etag != version.etag);
+        if version.kind == FileKind::Directory && is_new_version && !inode.is_being_changed() {
             inode.set_saved_version(version);
         }
         self.add_reference(inode)

@@ -95,6 +95,16 @@ impl Volume {
         Ok(self.get_inode(parent)?.get_path().join(name.to_str().ok_or(Errno::EILSEQ)?)?)
     }
 
+    /// Updates the times of a directory whose entries this mount changed. They are not saved: that would add a
+    /// commit to each change, in a log that all writers of the directory share.
+    pub fn touch_directory(&self, directory: INodeNo) {
+        if let Ok(inode) = self.get_inode(directory) {
+            let metadata = &mut inode.state.lock().metadata;
+            metadata.modified_ns = get_current_time();
+            metadata.changed_ns = metadata.modified_ns;
+        }
+    }
+
     /// Returns the inode at `path`, with one more reference.
     pub async fn look_up_path(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
         if let Some(inode) = self.inodes.lock().resolve_local_change(&path) {

@@ -18,13 +18,9 @@ pub struct OpenFile {
     pub inode: Arc<Inode>,
     pub opener: Caller,
     pub flags: OFlags,
+    /// Whether it counts among the handles of the inode's [`Writer`]. The handle that creates a file always does.
+    is_writer: bool,
     pub has_been_read: AtomicBool,
-}
-
-impl OpenFile {
-    pub fn is_writable(&self) -> bool {
-        self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
-    }
 }
 
 impl Volume {
@@ -46,8 +42,9 @@ impl Volume {
     }
 
     pub async fn open_file(&self, thread_id: u32, inode: Arc<Inode>, flags: OFlags) -> MountResult<FileHandle> {
-        let file = OpenFile { inode, opener: identify_caller(thread_id).await, flags, has_been_read: false.into() };
-        if file.is_writable() {
+        let (opener, is_writer) = (identify_caller(thread_id).await, flags.intersects(OFlags::WRONLY | OFlags::RDWR));
+        let file = OpenFile { inode, opener, flags, is_writer, has_been_read: false.into() };
+        if file.is_writer {
             self.open_for_writing(thread_id, &file).await?;
         } else {
             let is_repetition = self.reopening_threads.lock().remove(&thread_id).is_some();
@@ -73,7 +70,7 @@ impl Volume {
 
     async fn open_for_writing(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
         let mut writer_slot = file.inode.writer.write().await;
-        let InodeState { path, saved, metadata, is_detached, .. } = file.inode.get_state();
+        let InodeState { metadata, is_detached, .. } = file.inode.get_state();
         if is_detached {
             return Err(self.request_reopening(thread_id, None));
         }
@@ -81,32 +78,39 @@ impl Volume {
             Some(writer) => writer,
             None => Box::new(Writer::new(self.create_draft(metadata.size)?)),
         };
-        let prepare_writer = async {
-            if writer.get_lease_epoch().is_none() {
-                let lease = self.acquire_lease_to_open(thread_id, &path).await?;
-                if lease.as_ref().is_some_and(|lease| lease.grant.etag != saved.map(|saved| saved.etag.clone())) {
-                    if !writer.has_changes() {
-                        // A handle that is closed but not yet released must not keep the path on this inode.
-                        self.inodes.lock().unlink_path(&file.inode);
-                    }
-                    return Err(self.request_reopening(thread_id, lease));
-                }
-                self.hold_lease(&mut writer, lease);
-            }
-            if file.flags.contains(OFlags::TRUNC) {
-                self.check_opened_version(file.opener, &file.inode)?;
-                writer.edit_content(&file.inode, 0, |draft| draft.set_size(0))?;
-            }
-            writer.handle_count += 1;
-            Ok(())
-        };
-        let result = prepare_writer.await;
+        let result = self.add_handle(thread_id, file, &mut writer).await;
         if writer.handle_count == 0 {
             self.release_lease(&mut writer).await;
         } else {
             *writer_slot = Some(writer);
         }
         result
+    }
+
+    async fn add_handle(&self, thread_id: u32, file: &OpenFile, writer: &mut Writer) -> MountResult<()> {
+        if writer.get_lease_epoch().is_none() {
+            let InodeState { path, saved, .. } = file.inode.get_state();
+            let is_repetition = self.reopening_threads.lock().contains_key(&thread_id);
+            let lease = self.acquire_lease_to_open(thread_id, &path).await?;
+            if lease.as_ref().is_some_and(|lease| lease.grant.etag != saved.map(|saved| saved.etag.clone())) {
+                // An earlier handle that has lost or released the lease must not keep the path on this old version.
+                self.inodes.lock().unlink_path(&file.inode);
+                if !is_repetition {
+                    return Err(self.request_reopening(thread_id, lease));
+                }
+                self.hold_lease(writer, lease);
+                self.release_lease(writer).await;
+                return Err(Errno::EBUSY.into());
+            }
+            self.hold_lease(writer, lease);
+        }
+        self.reopening_threads.lock().remove(&thread_id);
+        if file.flags.contains(OFlags::TRUNC) {
+            self.check_opened_version(file.opener, &file.inode)?;
+            writer.edit_content(&file.inode, 0, |draft| draft.set_size(0))?;
+        }
+        writer.handle_count += 1;
+        Ok(())
     }
 
     /// Returns `None` if the drive is unreachable. The file opens anyway, so that offline edits can be kept.
@@ -117,6 +121,10 @@ impl Volume {
         }
         match self.acquire_lease(path).await {
             Err(DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::OutcomeUnknown) => Ok(None),
+            Err(error @ DriveError::LeaseHeld(_)) => {
+                tracing::warn!("{:?} cannot be opened for writing: {error}", path.as_str());
+                Err(Errno::EBUSY.into())
+            }
             result => Ok(Some(result?)),
         }
     }
@@ -146,7 +154,7 @@ impl Volume {
         let inode = self.inodes.lock().insert_inode(path, create_metadata(FileKind::File, mode));
         *inode.writer.write().await = Some(writer);
         self.last_created_files.lock().insert(opener.process, Arc::downgrade(&inode));
-        let file = OpenFile { inode: Arc::clone(&inode), opener, flags, has_been_read: true.into() };
+        let file = OpenFile { inode: Arc::clone(&inode), opener, flags, is_writer: true, has_been_read: true.into() };
         Ok((inode, self.register_open_file(file)))
     }
 
@@ -155,7 +163,7 @@ impl Volume {
     /// A shell's `>` closes a duplicate before anything is written, and each child process closes what it inherited.
     /// Saving then would publish an empty or partial version, so the save waits for the opener's last descriptor.
     pub async fn flush_file(&self, file: &OpenFile) -> MountResult<()> {
-        if !file.is_writable() {
+        if !file.is_writer {
             return Ok(());
         }
         let local_path = self.mount_point.join(file.inode.get_path().as_str());
@@ -184,7 +192,7 @@ impl Volume {
 
     /// Handles the end of the last descriptor and memory mapping of a handle.
     pub async fn release_file(&self, handle: FileHandle) -> MountResult<()> {
-        let Some(file) = self.open_files.lock().remove(&handle).filter(|file| file.is_writable()) else {
+        let Some(file) = self.open_files.lock().remove(&handle).filter(|file| file.is_writer) else {
             return Ok(());
         };
         let mut writer_slot = file.inode.writer.write().await;
