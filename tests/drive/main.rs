@@ -1,5 +1,6 @@
 //! Tests of moves, pins and repair on real peer processes, through the `Drive` interface of the HTTP client.
 
+mod appends;
 mod moves;
 mod pins;
 mod repair;

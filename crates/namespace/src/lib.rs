@@ -3,6 +3,7 @@
 //! A save is [`Namespace::begin_write`], which resolves the path, then [`PendingWrite::commit_file`], which checks the
 //! client's base against the head and seals the manifest. A read is [`Namespace::find_version`].
 
+mod append_batches;
 mod content;
 mod directories;
 mod errors;
@@ -19,6 +20,7 @@ mod writes;
 
 use std::sync::Arc;
 
+pub use append_batches::{AppendBuilder, AppendOrigin};
 pub use content::{ContentBuilder, ContentCopier, PreparedContent};
 use meshdrive_core::environment::Environment;
 use meshdrive_gossip::Catalog;
@@ -27,7 +29,7 @@ use meshdrive_lease::Consensus;
 use meshdrive_roster::RosterStore;
 pub use resolution::Anchor;
 pub use versions::FileVersion;
-pub use writes::{BaseRule, PendingWrite};
+pub use writes::{BaseRule, PendingWrite, PredictedHead};
 
 /// The directory tree of one drive, as one peer sees it.
 pub struct Namespace {

@@ -1,9 +1,13 @@
 //! Writes to one log: preconditions, idempotency and the commit.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use async_trait::async_trait;
+use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{FileKey, RequestId, Slot};
+use meshdrive_core::ids::{FileKey, RequestId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, VersionInfo, WriteOptions};
@@ -37,6 +41,14 @@ pub struct PendingWrite<'a> {
     pub(crate) request_id: RequestId,
 }
 
+/// What this peer knows of a log before its Prepare.
+pub struct PredictedHead {
+    /// A decided record; a quorum may know later ones.
+    pub record: Option<Arc<CertifiedRecord>>,
+    /// The existing file.
+    pub file: Option<FileVersion>,
+}
+
 /// The result of a Prepare that proposes nothing.
 pub(crate) enum Probe {
     /// An earlier call with the same request ID was saved.
@@ -62,6 +74,11 @@ impl Namespace {
         base_rule: BaseRule,
         options: WriteOptions,
     ) -> DriveResult<PendingWrite<'_>> {
+        let roster = self.roster.get_roster();
+        if roster.get_role_at(self.environment.peer_id, roster.version) == Some(Role::Reader) {
+            // A promotion may not have arrived yet. Without a quorum the local roster decides.
+            _ = self.consensus.read_latest(LogId::Roster, options.timeout).await;
+        }
         self.check_writer_role()?;
         let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
             (Some(lease_epoch), ..) => DriveError::StaleLease(lease_epoch),
@@ -112,12 +129,23 @@ impl PendingWrite<'_> {
         self.location.file_key
     }
 
-    /// Returns the head slot and the file that the commit will probably find, without asking a quorum.
-    pub async fn predict_head(&self) -> (Slot, Option<FileVersion>) {
+    /// Returns the path that the write saves.
+    pub fn get_path(&self) -> &DrivePath {
+        &self.location.path
+    }
+
+    /// Returns the client's longest wait without progress.
+    pub fn get_timeout(&self) -> Duration {
+        self.options.timeout
+    }
+
+    /// Returns the head that the commit will probably find, without asking a quorum.
+    pub async fn predict_head(&self) -> PredictedHead {
         let policy =
             ReadPolicy { exposure: Exposure::Peek, ..ReadPolicy::new(Consistency::Local, self.options.timeout) };
         let version = self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten();
-        (self.namespace.heads.get_slot(LogId::File(self.get_file_key())), version.filter(FileVersion::is_file))
+        let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
+        PredictedHead { record, file: version.filter(FileVersion::is_file) }
     }
 
     /// Checks the preconditions against a quorum before a large upload. Returns the result of an earlier call with

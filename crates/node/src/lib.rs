@@ -109,7 +109,8 @@ impl Node {
             catalog.clone(),
             uploader.clone(),
         );
-        let saver = FileSaver::new(namespace.clone(), roster.clone(), uploader);
+        let saver =
+            FileSaver::start(environment.clone(), liveness.clone(), namespace.clone(), roster.clone(), uploader);
         let pins = Pins::start(
             environment.clone(),
             roster.clone(),

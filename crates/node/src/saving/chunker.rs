@@ -69,6 +69,11 @@ impl Chunker {
         self.length
     }
 
+    /// Returns the body if all of it is in the first chunk, and that has not been read yet.
+    pub fn peek_whole_body(&self) -> Option<&[u8]> {
+        self.first_chunk.as_deref().filter(|_| self.stream.is_done())
+    }
+
     /// Returns the next chunk, with spare capacity for encryption in place, or `None` at the end of the body.
     pub async fn read_chunk(&mut self) -> DriveResult<Option<Vec<u8>>> {
         if let Some(chunk) = self.first_chunk.take() {

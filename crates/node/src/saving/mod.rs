@@ -1,25 +1,34 @@
 //! The save path: resolve the path, encrypt and send the body, then commit.
 
+mod append_batcher;
+mod append_forwarding;
 mod chunker;
 mod staged_content;
 mod uploader;
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::liveness::Liveness;
 use meshdrive_drive::{
-    Body, Consistency, DriveError, DrivePath, DriveResult, DriveStream, FileReader, FileSetPart, MAX_FILE_SET_PARTS,
-    VersionInfo, WriteMode, WriteOptions,
+    Attributes, Body, Consistency, DriveError, DrivePath, DriveResult, DriveStream, FileReader, FileSetPart,
+    MAX_FILE_SET_PARTS, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_gossip::{Exposure, ReadPolicy};
-use meshdrive_namespace::{BaseRule, Namespace, PendingWrite};
+use meshdrive_namespace::{BaseRule, Namespace, PendingWrite, PredictedHead};
 use meshdrive_roster::RosterStore;
 use meshdrive_swarm::UploadOptions;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 pub(crate) use uploader::Uploader;
 
 use crate::reading::VersionReader;
+use crate::saving::append_batcher::{AppendBatcher, MAX_FORWARDED_BYTES};
 use crate::saving::chunker::Chunker;
 use crate::saving::staged_content::{StagedContent, reuses_base};
 
@@ -29,15 +38,34 @@ const MAX_CONCURRENT_SAVES: usize = 1024;
 const EARLY_CHECK_BYTES: u64 = 4 << 20;
 
 pub(crate) struct FileSaver {
+    environment: Environment,
+    liveness: Arc<dyn Liveness>,
     namespace: Arc<Namespace>,
     roster: Arc<RosterStore>,
     uploader: Arc<Uploader>,
     permits: Semaphore,
+    /// When an append last had to wait for each file.
+    congested_files: Mutex<HashMap<FileKey, Instant>>,
 }
 
 impl FileSaver {
-    pub fn new(namespace: Arc<Namespace>, roster: Arc<RosterStore>, uploader: Arc<Uploader>) -> Self {
-        Self { namespace, roster, uploader, permits: Semaphore::new(MAX_CONCURRENT_SAVES) }
+    pub fn start(
+        environment: Environment,
+        liveness: Arc<dyn Liveness>,
+        namespace: Arc<Namespace>,
+        roster: Arc<RosterStore>,
+        uploader: Arc<Uploader>,
+    ) -> Self {
+        AppendBatcher::start(&environment, namespace.clone(), uploader.clone());
+        Self {
+            environment,
+            liveness,
+            namespace,
+            roster,
+            uploader,
+            permits: Semaphore::new(MAX_CONCURRENT_SAVES),
+            congested_files: Mutex::default(),
+        }
     }
 
     pub async fn save_file(
@@ -58,13 +86,20 @@ impl FileSaver {
             body = self.read_past_version(path, version, timeout).await?;
         }
         let chunker = self.uploader.open_body(body, &mode, timeout).await?;
+        let is_plain_append = mode == WriteMode::Append
+            && (&options.base_etag, options.lease_epoch, options.attributes) == (&None, None, Attributes::default());
         let write = self.namespace.begin_write(path, base_rule, options).await?;
+        if let Some(body) =
+            chunker.peek_whole_body().filter(|body| is_plain_append && body.len() <= MAX_FORWARDED_BYTES)
+        {
+            return self.append_unconditionally(&write, Bytes::copy_from_slice(body)).await;
+        }
         if chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES)
             && let Some(earlier_result) = write.check_early().await?
         {
             return Ok(earlier_result);
         }
-        write.commit_file(&mut self.stage_content(&write, path, mode, chunker, timeout).await?).await
+        write.commit_file(&mut self.stage_content(&write, write.predict_head().await, mode, chunker).await?).await
     }
 
     pub async fn save_file_set(
@@ -84,7 +119,7 @@ impl FileSaver {
                 WriteOptions { base_etag, lease_epoch, idempotency_key: idempotency_key.take(), attributes, timeout };
             let chunker = self.uploader.open_body(body, &WriteMode::Replace, timeout).await?;
             let write = self.namespace.begin_write(&path, BaseRule::RequiredIfExists, options).await?;
-            contents.push(self.stage_content(&write, &path, WriteMode::Replace, chunker, timeout).await?);
+            contents.push(self.stage_content(&write, write.predict_head().await, WriteMode::Replace, chunker).await?);
             writes.push(write);
         }
         self.namespace.commit_file_set(&writes, &mut contents).await
@@ -94,20 +129,19 @@ impl FileSaver {
     async fn stage_content(
         &self,
         write: &PendingWrite<'_>,
-        path: &DrivePath,
+        head: PredictedHead,
         mode: WriteMode,
         chunker: Chunker,
-        timeout: Duration,
     ) -> DriveResult<StagedContent> {
-        let (head_slot, base) = write.predict_head().await;
-        let base = base.filter(|_| reuses_base(&mode));
+        let head_slot = head.record.map_or(0, |record| record.slot);
+        let base = head.file.filter(|_| reuses_base(&mode));
         let options = UploadOptions {
             file_key: write.get_file_key(),
             author: None,
-            path_hashes: path.hash_ancestors(&self.namespace.get_naming_key()?),
+            path_hashes: write.get_path().hash_ancestors(&self.namespace.get_naming_key()?),
             base: base.as_ref().and_then(|base| base.entry.content.clone()),
             length: chunker.get_length(),
-            timeout,
+            timeout: write.get_timeout(),
         };
         let mut content = StagedContent::new(self.uploader.upload_body(options, chunker).await?, mode);
         content.start_build(base.as_ref(), self.roster.get_roster().key_version, head_slot);

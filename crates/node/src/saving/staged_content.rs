@@ -1,20 +1,19 @@
 //! Combines an uploaded body with the base version that the commit finds.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use meshdrive_content::{Edit, ObjectSource, Tree, apply_edits};
+use meshdrive_content::{Edit, Tree, apply_edits};
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{KeyVersion, Slot};
 use meshdrive_drive::{DriveError, DriveResult, WriteMode};
 use meshdrive_namespace::{ContentBuilder, FileVersion, PreparedContent};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::reading::{OpenContent, convert_content_error};
+use crate::reading::convert_content_error;
 use crate::saving::uploader::{UploadedBody, collect_receipts};
 
 /// Older receipts are collected again, because a holder may have lost its disk since.
@@ -31,7 +30,7 @@ pub(crate) struct StagedContent {
     body: Arc<UploadedBody>,
     mode: WriteMode,
     /// The key version of the first manifest that held this body's keys. That manifest may have left this peer.
-    first_key_version: Option<KeyVersion>,
+    first_key_version: Arc<OnceLock<KeyVersion>>,
     build: Option<Build>,
 }
 
@@ -44,12 +43,18 @@ struct Build {
 
 impl StagedContent {
     pub fn new(body: UploadedBody, mode: WriteMode) -> Self {
-        Self { body: Arc::new(body), mode, first_key_version: None, build: None }
+        Self { body: Arc::new(body), mode, first_key_version: Arc::default(), build: None }
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.
     pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
         self.get_build(base, key_version, head_slot);
+    }
+
+    /// Returns a function that tells whether a commit has obtained this content.
+    pub fn watch_first_attempt(&self) -> impl Fn() -> bool + use<> {
+        let first_key_version = self.first_key_version.clone();
+        move || first_key_version.get().is_some()
     }
 
     fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {
@@ -60,8 +65,10 @@ impl StagedContent {
             build.inputs != inputs || build.result.peek().is_some_and(|(_, time)| time.elapsed() > MAX_RECEIPT_AGE)
         });
         self.build.get_or_insert_with(|| {
-            let mut earlier_versions =
-                base.map(|base| base.entry.manifest.key_version).into_iter().chain(self.first_key_version);
+            let mut earlier_versions = base
+                .map(|base| base.entry.manifest.key_version)
+                .into_iter()
+                .chain(self.first_key_version.get().copied());
             let needs_new_keys = earlier_versions.any(|earlier_version| earlier_version < key_version);
             let build = build_content(self.body.clone(), self.mode.clone(), base.cloned(), needs_new_keys);
             let task = AbortOnDropHandle::new(tokio::spawn(build.map(|result| (result, Instant::now()))));
@@ -83,7 +90,7 @@ impl ContentBuilder for StagedContent {
         loop {
             let (result, time) = self.get_build(base, key_version, head_slot).result.clone().await;
             if time.elapsed() <= MAX_RECEIPT_AGE {
-                self.first_key_version.get_or_insert(key_version);
+                self.first_key_version.get_or_init(|| key_version);
                 return result;
             }
         }
@@ -98,13 +105,8 @@ async fn build_content(
     needs_new_keys: bool,
 ) -> DriveResult<PreparedContent> {
     let UploadedBody { uploader, options, upload, chunks } = &*body;
-    let base_content =
-        base.as_ref().and_then(|base| OpenContent::open(&uploader.swarm, base, Priority::Interactive, options.timeout));
+    let (base_content, source) = uploader.open_base(base.as_ref(), options.timeout);
     let base_tree = base_content.as_ref().map(|content| &content.tree);
-    let source: Arc<dyn ObjectSource> = match &base_content {
-        Some(content) => content.download.clone(),
-        None => Arc::new(uploader.clone()),
-    };
     let (edits, size) = plan_edits(&mode, base_tree.map_or(0, |tree| tree.size), chunks)?;
     if needs_new_keys && let Some(content) = &base_content {
         content.fetch_range(0..content.tree.size.min(size), drop).await?;

@@ -52,6 +52,20 @@ impl Uploader {
         Ok(UploadedBody { uploader: self.clone(), options, upload, chunks })
     }
 
+    /// Opens the content of `base`, and returns it with a source of both its objects and newly uploaded ones.
+    pub fn open_base(
+        &self,
+        base: Option<&FileVersion>,
+        timeout: Duration,
+    ) -> (Option<OpenContent>, Arc<dyn ObjectSource>) {
+        let content = base.and_then(|base| OpenContent::open(&self.swarm, base, Priority::Interactive, timeout));
+        let source: Arc<dyn ObjectSource> = match &content {
+            Some(content) => content.download.clone(),
+            None => Arc::new(self.clone()),
+        };
+        (content, source)
+    }
+
     /// Encrypts all of `tree` under new keys, and replicates the result.
     pub async fn encrypt_again(
         &self,

@@ -1,0 +1,118 @@
+//! Commits several peers' appends to one file in one slot. Each append still gets its own version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::ids::{FileKey, PeerId, RequestId};
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Role;
+use meshdrive_drive::{DriveError, DriveResult, VersionInfo};
+use meshdrive_lease::{BuildContext, CommitRequest, Committed, Draft, LeaseClaim, RecordBuilder};
+
+use crate::versions::NewVersion;
+use crate::{FileVersion, Namespace, PendingWrite, PreparedContent};
+
+/// Identifies one append of a batch.
+#[derive(Clone, Copy, Debug)]
+pub struct AppendOrigin {
+    /// The peer whose client appends.
+    pub author: PeerId,
+    /// The ID that the author also uses if it commits the append itself, so that it applies once.
+    pub request_id: RequestId,
+}
+
+/// Supplies the contents of a batch of appends.
+#[async_trait]
+pub trait AppendBuilder: Sync {
+    /// Appends the bodies with these `indexes` to `base`, and returns the content after each, with fresh receipts.
+    async fn build_contents(&self, base: &FileVersion, indexes: &[usize]) -> DriveResult<Vec<PreparedContent>>;
+}
+
+impl Namespace {
+    /// Commits the appends of `origins` to an existing file, and returns a head at or after their record.
+    ///
+    /// The authors of the appends that the returned record lacks, or of all after an error, commit them themselves.
+    /// That covers every special case: retries, refusals, creations and the first save after a key rotation.
+    pub async fn commit_append_batch(
+        &self,
+        file_key: FileKey,
+        origins: &[AppendOrigin],
+        contents: &dyn AppendBuilder,
+        timeout: Duration,
+    ) -> DriveResult<Arc<CertifiedRecord>> {
+        let request = CommitRequest {
+            log: LogId::File(file_key),
+            request_id: RequestId(self.environment.draw_bytes()),
+            batched_request_ids: origins.iter().map(|origin| origin.request_id).collect(),
+            claim: LeaseClaim::Unleased,
+            timeout,
+        };
+        let committed =
+            self.consensus.commit(request, &mut BatchBuilder { namespace: self, file_key, origins, contents }).await;
+        let committed = committed.map_err(|error| self.convert_commit_error(error))?;
+        // An author may be among the 3 other peers that synced the record. This peer's copy then takes its place.
+        self.environment.database.sync().await?;
+        Ok(committed.head)
+    }
+}
+
+struct BatchBuilder<'a> {
+    namespace: &'a Namespace,
+    file_key: FileKey,
+    origins: &'a [AppendOrigin],
+    contents: &'a dyn AppendBuilder,
+}
+
+#[async_trait]
+impl RecordBuilder for BatchBuilder<'_> {
+    type Error = DriveError;
+
+    async fn build_draft(&mut self, context: &BuildContext) -> DriveResult<Draft> {
+        let mut state = self.namespace.open_log_state(self.file_key, context)?;
+        let is_batchable = |&index: &usize| {
+            let AppendOrigin { author, request_id } = self.origins[index];
+            context.roster.get_role_at(author, context.roster.version) >= Some(Role::Writer)
+                && context.decided_batched.iter().all(|entry| entry.request_id != request_id)
+                && self.origins[..index].iter().all(|earlier| earlier.request_id != request_id)
+        };
+        let indexes: Vec<usize> = (0..self.origins.len()).filter(is_batchable).collect();
+        let base =
+            state.get_existing().filter(|base| base.is_file() && base.entry.manifest.key_version == state.key_version);
+        let Some(base) = base.filter(|_| !indexes.is_empty()) else {
+            return Err(DriveError::Unavailable("no append of the batch applies to the head".to_owned()));
+        };
+        let (mut entries, mut receipts) = (Vec::new(), Vec::new());
+        for (content, &index) in self.contents.build_contents(base, &indexes).await?.into_iter().zip(&indexes) {
+            let new_version = NewVersion { content, ..self.namespace.draft_version(&state, EntryKind::File, "") };
+            let mut version = self.namespace.seal_version(&state, &new_version, self.origins[index].request_id)?;
+            version.entry.author = self.origins[index].author;
+            entries.push(version.entry.clone());
+            receipts.extend(new_version.content.receipts);
+            (state.current, state.lease_epoch) = (Some(version), state.lease_epoch + 1);
+        }
+        Ok(Draft::Write { entries, receipts })
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns the ID under which the write is committed.
+    pub fn get_request_id(&self) -> RequestId {
+        self.request_id
+    }
+
+    /// Asks a quorum whether the file is free of leases. Afterwards this peer's roster has every removal that
+    /// returned before the call, so the body cannot be handed to a removed server.
+    pub async fn prepare_forwarding(&self) -> DriveResult<bool> {
+        let latest = self.namespace.consensus.read_latest(LogId::File(self.get_file_key()), self.options.timeout).await;
+        latest.map(|latest| latest.lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
+    }
+
+    /// Returns the result of this write if `record`, which `server` committed, contains it.
+    pub async fn acknowledge_batch(&self, record: Arc<CertifiedRecord>, server: PeerId) -> Option<VersionInfo> {
+        self.namespace.heads.add_record(record.clone(), server).await.ok()?;
+        self.acknowledge_commit(&Committed { record: record.signed.clone(), head: record, replicas: Vec::new() }).ok()
+    }
+}

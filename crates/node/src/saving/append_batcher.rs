@@ -1,0 +1,150 @@
+//! A server's side of a hot file: it queues the appends that other peers forward, and commits them in batches.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use meshdrive_content::{Edit, apply_edits};
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::environment::{Environment, Method, Priority, Request};
+use meshdrive_core::ids::{FileKey, PeerId, RequestId};
+use meshdrive_drive::{DEFAULT_TIMEOUT, DriveResult, WriteMode};
+use meshdrive_namespace::{AppendBuilder, AppendOrigin, FileVersion, Namespace, PreparedContent};
+use meshdrive_swarm::UploadOptions;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, broadcast};
+
+use crate::reading::convert_content_error;
+use crate::saving::uploader::{UploadedBody, Uploader, collect_receipts};
+
+/// The longest append that is forwarded.
+pub(super) const MAX_FORWARDED_BYTES: usize = 256 << 10;
+/// Keeps a record, which every server receives, near 20 KB.
+const MAX_BATCH_LENGTH: usize = 64;
+/// Bytes of queued appends on one server. Each append counts as at least `MIN_QUEUE_COST`.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+const MIN_QUEUE_COST: usize = 8 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ForwardedAppend {
+    pub file_key: FileKey,
+    pub request_id: RequestId,
+    pub body: Bytes,
+}
+
+impl Request for ForwardedAppend {
+    const METHOD: Method = Method(1000);
+    /// The batch's record. If it is absent or lacks the append, the outcome is unknown.
+    type Reply = Option<Arc<CertifiedRecord>>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
+#[derive(Clone)]
+struct QueuedAppend {
+    origin: AppendOrigin,
+    body: Bytes,
+    /// Duplicates of the request subscribe too.
+    reply: broadcast::Sender<Arc<CertifiedRecord>>,
+}
+
+pub(super) struct AppendBatcher {
+    namespace: Arc<Namespace>,
+    uploader: Arc<Uploader>,
+    /// A file has a queue exactly while a task commits its batches. The current batch is at the front.
+    queues: Mutex<HashMap<FileKey, Vec<QueuedAppend>>>,
+    queue_capacity: Semaphore,
+}
+
+impl AppendBatcher {
+    pub fn start(environment: &Environment, namespace: Arc<Namespace>, uploader: Arc<Uploader>) {
+        let batcher =
+            Self { namespace, uploader, queues: Mutex::default(), queue_capacity: Semaphore::new(MAX_QUEUED_BYTES) };
+        environment.serve(&Arc::new(batcher), Self::handle_append);
+    }
+
+    async fn handle_append(self: Arc<Self>, author: PeerId, request: ForwardedAppend) -> Option<Arc<CertifiedRecord>> {
+        let ForwardedAppend { file_key, request_id, body } = request;
+        let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
+        self.enqueue_append(file_key, AppendOrigin { author, request_id }, body).recv().await.ok()
+    }
+
+    fn enqueue_append(
+        self: &Arc<Self>,
+        file_key: FileKey,
+        origin: AppendOrigin,
+        body: Bytes,
+    ) -> broadcast::Receiver<Arc<CertifiedRecord>> {
+        let mut queues = self.queues.lock();
+        let queue = queues.entry(file_key).or_insert_with(|| {
+            tokio::spawn(self.clone().commit_batches(file_key));
+            Vec::new()
+        });
+        if let Some(original) = queue.iter().find(|append| append.origin.request_id == origin.request_id) {
+            return original.reply.subscribe();
+        }
+        let (reply, record) = broadcast::channel(1);
+        queue.push(QueuedAppend { origin, body, reply });
+        record
+    }
+
+    async fn commit_batches(self: Arc<Self>, file_key: FileKey) {
+        loop {
+            let appends: Vec<QueuedAppend> =
+                self.queues.lock()[&file_key].iter().take(MAX_BATCH_LENGTH).cloned().collect();
+            let origins: Vec<AppendOrigin> = appends.iter().map(|append| append.origin).collect();
+            let contents = BatchContents { uploader: &self.uploader, appends: &appends };
+            let result = self.namespace.commit_append_batch(file_key, &origins, &contents, DEFAULT_TIMEOUT).await;
+            let mut queues = self.queues.lock();
+            match result {
+                Ok(record) => appends.iter().for_each(|append| drop(append.reply.send(record.clone()))),
+                Err(error) => tracing::debug!(%file_key, %error, "the authors will commit their appends themselves"),
+            }
+            let remaining = queues.remove(&file_key).unwrap_or_default().split_off(appends.len());
+            if remaining.is_empty() {
+                return;
+            }
+            queues.insert(file_key, remaining);
+        }
+    }
+}
+
+struct BatchContents<'a> {
+    uploader: &'a Uploader,
+    appends: &'a [QueuedAppend],
+}
+
+/// Each attempt encrypts the bodies under new keys, so a key rotation between two attempts needs no special case.
+#[async_trait]
+impl AppendBuilder for BatchContents<'_> {
+    async fn build_contents(&self, base: &FileVersion, indexes: &[usize]) -> DriveResult<Vec<PreparedContent>> {
+        let (base_content, source) = self.uploader.open_base(Some(base), DEFAULT_TIMEOUT);
+        let mut tree = base_content.map(|content| content.tree);
+        let mut receipts = Vec::new();
+        for QueuedAppend { origin, body, .. } in indexes.iter().map(|&index| &self.appends[index]) {
+            let (offset, length) = (tree.as_ref().map_or(0, |tree| tree.size), body.len() as u64);
+            let options = UploadOptions {
+                file_key: base.file_key,
+                author: Some(origin.author),
+                path_hashes: Vec::new(),
+                base: base.entry.content.clone(),
+                length: Some(length),
+                timeout: DEFAULT_TIMEOUT,
+            };
+            let chunker = self.uploader.open_body(body.clone().into(), &WriteMode::Append, DEFAULT_TIMEOUT).await?;
+            let UploadedBody { upload, chunks, .. } = self.uploader.upload_body(options, chunker).await?;
+            let edits = [Edit { offset, chunks }];
+            tree = apply_edits(tree.as_ref(), &edits, offset + length, &*source, &upload)
+                .await
+                .map_err(convert_content_error)?;
+            let tree = tree.clone();
+            receipts.push(async move { collect_receipts(&upload, tree, base.entry.content.as_ref()).await });
+        }
+        try_join_all(receipts).await
+    }
+}

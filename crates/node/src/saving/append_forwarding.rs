@@ -1,0 +1,178 @@
+//! A writer's side of a hot file.
+//!
+//! Writers take turns of two round trips at a log, so one file admits about 8 saves a second at 60 ms. A writer that
+//! finds a queue forwards its append to one agreed server instead, which commits many in one turn.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
+use meshdrive_core::record::Record;
+use meshdrive_core::roster::{Role, Roster};
+use meshdrive_drive::{DriveError, DriveResult, VersionInfo, WriteMode};
+use meshdrive_namespace::{PendingWrite, PredictedHead};
+
+use crate::saving::FileSaver;
+use crate::saving::append_batcher::ForwardedAppend;
+
+/// A writer that has waited this many round trips for its turn is behind several others.
+const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
+/// Longer than a forwarded append normally takes on fibre.
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(600);
+/// On a LAN, processing outweighs the round trip.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// A file counts as hot for this long after a batch or a wait. Wall clocks affect only the route here, never the result.
+const HOT_DURATION: Duration = Duration::from_secs(1);
+
+enum Forwarding {
+    Saved(Box<VersionInfo>),
+    /// The batcher leaves this append to its author.
+    Declined,
+    Unanswered,
+}
+
+impl FileSaver {
+    /// Appends `body`, for which the client has named no base, lease or attributes.
+    pub(super) async fn append_unconditionally(
+        &self,
+        write: &PendingWrite<'_>,
+        body: Bytes,
+    ) -> DriveResult<VersionInfo> {
+        let start_time = Instant::now();
+        let mut is_forwarded = false;
+        let attempts = async {
+            let head = write.predict_head().await;
+            if !self.is_hot(write.get_file_key(), &head)
+                && let Some(info) = self.append_directly(write, head, &body, true).await?
+            {
+                return Ok(info);
+            }
+            loop {
+                let timeout = write.get_timeout().saturating_sub(start_time.elapsed());
+                if timeout.is_zero() {
+                    return Err(DriveError::Unavailable("no quorum admitted the append within the timeout".to_owned()));
+                }
+                let is_unleased = write.prepare_forwarding().await?;
+                let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
+                if let Some(batcher) = batcher {
+                    is_forwarded = true;
+                    match self.forward_append(write, batcher, &body, timeout).await {
+                        Forwarding::Saved(info) => return Ok(*info),
+                        Forwarding::Unanswered => continue,
+                        Forwarding::Declined => {}
+                    }
+                }
+                if let Some(info) =
+                    self.append_directly(write, write.predict_head().await, &body, batcher.is_some()).await?
+                {
+                    return Ok(info);
+                }
+            }
+        };
+        // A forwarded request may still be applied, so no failure is certain after one.
+        attempts.await.map_err(|error| if is_forwarded { DriveError::OutcomeUnknown } else { error })
+    }
+
+    /// Commits the append from this peer. With `leaves_queue`, it returns `None` if other writers are ahead for too long.
+    async fn append_directly(
+        &self,
+        write: &PendingWrite<'_>,
+        head: PredictedHead,
+        body: &Bytes,
+        leaves_queue: bool,
+    ) -> DriveResult<Option<VersionInfo>> {
+        let chunker = self.uploader.open_body(body.clone().into(), &WriteMode::Append, write.get_timeout()).await?;
+        let mut content = self.stage_content(write, head, WriteMode::Append, chunker).await?;
+        let has_had_turn = content.watch_first_attempt();
+        let mut commit = pin!(write.commit_file(&mut content));
+        match tokio::time::timeout(self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS, &mut commit)
+            .await
+        {
+            Ok(result) => result.map(Some),
+            // No record of this commit exists, so it can be dropped.
+            Err(_) if leaves_queue && !has_had_turn() => {
+                self.mark_congested(write.get_file_key());
+                Ok(None)
+            }
+            Err(_) => commit.await.map(Some),
+        }
+    }
+
+    /// Waits for as long as `batcher` is live. Writers that gave up on a slow batcher would take its turns at the log,
+    /// and so make it slower still.
+    async fn forward_append(
+        &self,
+        write: &PendingWrite<'_>,
+        batcher: PeerId,
+        body: &Bytes,
+        timeout: Duration,
+    ) -> Forwarding {
+        let request =
+            ForwardedAppend { file_key: write.get_file_key(), request_id: write.get_request_id(), body: body.clone() };
+        let mut reply = self.environment.call(batcher, &request, timeout);
+        while self.liveness.is_live(batcher) {
+            match tokio::time::timeout(LIVENESS_CHECK_INTERVAL, &mut reply).await {
+                Ok(Ok(Some(record))) => {
+                    let info = write.acknowledge_batch(record, batcher).await;
+                    return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));
+                }
+                Ok(Ok(None)) => return Forwarding::Declined,
+                Ok(Err(_)) => {
+                    tokio::time::sleep(LIVENESS_CHECK_INTERVAL).await;
+                    break;
+                }
+                Err(_) => self.mark_congested(write.get_file_key()),
+            }
+        }
+        Forwarding::Unanswered
+    }
+
+    fn mark_congested(&self, file_key: FileKey) {
+        let mut congested_files = self.congested_files.lock();
+        congested_files.retain(|_, time| time.elapsed() < HOT_DURATION);
+        congested_files.insert(file_key, Instant::now());
+    }
+
+    /// A file is hot if this peer has just had to wait for it, or if its head is a recent batch.
+    fn is_hot(&self, file_key: FileKey, head: &PredictedHead) -> bool {
+        if self.congested_files.lock().get(&file_key).is_some_and(|time| time.elapsed() < HOT_DURATION) {
+            return true;
+        }
+        let is_batch = |record: &Record| record.list_new_entries().len() > 1;
+        let now_ns = self.environment.runtime.get_wall_time_ns();
+        head.record.as_ref().is_some_and(|record| is_batch(record))
+            && head
+                .file
+                .as_ref()
+                .is_some_and(|file| file.manifest.saved_ns.abs_diff(now_ns) < HOT_DURATION.as_nanos() as u64)
+    }
+
+    /// Returns the server that all writers with the same view of the servers choose.
+    fn choose_batcher(&self, file_key: FileKey) -> Option<PeerId> {
+        let roster = self.roster.get_roster();
+        let can_write = |&server: &PeerId| {
+            self.liveness.is_live(server) && roster.get_role_at(server, roster.version) >= Some(Role::Writer)
+        };
+        list_acceptors(&roster, file_key)
+            .iter()
+            .copied()
+            .filter(can_write)
+            .max_by_key(|server| compute_rendezvous_weight(&file_key, server))
+    }
+
+    /// Returns the longest round trip to the acceptors of `file_key`.
+    fn estimate_round_trip(&self, file_key: FileKey) -> Duration {
+        let roster = self.roster.get_roster();
+        let acceptors = list_acceptors(&roster, file_key).iter();
+        acceptors
+            .filter_map(|&acceptor| self.environment.transport.get_round_trip_time(acceptor))
+            .fold(MIN_ROUND_TRIP, Duration::max)
+    }
+}
+
+fn list_acceptors(roster: &Roster, file_key: FileKey) -> &[PeerId] {
+    roster
+        .get_shard(roster.get_directory_shard(file_key.directory))
+        .map_or(&[], |shard| &shard.get_acceptor_set().acceptors)
+}
