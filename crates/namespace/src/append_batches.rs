@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::entry::EntryKind;
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{FileKey, PeerId, RequestId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{DriveError, DriveResult, VersionInfo};
-use meshdrive_lease::{BuildContext, CommitRequest, Committed, Draft, LeaseClaim, RecordBuilder};
+use meshdrive_lease::{BuildContext, CommitRequest, Draft, LeaseClaim, RecordBuilder};
 
 use crate::versions::NewVersion;
 use crate::{FileVersion, Namespace, PendingWrite, PreparedContent};
@@ -24,6 +24,14 @@ pub struct AppendOrigin {
     pub request_id: RequestId,
 }
 
+/// The appends of a batch that are saved, by this commit or by an earlier one.
+pub struct SavedAppends {
+    /// A record at or after all of them.
+    pub head: Arc<CertifiedRecord>,
+    /// Their versions.
+    pub entries: Vec<Entry>,
+}
+
 /// Supplies the contents of a batch of appends.
 #[async_trait]
 pub trait AppendBuilder: Sync {
@@ -32,17 +40,17 @@ pub trait AppendBuilder: Sync {
 }
 
 impl Namespace {
-    /// Commits the appends of `origins` to an existing file, and returns a head at or after their record.
+    /// Commits the appends of `origins` to an existing file.
     ///
-    /// The authors of the appends that the returned record lacks, or of all after an error, commit them themselves.
-    /// That covers every special case: retries, refusals, creations and the first save after a key rotation.
+    /// The authors of the appends that the result lacks, or of all after an error, commit them themselves.
+    /// That covers every special case: refusals, creations and the first save after a key rotation.
     pub async fn commit_append_batch(
         &self,
         file_key: FileKey,
         origins: &[AppendOrigin],
         contents: &dyn AppendBuilder,
         timeout: Duration,
-    ) -> DriveResult<Arc<CertifiedRecord>> {
+    ) -> DriveResult<SavedAppends> {
         let request = CommitRequest {
             log: LogId::File(file_key),
             request_id: RequestId(self.environment.draw_bytes()),
@@ -50,12 +58,13 @@ impl Namespace {
             claim: LeaseClaim::Unleased,
             timeout,
         };
-        let committed =
-            self.consensus.commit(request, &mut BatchBuilder { namespace: self, file_key, origins, contents }).await;
+        let mut builder = BatchBuilder { namespace: self, file_key, origins, contents, decided: Vec::new() };
+        let committed = self.consensus.commit(request, &mut builder).await;
         let committed = committed.map_err(|error| self.convert_commit_error(error))?;
         // An author may be among the 3 other peers that synced the record. This peer's copy then takes its place.
         self.environment.database.sync().await?;
-        Ok(committed.head)
+        builder.decided.extend(committed.record.list_new_entries().into_iter().cloned());
+        Ok(SavedAppends { head: committed.head, entries: builder.decided })
     }
 }
 
@@ -64,6 +73,8 @@ struct BatchBuilder<'a> {
     file_key: FileKey,
     origins: &'a [AppendOrigin],
     contents: &'a dyn AppendBuilder,
+    /// The appends that the log has already.
+    decided: Vec<Entry>,
 }
 
 #[async_trait]
@@ -79,10 +90,15 @@ impl RecordBuilder for BatchBuilder<'_> {
                 && self.origins[..index].iter().all(|earlier| earlier.request_id != request_id)
         };
         let indexes: Vec<usize> = (0..self.origins.len()).filter(is_batchable).collect();
+        self.decided.clone_from(&context.decided_batched);
+        if indexes.is_empty() {
+            // A retry reports success only once 3 peers have synced a head that includes it.
+            return Ok(Draft::Noop);
+        }
         let base =
             state.get_existing().filter(|base| base.is_file() && base.entry.manifest.key_version == state.key_version);
-        let Some(base) = base.filter(|_| !indexes.is_empty()) else {
-            return Err(DriveError::Unavailable("no append of the batch applies to the head".to_owned()));
+        let Some(base) = base else {
+            return Err(DriveError::Unavailable("the file is missing or sealed under an older key".to_owned()));
         };
         let (mut entries, mut receipts) = (Vec::new(), Vec::new());
         for (content, &index) in self.contents.build_contents(base, &indexes).await?.into_iter().zip(&indexes) {
@@ -110,9 +126,9 @@ impl PendingWrite<'_> {
         latest.map(|latest| latest.lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
     }
 
-    /// Returns the result of this write if `record`, which `server` committed, contains it.
-    pub async fn acknowledge_batch(&self, record: Arc<CertifiedRecord>, server: PeerId) -> Option<VersionInfo> {
-        self.namespace.heads.add_record(record.clone(), server).await.ok()?;
-        self.acknowledge_commit(&Committed { record: record.signed.clone(), head: record, replicas: Vec::new() }).ok()
+    /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.
+    pub async fn acknowledge_batch(&self, entry: Entry, head: Arc<CertifiedRecord>, server: PeerId) -> Option<VersionInfo> {
+        self.namespace.heads.add_record(head, server).await.ok()?;
+        Some(self.acknowledge_version(&self.namespace.open_version(self.get_file_key(), entry).ok()?, &[]))
     }
 }

@@ -20,7 +20,7 @@ mod writes;
 
 use std::sync::Arc;
 
-pub use append_batches::{AppendBuilder, AppendOrigin};
+pub use append_batches::{AppendBuilder, AppendOrigin, SavedAppends};
 pub use content::{ContentBuilder, ContentCopier, PreparedContent};
 use meshdrive_core::environment::Environment;
 use meshdrive_gossip::Catalog;

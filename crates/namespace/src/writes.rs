@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{FileKey, RequestId};
+use meshdrive_core::ids::{FileKey, PeerId, RequestId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, VersionInfo, WriteOptions};
@@ -264,16 +264,16 @@ impl PendingWrite<'_> {
     }
 
     pub(crate) fn acknowledge_commit(&self, committed: &Committed) -> DriveResult<VersionInfo> {
-        Ok(self.acknowledge_version(&self.find_own_version(committed)?, committed))
+        Ok(self.acknowledge_version(&self.find_own_version(committed)?, &committed.replicas))
     }
 
     /// Makes local reads include `version`, and describes it for the reply.
-    pub(crate) fn acknowledge_version(&self, version: &FileVersion, committed: &Committed) -> VersionInfo {
+    pub(crate) fn acknowledge_version(&self, version: &FileVersion, record_replicas: &[PeerId]) -> VersionInfo {
         self.namespace.catalog.raise_floor(version.file_key, version.entry.version);
         let mut info = self.namespace.describe_version(&self.location.parent, version);
         if info.replicas.is_empty() {
             // A version without content consists of its record alone.
-            info.replicas = self.namespace.list_peer_names(committed.replicas.iter().copied());
+            info.replicas = self.namespace.list_peer_names(record_replicas.iter().copied());
         }
         info
     }

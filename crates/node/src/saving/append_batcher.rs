@@ -8,10 +8,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use meshdrive_content::{Edit, apply_edits};
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Method, Priority, Request};
 use meshdrive_core::ids::{FileKey, PeerId, RequestId};
 use meshdrive_drive::{DEFAULT_TIMEOUT, DriveResult, WriteMode};
-use meshdrive_namespace::{AppendBuilder, AppendOrigin, FileVersion, Namespace, PreparedContent};
+use meshdrive_namespace::{AppendBuilder, AppendOrigin, FileVersion, Namespace, PreparedContent, SavedAppends};
 use meshdrive_swarm::UploadOptions;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -37,8 +38,8 @@ pub(super) struct ForwardedAppend {
 
 impl Request for ForwardedAppend {
     const METHOD: Method = Method(1000);
-    /// The batch's record. If it is absent or lacks the append, the outcome is unknown.
-    type Reply = Option<Arc<CertifiedRecord>>;
+    /// The saved version and a head at or after it. Without them the outcome is unknown.
+    type Reply = Option<(Entry, Arc<CertifiedRecord>)>;
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive
@@ -50,7 +51,7 @@ struct QueuedAppend {
     origin: AppendOrigin,
     body: Bytes,
     /// Duplicates of the request subscribe too.
-    reply: broadcast::Sender<Arc<CertifiedRecord>>,
+    reply: broadcast::Sender<Arc<SavedAppends>>,
 }
 
 pub(super) struct AppendBatcher {
@@ -68,10 +69,11 @@ impl AppendBatcher {
         environment.serve(&Arc::new(batcher), Self::handle_append);
     }
 
-    async fn handle_append(self: Arc<Self>, author: PeerId, request: ForwardedAppend) -> Option<Arc<CertifiedRecord>> {
+    async fn handle_append(self: Arc<Self>, author: PeerId, request: ForwardedAppend) -> Option<(Entry, Arc<CertifiedRecord>)> {
         let ForwardedAppend { file_key, request_id, body } = request;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
-        self.enqueue_append(file_key, AppendOrigin { author, request_id }, body).recv().await.ok()
+        let saved = self.enqueue_append(file_key, AppendOrigin { author, request_id }, body).recv().await.ok()?;
+ Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))
     }
 
     fn enqueue_append(
@@ -79,7 +81,7 @@ impl AppendBatcher {
         file_key: FileKey,
         origin: AppendOrigin,
         body: Bytes,
-    ) -> broadcast::Receiver<Arc<CertifiedRecord>> {
+    ) -> broadcast::Receiver<Arc<SavedAppends>> {
         let mut queues = self.queues.lock();
         let queue = queues.entry(file_key).or_insert_with(|| {
             tokio::spawn(self.clone().commit_batches(file_key));
@@ -88,9 +90,9 @@ impl AppendBatcher {
         if let Some(original) = queue.iter().find(|append| append.origin.request_id == origin.request_id) {
             return original.reply.subscribe();
         }
-        let (reply, record) = broadcast::channel(1);
+        let (reply, receiver) = broadcast::channel(1);
         queue.push(QueuedAppend { origin, body, reply });
-        record
+        receiver
     }
 
     async fn commit_batches(self: Arc<Self>, file_key: FileKey) {
@@ -101,8 +103,8 @@ impl AppendBatcher {
             let contents = BatchContents { uploader: &self.uploader, appends: &appends };
             let result = self.namespace.commit_append_batch(file_key, &origins, &contents, DEFAULT_TIMEOUT).await;
             let mut queues = self.queues.lock();
-            match result {
-                Ok(record) => appends.iter().for_each(|append| drop(append.reply.send(record.clone()))),
+            match result.map(Arc::new) {
+                Ok(saved) => appends.iter().for_each(|append| drop(append.reply.send(saved.clone()))),
                 Err(error) => tracing::debug!(%file_key, %error, "the authors will commit their appends themselves"),
             }
             let remaining = queues.remove(&file_key).unwrap_or_default().split_off(appends.len());

@@ -113,8 +113,8 @@ impl FileSaver {
         let mut reply = self.environment.call(batcher, &request, timeout);
         while self.liveness.is_live(batcher) {
             match tokio::time::timeout(LIVENESS_CHECK_INTERVAL, &mut reply).await {
-                Ok(Ok(Some(record))) => {
-                    let info = write.acknowledge_batch(record, batcher).await;
+                Ok(Ok(Some((entry, head)))) => {
+                    let info = write.acknowledge_batch(entry, head, batcher).await;
                     return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));
                 }
                 Ok(Ok(None)) => return Forwarding::Declined,
