@@ -127,7 +127,12 @@ impl PendingWrite<'_> {
     }
 
     /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.
-    pub async fn acknowledge_batch(&self, entry: Entry, head: Arc<CertifiedRecord>, server: PeerId) -> Option<VersionInfo> {
+    pub async fn acknowledge_batch(
+        &self,
+        entry: Entry,
+        head: Arc<CertifiedRecord>,
+        server: PeerId,
+    ) -> Option<VersionInfo> {
         self.namespace.heads.add_record(head, server).await.ok()?;
         Some(self.acknowledge_version(&self.namespace.open_version(self.get_file_key(), entry).ok()?, &[]))
     }

@@ -30,6 +30,10 @@ impl Node {
         problems.extend(self.membership.list_problems());
         problems.extend(self.check_servers(&roster));
         problems.extend(self.repair.list_problems().await);
+        if self.membership.is_removed() {
+            // Every other problem is a consequence of the removal.
+            problems = self.membership.list_problems();
+        }
         let usage = self.store.get_usage();
         Status {
             drive: roster.drive_name.clone(),

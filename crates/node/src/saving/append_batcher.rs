@@ -69,11 +69,15 @@ impl AppendBatcher {
         environment.serve(&Arc::new(batcher), Self::handle_append);
     }
 
-    async fn handle_append(self: Arc<Self>, author: PeerId, request: ForwardedAppend) -> Option<(Entry, Arc<CertifiedRecord>)> {
+    async fn handle_append(
+        self: Arc<Self>,
+        author: PeerId,
+        request: ForwardedAppend,
+    ) -> Option<(Entry, Arc<CertifiedRecord>)> {
         let ForwardedAppend { file_key, request_id, body } = request;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
         let saved = self.enqueue_append(file_key, AppendOrigin { author, request_id }, body).recv().await.ok()?;
- Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))
+        Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))
     }
 
     fn enqueue_append(
