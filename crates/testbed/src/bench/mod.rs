@@ -97,7 +97,7 @@ async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>)
     let start = Timestamp::now() + options.warmup;
     let load = run_open_loop(options.rate, options.warmup + options.duration, options.deployment.seed, {
         let workload = workload.clone();
-        move |scheduled_start, rng| workload.clone().run_trial(scheduled_start, rng)
+        move |scheduled_start, rng| Some(workload.clone().run_trial(scheduled_start, rng))
     });
     let measure_resources = async {
         tokio::time::sleep(options.warmup).await;

@@ -92,7 +92,7 @@ impl Workload {
         }
         ensure!(shares.count_sites() >= 2, "the benchmark needs peers at two or more sites");
 
-        let recorder = Recorder::new(&deployment.output_directory, CLIENT_TIMEOUT)?;
+        let recorder = Recorder::open(&deployment.output_directory, CLIENT_TIMEOUT)?;
         let mut rng = SmallRng::seed_from_u64(options.deployment.seed);
         let mut workload = Self { recorder, options, deployment, healthy, shares, paths: Vec::new() };
         workload.paths = (0..workload.options.files.get()).map(|_| workload.sample_new_path(&mut rng)).collect();

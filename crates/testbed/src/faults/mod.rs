@@ -7,6 +7,7 @@ mod plan;
 mod workload;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -32,7 +33,7 @@ pub struct FaultOptions {
     /// Write operations a second. Each is accompanied by about four reads.
     #[arg(long, default_value_t = 50.0)]
     rate: f64,
-    /// How long the load runs.
+    /// How long the load runs. With 0s, --inventory and the --output of an earlier run, only that run's audit is done.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// The longest that one fault lasts.
@@ -57,14 +58,16 @@ pub async fn run_faults(options: &FaultOptions) -> Result<()> {
 async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) -> Result<()> {
     let workload = Arc::new(Workload::new(deployment)?);
     let mut watchers = workload.spawn_watchers();
+    let has_failed = Arc::new(AtomicBool::new(false));
     let load = run_open_loop(options.rate, options.duration, options.deployment.seed, {
         let workload = workload.clone();
-        move |_, rng| workload.clone().run_operation(rng)
+        let has_failed = has_failed.clone();
+        move |_, rng| (!has_failed.load(Ordering::Relaxed)).then(|| workload.clone().run_operation(rng))
     });
     let mut injector = Injector::new(options, &workload);
     let inject_faults = async {
         let result = injector.inject_until(Timestamp::now() + options.duration).await;
-        result.inspect_err(|error| eprintln!("fault injection stopped: {error:#}"))
+        result.inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
     };
     let (load_result, injection_result) = tokio::join!(load, inject_faults);
     load_result?;

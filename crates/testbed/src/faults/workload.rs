@@ -86,7 +86,7 @@ fn sample_delay(rng: &mut SmallRng) -> Duration {
 
 impl Workload {
     pub fn new(deployment: Arc<Deployment>) -> Result<Self> {
-        let recorder = Recorder::new(&deployment.output_directory, CLIENT_TIMEOUT)?;
+        let recorder = Recorder::open(&deployment.output_directory, CLIENT_TIMEOUT)?;
         let spares =
             deployment.fleet.iter().flat_map(|fleet| &fleet.peers).filter(|peer| !peer.data_directory.exists());
         let inactive_peers = Mutex::new(spares.map(|peer| peer.spec.name.clone()).collect());

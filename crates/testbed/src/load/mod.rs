@@ -14,12 +14,12 @@ use crate::record::Timestamp;
 pub(crate) use recorder::{Recorder, WriteKind};
 
 /// Spawns `start_operation(scheduled_start, rng)` at the times of a Poisson process of `rate` a second, whether or not
-/// earlier operations have ended. Returns all results once the last has.
+/// earlier operations have ended. `None` ends the schedule early. Returns all results once the last has ended.
 pub(crate) async fn run_open_loop<F>(
     rate: f64,
     duration: Duration,
     seed: u64,
-    start_operation: impl Fn(Timestamp, SmallRng) -> F + Send + 'static,
+    start_operation: impl Fn(Timestamp, SmallRng) -> Option<F> + Send + 'static,
 ) -> Result<Vec<F::Output>>
 where
     F: Future<Output: Send> + Send + 'static,
@@ -33,7 +33,8 @@ where
         let mut tasks = Vec::new();
         while scheduled_start < end {
             std::thread::sleep(scheduled_start - Timestamp::now());
-            tasks.push(tokio::spawn(start_operation(scheduled_start, SmallRng::from_rng(&mut rng))));
+            let Some(operation) = start_operation(scheduled_start, SmallRng::from_rng(&mut rng)) else { break };
+            tasks.push(tokio::spawn(operation));
             scheduled_start = scheduled_start + Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / rate);
         }
         tasks
@@ -78,7 +79,7 @@ mod tests {
         let results = run_open_loop(2000.0, Duration::from_millis(100), 1, move |_, _| {
             started_count.send_modify(|count| *count += 1);
             let mut receiver = started_count.subscribe();
-            async move { receiver.wait_for(|count| *count >= 150).await.is_ok() }
+            Some(async move { receiver.wait_for(|count| *count >= 150).await.is_ok() })
         });
         let results = results.await.unwrap();
         assert!((150..250).contains(&results.len()) && !results.contains(&false));

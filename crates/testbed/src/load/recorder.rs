@@ -60,19 +60,27 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    /// Creates `record.jsonl` in `output_directory`. Calls are abandoned after `client_timeout`.
-    pub fn new(output_directory: &Path, client_timeout: Duration) -> Result<Self> {
+    /// Creates or continues `record.jsonl` in `output_directory`. Calls are abandoned after `client_timeout`.
+    pub fn open(output_directory: &Path, client_timeout: Duration) -> Result<Self> {
         let record_path = output_directory.join("record.jsonl");
-        let file =
-            File::create_new(&record_path).with_context(|| format!("cannot create {}", record_path.display()))?;
-        Ok(Self {
+        let file = File::options().create(true).append(true).open(&record_path);
+        let file = file.with_context(|| format!("cannot open {}", record_path.display()))?;
+        let recorder = Self {
             run_name: format!("run-{:08x}", rand::random::<u32>()),
             record_path,
             record_file: Mutex::new(Ok(file)),
             client_timeout,
             next_write_id: AtomicU32::new(1),
             known_files: Mutex::default(),
-        })
+        };
+        for entry in read_record(&recorder.record_path)? {
+            let Entry::Call(Call { request, reply, .. }) = entry else { continue };
+            recorder.update_known_files(&request, &reply);
+            if let Request::Write(write) = request {
+                recorder.next_write_id.fetch_max(write.id + 1, Ordering::Relaxed);
+            }
+        }
+        Ok(recorder)
     }
 
     pub fn append_entry(&self, entry: &Entry) {
