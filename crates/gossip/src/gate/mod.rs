@@ -4,6 +4,7 @@
 //! part of its transaction. The head store has already verified its certificate, and a file key is only reachable
 //! through its parent's entry, which has passed before.
 
+mod ancestors;
 mod floors;
 mod transactions;
 
@@ -19,7 +20,7 @@ use meshdrive_core::ids::{FileKey, TransactionId, Version};
 use meshdrive_core::record::{LogId, Record};
 
 use self::floors::{Floor, Floors};
-use self::transactions::{LocalVersion, Transactions};
+use self::transactions::Transactions;
 pub(crate) use self::transactions::{get_highest_version, iterate_other_parts};
 use crate::Exposure;
 use crate::context::Context;
@@ -188,21 +189,26 @@ impl Gate {
         results
     }
 
-    /// Returns whether every part of the transaction of `entry` is known here, and is superseded or passes.
+    /// Returns whether every part of the transaction of `entry` is known here with its directories, and is superseded
+    /// or passes.
     async fn check_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> bool {
         self.transactions.record_outcome(entry, true);
         self.transactions.fetch_parts(iterate_other_parts(entry).collect(), self.limit_wait(read)).await;
         let mut parts = Vec::new();
+        // For each other directory, whether its parts include one that is no tombstone.
+        let mut directories = BTreeMap::new();
         for (part_key, version) in iterate_other_parts(entry) {
-            match self.transactions.find_version(part_key, version) {
-                LocalVersion::Missing => return false,
-                LocalVersion::Newest(part) => parts.push((part_key, part)),
-                LocalVersion::Superseded => {}
-            }
+            let Some(newest) = self.transactions.read_entry(part_key, version) else { return false };
+            *directories.entry(part_key.directory).or_insert(false) |= newest.kind != EntryKind::Tombstone;
+            parts.extend((newest.version == version).then_some((part_key, newest)));
         }
-        let parts: Vec<_> =
-            parts.iter().map(|(part_key, part)| (*part_key, &**part)).chain([(file_key, entry)]).collect();
-        self.check_dependencies(&parts, read).await.iter().all(Result::is_ok)
+        directories.remove(&file_key.directory);
+        let fetch_ancestors = |(directory, has_live_part)| {
+            self.transactions.fetch_ancestors(directory, has_live_part, self.limit_wait(read))
+        };
+        let parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).chain([(file_key, entry)]).collect();
+        !join_all(directories.into_iter().map(fetch_ancestors)).await.contains(&false)
+            && self.check_dependencies(&parts, read).await.iter().all(Result::is_ok)
     }
 
     /// Checks the key and the content of each of `versions`.
@@ -239,10 +245,7 @@ impl Gate {
     }
 
     fn build_floor(&self, file_key: FileKey, version: Version) -> Floor {
-        let entry = match self.transactions.find_version(file_key, version) {
-            LocalVersion::Newest(entry) => Some(*entry),
-            LocalVersion::Missing | LocalVersion::Superseded => None,
-        };
+        let entry = self.transactions.read_entry(file_key, version).filter(|entry| entry.version == version);
         Floor { version, entry, proven_in: None }
     }
 

@@ -37,13 +37,6 @@ enum LocalOutcome {
     Overwritten,
 }
 
-/// One version of one file, as the local head shows it.
-pub(super) enum LocalVersion {
-    Missing,
-    Newest(Box<Entry>),
-    Superseded,
-}
-
 pub(super) struct Transactions {
     pub context: Arc<Context>,
     pub source: Arc<dyn HeadSource>,
@@ -107,13 +100,10 @@ impl Transactions {
         }
     }
 
-    pub fn find_version(&self, file_key: FileKey, version: Version) -> LocalVersion {
-        let head = self.context.heads.get_head(LogId::File(file_key));
-        match head.as_ref().and_then(|head| self.get_decided_entry(head)) {
-            Some(entry) if entry.version == version => LocalVersion::Newest(Box::new(entry.clone())),
-            Some(entry) if entry.version > version => LocalVersion::Superseded,
-            _ => LocalVersion::Missing,
-        }
+    /// Returns the newest entry of `file_key` that is known to have taken effect, if it reaches `min_version`.
+    pub fn read_entry(&self, file_key: FileKey, min_version: Version) -> Option<Entry> {
+        let head = self.context.heads.get_head(LogId::File(file_key))?;
+        self.get_decided_entry(&head).filter(|entry| entry.version >= min_version).cloned()
     }
 
     /// Fetches the heads of the missing ones among `parts`: from this laptop's servers, or else from a quorum.
@@ -121,7 +111,7 @@ impl Transactions {
     pub async fn fetch_parts(&self, mut parts: Vec<(FileKey, Version)>, read: Read) {
         let Context { environment, consensus, .. } = &*self.context;
         let mut list_missing = || {
-            parts.retain(|&(file_key, version)| matches!(self.find_version(file_key, version), LocalVersion::Missing));
+            parts.retain(|&(file_key, version)| self.read_entry(file_key, version).is_none());
             parts.iter().map(|&(file_key, _)| file_key).collect::<Vec<_>>()
         };
         if !read.is_latest() {

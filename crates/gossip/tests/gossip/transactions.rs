@@ -4,7 +4,7 @@ use meshdrive_core::ids::{DirectoryId, PeerId, Version};
 use meshdrive_gossip::ReadError;
 
 use crate::cluster::*;
-use crate::writer::{FilePair, create_root_key};
+use crate::writer::{FilePair, create_key, create_root_key};
 
 /// Starts a cluster in which `reader` has shown version 1 of two files, and describes their versions 2.
 pub fn prepare_pair(reader: PeerId) -> (Cluster, FilePair) {
@@ -96,5 +96,33 @@ fn latest_read_of_an_intent_asks_the_primary_log() {
         cluster.commit_primary(&pair);
         assert_eq!(cluster.read_version(reader, pair.secondary.0, LATEST), Ok(2));
         assert_versions(&cluster, reader, &pair, [2, 2]);
+    }
+}
+
+#[test]
+fn part_waits_for_the_directories_of_the_other() {
+    for (reader, is_recreated) in list_readers().into_iter().flat_map(|reader| [(reader, false), (reader, true)]) {
+        let ((cluster, pair), top_key) = (prepare_pair(reader), create_root_key("top"));
+        if is_recreated {
+            cluster.create_directory(top_key);
+            cluster.remove_directory(top_key);
+            cluster.wait_for_version(reader, top_key, 2);
+        }
+        cluster.drop_gossip();
+        let top_directory = cluster.create_directory(top_key);
+        cluster.run_for(VISIBILITY_LIMIT);
+        cluster.drop_messages(|message| message.method == COMPARE_SHARDS);
+        let directory = cluster.create_directory(create_key(top_directory, "nested"));
+        let pair = FilePair { secondary: (create_key(directory, "map.dbf"), 1), ..pair };
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.run_for(SECOND);
+        cluster.isolate_site(SLOW_SITE);
+        assert_eq!(cluster.read_version(reader, pair.primary.0, LOCAL), Ok(1));
+
+        cluster.heal_network();
+        cluster.clear_message_filter();
+        cluster.wait_for_version(reader, pair.primary.0, 2);
+        assert_eq!(cluster.read_version(reader, top_key, LOCAL), Ok(if is_recreated { 3 } else { 1 }));
     }
 }

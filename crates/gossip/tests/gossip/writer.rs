@@ -100,9 +100,17 @@ impl Cluster {
     }
 
     pub fn create_directory(&self, file_key: FileKey) -> DirectoryId {
+        self.write_directory_entry(file_key, EntryKind::Directory)
+    }
+
+    pub fn remove_directory(&self, file_key: FileKey) {
+        self.write_directory_entry(file_key, EntryKind::Tombstone);
+    }
+
+    fn write_directory_entry(&self, file_key: FileKey, kind: EntryKind) -> DirectoryId {
         let directory = DirectoryId::derive(file_key, 1);
         self.commit_draft(WRITER, file_key, |entry, _| {
-            let entry = Entry { kind: EntryKind::Directory, directory_id: Some(directory), content: None, ..entry };
+            let entry = Entry { kind, directory_id: Some(directory), content: None, ..entry };
             Draft::Write { entries: vec![entry], receipts: Vec::new() }
         });
         directory
