@@ -27,6 +27,7 @@ use crate::cluster::{Cluster, to_peer_id};
 /// Replies with an empty payload.
 const DISCARD: Method = Method(2);
 const TCP_WORKLOAD: &str = "beside TCP Cubic";
+const MAX_CONTROL_BYTES: usize = 1000;
 const MEBIBYTE: usize = 1 << 20;
 
 #[derive(Parser)]
@@ -54,6 +55,8 @@ enum Scenario {
     Failover,
     /// Throughput and request rate on loopback.
     Loopback,
+    /// Control requests among 64 peers on loopback that saturate the CPU. Run it under `taskset -c 0`.
+    Overload,
     /// Memory and CPU of 120 idle servers and 2,280 idle laptops, as threads on loopback. Needs `ulimit -n 20000`.
     Idle,
 }
@@ -85,7 +88,7 @@ fn time_request(
     (source, destination): (usize, usize),
     length: usize,
 ) -> impl Future<Output = f64> + use<> {
-    let priority = if length > 1000 { Priority::Interactive } else { Priority::Control };
+    let priority = if length > MAX_CONTROL_BYTES { Priority::Interactive } else { Priority::Control };
     let call = cluster.get_network(source).call(to_peer_id(destination), DISCARD, priority, vec![0; length].into());
     let start = Instant::now();
     call.map(move |result| result.map_or(f64::INFINITY, |_| start.elapsed().as_secs_f64() * 1e3))
@@ -126,9 +129,10 @@ fn start_load(cluster: &Cluster, pairs: &[(usize, usize)], length: usize, concur
     let (mut tasks, payload) = (JoinSet::new(), Bytes::from(vec![0; length]));
     for (source, destination) in pairs.repeat(concurrency) {
         let (network, payload) = (cluster.get_network(source).clone(), payload.clone());
+        let priority = if length > MAX_CONTROL_BYTES { Priority::Bulk } else { Priority::Control };
         let send_requests = async move {
-            while network.call(to_peer_id(destination), DISCARD, Priority::Bulk, payload.clone()).await.is_ok() {}
-            eprintln!("a bulk request from peer {source} to peer {destination} failed");
+            while network.call(to_peer_id(destination), DISCARD, priority, payload.clone()).await.is_ok() {}
+            eprintln!("a request from peer {source} to peer {destination} failed");
         };
         tasks.spawn_on(send_requests, cluster.get_runtime(source));
     }
@@ -215,7 +219,7 @@ async fn measure_failover(arguments: &Arguments) {
     let gateway =
         (0..3).max_by_key(|server| cluster.read_metric(*server, "relayed_requests_total")).unwrap_or_default();
     let (mut pause_latencies, mut restart_latencies) = (Vec::new(), Vec::new());
-    for _ in 0..20 {
+    for _ in 0..10 {
         let pause = cluster.pause_peer(gateway).await;
         pause_latencies.push(time_request(&cluster, (3, 4), 100).await);
         drop(pause);
@@ -224,7 +228,8 @@ async fn measure_failover(arguments: &Arguments) {
         cluster.start_peer(4);
         register_discard_handler(&cluster, 4);
         restart_latencies.push(time_request(&cluster, (0, 4), 100).await);
-        sleep(Duration::from_millis(500)).await;
+        // The resumed gateway has doubled the laptop's timeout margin, which halves again in this time.
+        sleep(Duration::from_secs(5)).await;
     }
     println!("first request after the gateway pauses: {}", Latencies(pause_latencies));
     println!("first request after the destination restarts: {}", Latencies(restart_latencies));
@@ -238,6 +243,19 @@ async fn measure_loopback(arguments: &Arguments) {
         let (megabytes, request_rate) = (throughput / 1e6, throughput / length as f64);
         println!("{length} bytes, {concurrency} in flight: {megabytes:.0} MB/s, {request_rate:.0} requests/s");
     }
+}
+
+async fn measure_overload(arguments: &Arguments) {
+    let peers: Vec<_> = (0..64).map(|index| (index % 6, if index < 24 { Server } else { Laptop })).collect();
+    let cluster = arguments.start_cluster(&peers, None).await;
+    let pairs: Vec<_> =
+        (0..64).flat_map(|source| (1..=6).map(move |offset| (source, (source + offset) % 24))).collect();
+    let _load = start_load(&cluster, &pairs, 100, 8);
+    sleep(Duration::from_secs(20)).await;
+    let sum_metric = |name| (0..peers.len()).map(|index| cluster.read_metric(index, name)).sum::<u64>();
+    let [sent, hedged, relayed] =
+        ["sent_requests_total", "hedged_requests_total", "relayed_requests_total"].map(sum_metric);
+    println!("{sent} requests sent, of which {hedged} were duplicates and {relayed} went to a relay");
 }
 
 /// Returns the first number after `label` in the file at `path`.
@@ -285,6 +303,7 @@ async fn main() {
         Scenario::Failover => measure_failover(&arguments).await,
         Scenario::Idle => measure_idle_cost().await.expect("/proc describes this process"),
         Scenario::Loss => measure_loss_recovery(&arguments).await,
+        Scenario::Overload => measure_overload(&arguments).await,
         Scenario::Loopback => measure_loopback(&arguments).await,
     }
 }

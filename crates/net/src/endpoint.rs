@@ -21,6 +21,7 @@ use tokio::net::lookup_host;
 use tokio::time::timeout;
 
 use crate::ack_counter::AckCounting;
+use crate::ack_margin::AckMargin;
 use crate::congestion::CongestionControl;
 use crate::link::{
     ControllerHandles, INITIAL_RECEIVE_WINDOW, INITIAL_STREAM_LIMIT, Link, MAX_ACK_DELAY, MEMBER_WINDOW,
@@ -47,6 +48,7 @@ pub(crate) struct Endpoint {
     credentials: Credentials,
     server_config: quinn::ServerConfig,
     congestion_control: CongestionControl,
+    ack_margin: Arc<AckMargin>,
 }
 
 impl Endpoint {
@@ -66,7 +68,13 @@ impl Endpoint {
         }
         let quic = quinn::Endpoint::new(build_endpoint_config(identity), None, socket, Arc::new(quinn::TokioRuntime))?;
         let credentials = Credentials::new(identity, drive_id);
-        Ok(Self { quic, server_config: credentials.build_server_config(), credentials, congestion_control })
+        Ok(Self {
+            quic,
+            server_config: credentials.build_server_config(),
+            credentials,
+            congestion_control,
+            ack_margin: Arc::default(),
+        })
     }
 
     pub(crate) fn start_listening(&self) {
@@ -91,7 +99,7 @@ impl Endpoint {
         config.transport_config(self.build_transport_config(&handles));
         let protocol_mismatch = TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into());
         match self.quic.connect_with(config, address, server_name).map_err(io::Error::other)?.await {
-            Ok(connection) => Ok(Link::new(connection, handles)),
+            Ok(connection) => Ok(Link::new(connection, handles, self.ack_margin.clone())),
             Err(ConnectionError::ConnectionClosed(close)) if close.error_code == protocol_mismatch => {
                 Err(io::Error::other("the remote peer belongs to another drive or uses another protocol version"))
             }
@@ -103,7 +111,7 @@ impl Endpoint {
         let handles = ControllerHandles::default();
         let mut config = self.server_config.clone();
         config.transport_config(self.build_transport_config(&handles));
-        Ok(Link::new(incoming.accept_with(Arc::new(config))?.await?, handles))
+        Ok(Link::new(incoming.accept_with(Arc::new(config))?.await?, handles, self.ack_margin.clone()))
     }
 
     fn build_transport_config(&self, handles: &ControllerHandles) -> Arc<TransportConfig> {

@@ -8,6 +8,7 @@
 //! 4. `inbound` authorizes it at the next hop, and either runs its handler or relays it from step 2.
 
 mod ack_counter;
+mod ack_margin;
 mod congestion;
 mod connections;
 mod endpoint;

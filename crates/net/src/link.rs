@@ -18,6 +18,7 @@ use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermi
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::ack_counter::AckCounter;
+use crate::ack_margin::AckMargin;
 use crate::congestion::NominalBandwidth;
 use crate::tls::get_remote_key;
 use crate::wire::{CloseCode, Failure};
@@ -26,8 +27,7 @@ use crate::wire::{CloseCode, Failure};
 pub(crate) const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The remote peer acknowledges within this time. QUIC's default of 25 ms would dominate stall detection on a LAN.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(4);
-/// Allows for timer granularity and scheduling at both ends.
-const ACK_TIMEOUT_MARGIN: Duration = Duration::from_millis(5);
+
 /// A round trip that exceeds the minimum by more than this is attributed to a pause, not to a queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
@@ -70,6 +70,8 @@ pub(crate) struct Link {
     pub(crate) guest_request_lock: Mutex<()>,
     urgent_message_sent: Notify,
     controller: ControllerHandles,
+    /// Shared by all links of this peer.
+    ack_margin: Arc<AckMargin>,
     /// Indexed by [`Priority`].
     outbound_budgets: [Arc<Semaphore>; 3],
     inbound_budget: Semaphore,
@@ -77,7 +79,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(connection: Connection, controller: ControllerHandles) -> Self {
+    pub(crate) fn new(connection: Connection, controller: ControllerHandles, ack_margin: Arc<AckMargin>) -> Self {
         Self {
             remote_key: get_remote_key(&connection),
             connection,
@@ -85,6 +87,7 @@ impl Link {
             guest_request_lock: Mutex::new(()),
             urgent_message_sent: Notify::new(),
             controller,
+            ack_margin,
             outbound_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(OUTBOUND_BUDGET_BYTES))),
             inbound_budget: Semaphore::new(INBOUND_BUDGET_BYTES),
             stalled_since: watch::Sender::new(None),
@@ -168,7 +171,7 @@ impl Link {
 
     /// Sends probes until an acknowledgement arrives. Notifies `link_changes` when a stall begins and when it ends.
     pub(crate) async fn probe_until_acknowledged(&self, link_changes: &Event) {
-        let ack_count = self.controller.acks.get_count();
+        let (ack_count, margin) = (self.controller.acks.get_count(), self.ack_margin.get_margin());
         if self.send_probe(ack_count, Duration::ZERO).await {
             return;
         }
@@ -176,6 +179,7 @@ impl Link {
         self.stalled_since.send_replace(Some(stall_start));
         link_changes.notify(usize::MAX);
         while !self.send_probe(ack_count, stall_start.elapsed() / 4).await {}
+        self.ack_margin.record_false_alarm(margin);
         self.stalled_since.send_replace(None);
         link_changes.notify(usize::MAX);
     }
@@ -214,6 +218,6 @@ impl Link {
     }
 
     fn get_ack_timeout(&self) -> Duration {
-        self.get_round_trip() * 5 / 4 + MAX_ACK_DELAY + ACK_TIMEOUT_MARGIN
+        self.get_round_trip() * 5 / 4 + MAX_ACK_DELAY + self.ack_margin.get_margin()
     }
 }

@@ -1,0 +1,55 @@
+//! Adapts stall detection to the scheduling delays of an overloaded machine.
+//!
+//! A stall that ends by itself was a false alarm. It duplicated requests, which adds to the overload that caused it. So
+//! each false alarm doubles the margin of this peer's acknowledgement timeouts, and the margin decays while there is none.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Allows for timer granularity and scheduling at both ends.
+const MIN_MARGIN: Duration = Duration::from_millis(5);
+const MAX_MARGIN: Duration = Duration::from_secs(2);
+/// Balances about one false alarm in this time.
+const HALF_LIFE: Duration = Duration::from_secs(5);
+
+/// The margin after its last increase, and the time of that increase.
+pub(crate) struct AckMargin(Mutex<(Duration, Instant)>);
+
+impl Default for AckMargin {
+    fn default() -> Self {
+        Self(Mutex::new((MIN_MARGIN, Instant::now())))
+    }
+}
+
+impl AckMargin {
+    pub(crate) fn get_margin(&self) -> Duration {
+        let (peak, peak_time) = *self.0.lock();
+        peak.mul_f64((-peak_time.elapsed().div_duration_f64(HALF_LIFE)).exp2()).max(MIN_MARGIN)
+    }
+
+    /// Records that `exceeded_margin` was too short. Simultaneous false alarms on many links count once.
+    pub(crate) fn record_false_alarm(&self, exceeded_margin: Duration) {
+        let margin = self.get_margin().max(2 * exceeded_margin).min(MAX_MARGIN);
+        *self.0.lock() = (margin, Instant::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn margin_doubles_with_successive_false_alarms_and_decays() {
+        let margin = AckMargin::default();
+        (0..100).for_each(|_| margin.record_false_alarm(MIN_MARGIN));
+        assert_eq!(margin.get_margin(), 2 * MIN_MARGIN);
+        (0..100).for_each(|_| margin.record_false_alarm(margin.get_margin()));
+        assert_eq!(margin.get_margin(), MAX_MARGIN);
+        tokio::time::advance(HALF_LIFE).await;
+        assert_eq!(margin.get_margin(), MAX_MARGIN / 2);
+        tokio::time::advance(10 * HALF_LIFE).await;
+        assert_eq!(margin.get_margin(), MIN_MARGIN);
+    }
+}
