@@ -18,6 +18,7 @@ use crate::history::History;
 use crate::messages::{AwaitCutover, Rejection, ShardQuery};
 use crate::metrics::Metrics;
 use crate::proposer::LogLocks;
+use crate::queueing::QueueingDelay;
 
 /// The timeout of one small request or round of a background task.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +33,7 @@ pub struct Consensus {
     pub(crate) acceptor: Acceptor,
     pub(crate) history: History,
     pub(crate) ballot_clock: BallotClock,
+    pub(crate) queueing_delay: QueueingDelay,
     pub(crate) commit_locks: LogLocks,
     pub(crate) shard_queries: Arc<RequestBatcher<ShardQuery>>,
     pub(crate) cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
@@ -47,6 +49,7 @@ impl Consensus {
             acceptor: Acceptor::load(&environment, &roster.get_roster()),
             history: History::new(environment.database.clone(), roster.clone(), heads.clone()),
             ballot_clock: BallotClock::new(environment.clone()),
+            queueing_delay: QueueingDelay::default(),
             commit_locks: LogLocks::default(),
             shard_queries: create_request_batcher(environment.clone()),
             cutover_requests: create_request_batcher(environment.clone()),

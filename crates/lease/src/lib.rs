@@ -18,6 +18,7 @@ mod interface;
 pub mod messages;
 mod metrics;
 mod proposer;
+mod queueing;
 mod quorum;
 mod recovery;
 #[cfg(test)]

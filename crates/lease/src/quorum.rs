@@ -24,7 +24,9 @@ pub const MAX_ROUND_DURATION: Duration = Duration::from_secs(30);
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Added to three round trips before a request is sent again. It covers a slow disk sync.
 const RESEND_MARGIN: Duration = Duration::from_millis(250);
-/// The resend interval doubles up to this value, which bounds the delay after a partition heals.
+/// A slow round is still resent within the longest time for which an acceptor keeps a ballot in its queue.
+const MAX_FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(4);
+/// A shorter resend interval doubles up to this value, which bounds the delay after a partition heals.
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to one round trip to give the time for which a round that could end waits for a better result.
 const GRACE_MARGIN: Duration = Duration::from_millis(20);
@@ -36,7 +38,9 @@ pub struct Group {
     pub generation: Generation,
     pub acceptors: Vec<PeerId>,
     pub quorum_size: usize,
-    /// The round-trip time to the nearest quorum.
+    /// The network's round-trip time to the nearest quorum.
+    pub network_round_trip: Duration,
+    /// The expected duration of a round, queueing included.
     pub round_trip: Duration,
 }
 
@@ -68,8 +72,9 @@ impl Consensus {
         let mut round_trips: Vec<_> = set.acceptors.iter().map(|&peer| self.estimate_round_trip(peer)).collect();
         round_trips.sort_unstable();
         let quorum_size = set.get_quorum_size();
-        let round_trip = round_trips.get(quorum_size - 1).copied().unwrap_or_default();
-        Ok(Group { shard, generation, acceptors: set.acceptors.clone(), quorum_size, round_trip })
+        let network_round_trip = round_trips.get(quorum_size - 1).copied().unwrap_or_default();
+        let round_trip = network_round_trip + self.queueing_delay.get_average();
+        Ok(Group { shard, generation, acceptors: set.acceptors.clone(), quorum_size, network_round_trip, round_trip })
     }
 
     pub(crate) fn get_newest_group(&self, shard: ShardId) -> Result<Group, Rejection> {
@@ -229,7 +234,7 @@ impl<'a, T: Send + 'a> Round<'a, T> {
     ) -> Result<Vec<Answer<T>>, Rejection> {
         let mut resend_time = self.environment.get_time();
         let mut deadline = resend_time + timeout.min(MAX_ROUND_DURATION);
-        let mut resend_interval = self.group.round_trip * 3 + RESEND_MARGIN;
+        let mut resend_interval = (self.group.round_trip * 3 + RESEND_MARGIN).min(MAX_FIRST_RESEND_INTERVAL);
         let asked_count = self.group.acceptors.len() - self.excluded.len();
         loop {
             let now = self.environment.get_time();

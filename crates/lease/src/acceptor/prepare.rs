@@ -61,7 +61,10 @@ impl Consensus {
 
     fn watch_queue(&self, request: &Envelope<Prepare>) -> Result<(EventListener, Duration), Rejection> {
         let (state, _) = self.lock_shard(request.shard);
-        let (listener, turn_deadline) = state.promises.watch_queue(request.body.read.log, request.body.ballot)?;
+        let (listener, turn_deadline) = state
+            .promises
+            .watch_queue(request.body.read.log, request.body.ballot)
+            .ok_or_else(|| state.promises.build_rejection())?;
         let remaining = self.environment.get_remaining_time(turn_deadline);
         Ok((listener, if remaining.is_zero() { MAX_TURN_DURATION } else { remaining }))
     }

@@ -39,9 +39,20 @@ struct LogPromise {
     /// The end of the turn of `promised`.
     turn_deadline: MonotonicTime,
     eviction_time: MonotonicTime,
-    /// Each waiting ballot with its number of pending requests.
-    waiting: BTreeMap<Ballot, usize>,
+    waiting: BTreeMap<Ballot, Waiter>,
+}
+
+/// The pending requests of one waiting ballot. They are woken when it leaves the queue.
+#[derive(Default)]
+struct Waiter {
+    request_count: usize,
     changes: Event,
+}
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        self.changes.notify(usize::MAX);
+    }
 }
 
 impl LogPromise {
@@ -50,14 +61,17 @@ impl LogPromise {
     }
 
     fn remove_ballot(&mut self, ballot: Ballot) {
-        self.wake_waiters();
         self.waiting.remove(&ballot);
+        self.wake_waiters();
     }
 
+    /// Wakes the ballots that the promise has overtaken, and the next in line.
     fn wake_waiters(&self) {
-        // An event allocates at its first notification, and most logs never have a waiter.
-        if !self.waiting.is_empty() {
-            self.changes.notify(usize::MAX);
+        for (ballot, waiter) in &self.waiting {
+            waiter.changes.notify(usize::MAX);
+            if *ballot > self.promised {
+                break;
+            }
         }
     }
 }
@@ -100,7 +114,7 @@ impl Promises {
         if is_allowed && ballot.counter > self.floor { Ok(()) } else { Err(self.build_rejection()) }
     }
 
-    fn build_rejection(&self) -> Rejection {
+    pub fn build_rejection(&self) -> Rejection {
         Rejection::Preempted { highest_counter: self.highest_counter }
     }
 
@@ -133,6 +147,11 @@ impl Promises {
         Ok(())
     }
 
+    /// Returns whether a proposer has the turn in `log` or waits for it.
+    pub fn has_proposer(&self, log: LogId, now: MonotonicTime) -> bool {
+        self.entries.get(&log).is_some_and(|entry| now < entry.turn_deadline || !entry.waiting.is_empty())
+    }
+
     /// Returns whether `ballot` must wait for another ballot.
     pub fn is_blocked(&self, log: LogId, ballot: Ballot, now: MonotonicTime) -> bool {
         self.entries.get(&log).is_some_and(|entry| {
@@ -146,23 +165,22 @@ impl Promises {
         if entry.waiting.len() >= MAX_WAITING_BALLOTS {
             return Err(Rejection::Unavailable(format!("{MAX_WAITING_BALLOTS} proposers are waiting for the log")));
         }
-        *entry.waiting.entry(ballot).or_default() += 1;
+        entry.waiting.entry(ballot).or_default().request_count += 1;
         Ok(())
     }
 
-    /// Returns a listener for the next change of the queue in which `ballot` waits, and the end of the current turn.
-    pub fn watch_queue(&self, log: LogId, ballot: Ballot) -> Result<(EventListener, MonotonicTime), Rejection> {
-        let has_ballot = |entry: &&LogPromise| entry.promised == ballot || entry.waiting.contains_key(&ballot);
-        let entry = self.entries.get(&log).filter(has_ballot).ok_or_else(|| self.build_rejection())?;
-        Ok((entry.changes.listen(), entry.turn_deadline))
+    /// Returns a listener for the next change that concerns the waiting `ballot`, and the end of the current turn.
+    pub fn watch_queue(&self, log: LogId, ballot: Ballot) -> Option<(EventListener, MonotonicTime)> {
+        let entry = self.entries.get(&log)?;
+        Some((entry.waiting.get(&ballot)?.changes.listen(), entry.turn_deadline))
     }
 
     /// Undoes one [`Self::add_waiter`]. The ballot leaves the queue with its last pending request.
     pub fn remove_waiter(&mut self, log: LogId, ballot: Ballot) {
         let Some(entry) = self.entries.get_mut(&log) else { return };
         match entry.waiting.get_mut(&ballot) {
-            Some(1) => entry.remove_ballot(ballot),
-            Some(request_count) => *request_count -= 1,
+            Some(waiter) if waiter.request_count > 1 => waiter.request_count -= 1,
+            Some(_) => entry.remove_ballot(ballot),
             None => {}
         }
     }
@@ -190,8 +208,11 @@ impl Promises {
         if entry.promised <= ballot {
             entry.end_turn(now);
         }
-        entry.wake_waiters();
-        entry.waiting.retain(|waiting, _| *waiting > ballot);
+        entry.waiting.retain(|waiting, waiter| {
+            // A waiter that only needs this slot decided can leave now.
+            waiter.changes.notify(usize::MAX);
+            *waiting > ballot
+        });
     }
 
     /// Replaces the entries that are due at `now` by the floor.

@@ -107,7 +107,9 @@ impl Consensus {
     }
 
     pub(super) fn check_log_shard(&self, log: LogId, shard: ShardId) -> Result<(), Rejection> {
-        require!(self.roster.get_roster().get_log_shard(log) == shard, "log {log:?} is not in shard {shard}");
+        let is_in_shard =
+            log != LogId::Control(ShardId::ROSTER) && self.roster.get_roster().get_log_shard(log) == shard;
+        require!(is_in_shard, "log {log:?} is not in shard {shard}");
         Ok(())
     }
 

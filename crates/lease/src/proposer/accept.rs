@@ -49,13 +49,17 @@ impl Consensus {
         let request_vote = |acceptor| self.request_vote(&prepared, &proposal, record_hash, acceptor);
         let mut round =
             Round::new(&self.environment, group, request_vote).defer_acceptors(self.list_spare_acceptors(&prepared));
-        let answers = round.collect_quorum(retry.get_remaining_time()).await?;
+        let earliest_time = self.environment.get_time() + group.network_round_trip;
+        let answers = round.collect_quorum(retry.get_remaining_time()).await;
+        self.queueing_delay.add_sample(self.environment.get_time().saturating_sub(earliest_time));
+        let answers = answers?;
         let votes = answers.into_iter().map(|Answer { acceptor, incarnations, value, .. }| SignedVote {
             acceptor,
             incarnations,
             signature: value,
         });
         let head = Arc::new(CertifiedRecord { signed: proposal.record.clone(), ballot, votes: votes.collect() });
+        self.metrics.certified_records.inc();
         self.announce_record(&head, &group.acceptors).await?;
 
         let voters = head.votes.iter().map(|vote| vote.acceptor);

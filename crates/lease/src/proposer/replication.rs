@@ -49,7 +49,7 @@ impl Consensus {
     ) {
         let (environment, required_count) = (&self.environment, get_required_replica_count(head.log));
         let deadline = environment.get_time() + timeout;
-        let mut hedge_delay = FIRST_HEDGE_DELAY;
+        let mut hedge_delay = FIRST_HEDGE_DELAY + self.queueing_delay.get_average() * 2;
         let mut hedge_time = environment.get_time() + if replicas.is_empty() { Duration::ZERO } else { hedge_delay };
         let (mut candidates, mut calls) = (Vec::new(), FuturesUnordered::new());
         while replicas.len() < required_count && environment.get_time() < deadline {
@@ -62,7 +62,7 @@ impl Consensus {
                     calls.push(reply.map(move |reply| matches!(reply, Ok(Ok(()))).then_some(server)));
                 }
                 hedge_time = environment.get_time() + hedge_delay;
-                hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
+                hedge_delay = hedge_delay.max((hedge_delay * 2).min(MAX_HEDGE_DELAY));
             }
             let reply = pin!(receive_next(&mut calls));
             let next_replica = select(late_voters.next(), reply).map(|either| either.factor_first().0);

@@ -20,7 +20,7 @@ const VOTE_TIMEOUT: Duration = Duration::from_millis(800);
 /// Each further acceptor waits this much longer, so that they rarely compete.
 const COMPLETION_STAGGER: Duration = Duration::from_millis(250);
 /// The most slots that this acceptor completes at once.
-const MAX_COMPLETION_TASKS: usize = 1024;
+const MAX_COMPLETION_TASKS: usize = 128;
 const INCARNATION_EXCHANGE_INTERVAL: Duration = Duration::from_secs(5);
 const HISTORY_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -52,7 +52,9 @@ impl Consensus {
         let (mut state, roster) = self.lock_shard(shard);
         state.promises.evict_entries(now);
         let index = roster.get_shard(shard).and_then(|row| row.get_acceptor_set().find_index(self.environment.peer_id));
-        let due_time = index.and_then(|index| now.checked_sub(VOTE_TIMEOUT + COMPLETION_STAGGER * index as u32));
+        let slack = self.queueing_delay.get_average() * 2;
+        let due_time =
+            index.and_then(|index| now.checked_sub(VOTE_TIMEOUT + slack + (COMPLETION_STAGGER + slack) * index as u32));
         let mut overdue = Vec::new();
         for (log, slot) in due_time.map(|time| state.votes.list_positions_since(time)).unwrap_or_default() {
             match log {
@@ -62,6 +64,8 @@ impl Consensus {
                 _ => state.votes.delete_vote((log, slot), &*self.environment.database),
             }
         }
+        // The log's next proposer completes the slot anyway.
+        overdue.retain(|&(log, _)| !state.promises.has_proposer(log, now));
         overdue
     }
 

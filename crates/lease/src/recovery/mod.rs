@@ -58,6 +58,10 @@ impl Consensus {
 
     /// Does this acceptor's work in one generation, until the generation is retired.
     async fn run_generation(self: Arc<Self>, shard: ShardId, generation: Generation) {
+        if shard == ShardId::ROSTER {
+            // The roster log has no encrypted records, and so no cutover.
+            return self.maintain_readiness(shard, generation).await;
+        }
         select(pin!(self.maintain_readiness(shard, generation)), pin!(self.drive_cutovers(shard, generation))).await;
     }
 }

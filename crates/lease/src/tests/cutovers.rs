@@ -110,3 +110,12 @@ fn cutovers_of_256_shards_run_concurrently() {
         writes.into_iter().for_each(|write| drop(cluster.wait_for_result(write).unwrap()));
     }
 }
+
+#[test]
+fn removal_certifies_one_roster_record_and_one_cutover_for_each_file_shard() {
+    let cluster = Cluster::launch(5, 1);
+    cluster.remove_member(cluster.laptops[0]);
+    cluster.run_for(TIMEOUT);
+    let counts = cluster.servers.iter().map(|&server| cluster.get_peer(server).metrics.certified_records.get());
+    assert_eq!(counts.sum::<u64>(), 2);
+}
