@@ -128,11 +128,11 @@ pub(crate) fn build_update(
     new_slot: Slot,
 ) -> WriteBatch {
     let root = LogRange::from_shard(shard);
-    let range_key = root.get_child(root.get_child_index(get_position(log))).get_first_key();
-    let mut fingerprint: Fingerprint = database.get_value(FINGERPRINTS, &range_key).unwrap_or_default();
+    let range = root.get_child(root.get_child_index(get_position(log)));
+    let mut fingerprint = read_fingerprint(database, range);
     fingerprint.advance_log(log, old_slot, new_slot);
     let mut batch = WriteBatch::default();
-    batch.put(FINGERPRINTS, range_key, &fingerprint);
+    batch.put(FINGERPRINTS, range.get_first_key(), &fingerprint);
     batch.put(SLOTS, encode_key(shard, log), &new_slot);
     batch
 }
@@ -166,6 +166,16 @@ pub(crate) fn scan_slots(database: &(dyn Database + 'static), range: LogRange, m
             None => return,
         }
     }
+}
+
+/// Returns the fingerprint of `range`.
+pub(crate) fn read_fingerprint(database: &(dyn Database + 'static), range: LogRange) -> Fingerprint {
+    if range.depth == 1 {
+        return database.get_value(FINGERPRINTS, &range.get_first_key()).unwrap_or_default();
+    }
+    let mut fingerprint = Fingerprint::default();
+    scan_slots(database, range, |log, slot| fingerprint.advance_log(log, 0, slot));
+    fingerprint
 }
 
 /// Returns the fingerprint of each child of `range`, whose depth is below [`LogRange::MAX_DEPTH`].

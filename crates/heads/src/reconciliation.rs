@@ -61,8 +61,8 @@ impl Request for FetchHeads {
 /// What a pull still has to do.
 #[derive(Default)]
 struct PendingWork {
-    /// Ranges that may differ, with the local fingerprint.
-    ranges: Vec<(LogRange, Fingerprint)>,
+    /// Ranges that may differ, with the source's fingerprint where it is known.
+    ranges: Vec<(LogRange, Option<Fingerprint>)>,
     /// Logs whose slot at the source is higher than the local one.
     logs: Vec<(LogId, Slot)>,
 }
@@ -78,6 +78,13 @@ impl HeadStore {
             is_valid.then(|| ranges.into_iter().map(|(range, remote)| store.summarize_range(range, remote)).collect())
         });
         self.environment.serve(self, |store, _, FetchHeads(logs)| async move { store.get_head_batch(logs) });
+    }
+
+    fn read_fingerprint(&self, range: LogRange) -> Fingerprint {
+        match range.depth {
+            0 => self.get_shard_fingerprint(range.shard),
+            _ => index::read_fingerprint(&*self.environment.database, range),
+        }
     }
 
     fn summarize_range(&self, range: LogRange, remote: Fingerprint) -> RangeSummary {
@@ -108,7 +115,7 @@ impl HeadStore {
         if source == self.environment.peer_id {
             return Ok(());
         }
-        let ranges = shards.iter().map(|&shard| (LogRange::from_shard(shard), self.get_shard_fingerprint(shard)));
+        let ranges = shards.iter().map(|&shard| (LogRange::from_shard(shard), None));
         let mut pending = PendingWork { ranges: ranges.collect(), logs: Vec::new() };
         let mut steps = FuturesUnordered::new();
         loop {
@@ -117,7 +124,7 @@ impl HeadStore {
                 let step = if let Some(logs) = pop_batch(&mut pending.logs) {
                     self.clone().fetch_heads(source, logs, timeout).boxed()
                 } else if let Some(ranges) = pop_batch(&mut pending.ranges) {
-                    self.clone().compare_ranges(source, CompareRanges(ranges), timeout).boxed()
+                    self.clone().compare_ranges(source, ranges, timeout).boxed()
                 } else {
                     break;
                 };
@@ -126,22 +133,33 @@ impl HeadStore {
                 steps.push(handle);
             }
             let Some(result) = steps.next().await else { return Ok(()) };
-            let PendingWork { mut ranges, mut logs } = result?;
-            // A catch-up pulls from several sources at once. In equal orders they would all fetch and verify each head.
-            let mut random = SmallRng::seed_from_u64(self.environment.draw_u64());
-            ranges.shuffle(&mut random);
-            logs.shuffle(&mut random);
-            pending.ranges.extend(ranges);
-            pending.logs.extend(logs);
+            let PendingWork { ranges, logs } = result?;
+            pending.ranges.extend(self.shuffle_runs(&ranges));
+            pending.logs.extend(self.shuffle_runs(&logs));
         }
+    }
+
+    /// A catch-up pulls from several sources at once, and in equal orders each pull would fetch every head. Runs of
+    /// adjacent items stay together for the locality of the database.
+    fn shuffle_runs<T: Copy>(&self, items: &[T]) -> Vec<T> {
+        let mut runs: Vec<&[T]> = items.chunks(LogRange::CHILD_COUNT).collect();
+        runs.shuffle(&mut SmallRng::seed_from_u64(self.environment.draw_u64()));
+        runs.concat()
     }
 
     async fn compare_ranges(
         self: Arc<Self>,
         source: PeerId,
-        request: CompareRanges,
+        ranges: Vec<(LogRange, Option<Fingerprint>)>,
         timeout: Duration,
     ) -> Result<PendingWork, HeadError> {
+        // A concurrent pull may have completed some of them since their parents were compared.
+        let select_different =
+            |(range, remote)| Some((range, self.read_fingerprint(range))).filter(|&(_, local)| Some(local) != remote);
+        let request = CompareRanges(ranges.into_iter().filter_map(select_different).collect());
+        if request.0.is_empty() {
+            return Ok(PendingWork::default());
+        }
         let reply = self.environment.call(source, &request, timeout).await?;
         let summaries = reply.filter(|reply| reply.len() == request.0.len()).ok_or(HeadError::InvalidReply(source))?;
         let mut pending = PendingWork::default();
@@ -158,7 +176,7 @@ impl HeadStore {
                     let local_children = index::read_child_fingerprints(&*self.environment.database, range);
                     for (index, (local, remote)) in local_children.into_iter().zip(remote_children).enumerate() {
                         if remote.head_count > 0 && remote != local {
-                            pending.ranges.push((range.get_child(index), local));
+                            pending.ranges.push((range.get_child(index), Some(remote)));
                         }
                     }
                 }

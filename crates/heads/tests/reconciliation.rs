@@ -67,8 +67,8 @@ impl Fixture {
         Arc::new(CertifiedRecord { signed, ballot, votes: [SOURCE, PULLER].map(sign_vote).into() })
     }
 
-    /// Pulls all shards, and returns the number of messages and bytes that it took.
-    fn measure_pull(&self, store: &Arc<HeadStore>) -> [usize; 2] {
+    /// Runs `pull_count` pulls of all shards at once, and returns the number of messages and bytes that they took.
+    fn measure_pull(&self, store: &Arc<HeadStore>, pull_count: usize) -> [usize; 2] {
         let totals = Arc::new([0, 0].map(AtomicUsize::new));
         let filter_totals = totals.clone();
         self.simulation.set_message_filter(move |message| {
@@ -78,7 +78,8 @@ impl Fixture {
             }
             Verdict::Deliver
         });
-        self.simulation.block_on(store.pull_shards(SOURCE, &SHARDS, Duration::from_secs(1))).unwrap();
+        let pulls = (0..pull_count).map(|_| store.pull_shards(SOURCE, &SHARDS, Duration::from_secs(1)));
+        self.simulation.block_on(futures::future::try_join_all(pulls)).unwrap();
         totals.each_ref().map(|total| total.load(Ordering::Relaxed))
     }
 }
@@ -126,7 +127,7 @@ fn pull_gives_the_higher_slot_of_every_log_after_crashes() {
         for (log, slot) in list_slots(&source) {
             expected.insert(log, slot.max(puller.get_slot(log)));
         }
-        fixture.measure_pull(&puller);
+        fixture.measure_pull(&puller, 1);
         assert_eq!(list_slots(&puller), expected, "seed {seed}");
         assert_eq!(puller.get_fingerprint().head_count, expected.len() as u64);
     }
@@ -139,10 +140,10 @@ fn cost_of_a_pull_follows_the_difference() {
     for index in 0..20_000 {
         source.add_verified_record(fixture.certify_record(create_log(index), 1));
     }
-    fixture.measure_pull(&puller);
-    assert_eq!(fixture.measure_pull(&puller)[0], 2);
+    fixture.measure_pull(&puller, 1);
+    assert_eq!(fixture.measure_pull(&puller, 1)[0], 2);
     source.add_verified_record(fixture.certify_record(create_log(7), 2));
-    let [message_count, byte_count] = fixture.measure_pull(&puller);
+    let [message_count, byte_count] = fixture.measure_pull(&puller, 1);
     assert!(message_count <= 8 && byte_count < 4000, "{message_count} messages, {byte_count} bytes");
     assert_eq!(puller.get_fingerprint(), source.get_fingerprint());
 }
@@ -162,4 +163,18 @@ fn invalid_and_older_records_are_not_stored() {
         assert!(matches!(add_record(fixture.certify_record(log, 1)), Err(HeadError::UnsupportedLog(_))));
     }
     assert_eq!(list_slots(&store), BTreeMap::from([(log, 2)]));
+}
+
+#[test]
+fn concurrent_pulls_share_the_transfer() {
+    let fixture = Fixture::new(0);
+    let source = fixture.start_store(SOURCE);
+    for index in 0..100_000 {
+        source.add_verified_record(fixture.certify_record(create_log(index), 1));
+    }
+    let [single_bytes, concurrent_bytes] = [1, 6].map(|pull_count| {
+        fixture.simulation.wipe_disk(PULLER);
+        fixture.measure_pull(&fixture.start_store(PULLER), pull_count)[1]
+    });
+    assert!(concurrent_bytes < single_bytes * 2, "{concurrent_bytes} bytes, against {single_bytes} for one pull");
 }
