@@ -1,8 +1,11 @@
 //! Moves, and creations that race the removal of their directory.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Drive, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_drive::{Drive, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_testbed::{FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_latest, save_file};
@@ -43,6 +46,25 @@ async fn file_move_continues_the_history_of_its_destination() -> Result<()> {
     move_entry(&drives[4], &moved, "plans/Site.DWG").await?;
     assert_eq!(list_names(&drives[1], "plans").await?, ["Site.DWG"]);
     assert_eq!(read_latest(&drives[1], "plans/site.dwg").await?, content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_set_sent_through_two_peers_succeeds_on_both() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    for round in 0..40_u64 {
+        let save_set = async |drive: &HttpDrive, delay_ms| {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            let parts = ["shp", "dbf"].map(|extension| {
+                let (path, body) = (parse_path(&format!("{round}.{extension}")), Bytes::from(extension).into());
+                Ok(FileSetPart { path, base_etag: None, lease_epoch: None, attributes: Default::default(), body })
+            });
+            let options = WriteOptions { idempotency_key: Some(round.to_string()), ..WriteOptions::default() };
+            drive.write_file_set(Box::pin(futures::stream::iter(parts)), options).await
+        };
+        let (first, second) = tokio::try_join!(save_set(&drives[0], 0), save_set(&drives[1], round))?;
+        assert_eq!(first, second);
+    }
     Ok(())
 }
 

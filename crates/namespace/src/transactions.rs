@@ -62,8 +62,9 @@ impl Namespace {
             match self.attempt_transaction(writes, plan).await {
                 Ok((committed, versions)) => return self.acknowledge_transaction(writes, &committed, &versions).await,
                 // An earlier call may have committed between two probes, and so caused this refusal.
-                Err(AttemptError::Failed(error @ (DriveError::StaleVersion(_) | DriveError::StaleLease(_))))
-                    if primary.options.idempotency_key.is_some() =>
+                Err(AttemptError::Failed(error))
+                    if primary.options.idempotency_key.is_some()
+                        && !matches!(error, DriveError::OutcomeUnknown | DriveError::Unavailable(_)) =>
                 {
                     let Probe::Decided(committed) = primary.probe_log().await? else { return Err(error) };
                     return self.acknowledge_transaction(writes, &committed, &[]).await;
