@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, ReadOptions};
+use meshdrive_drive::{Administration, DriveError, ReadOptions};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file};
@@ -119,5 +119,7 @@ async fn expired_versions_and_refused_uploads_are_discarded() -> Result<()> {
         .await?;
     }
     assert_eq!(read_latest(&drives[1], "file").await?, build_content(20, LENGTH));
+    let expired = read_file(&drives[1], "file", ReadOptions { version: Some(1), ..Default::default() }).await;
+    assert!(matches!(expired, Err(DriveError::NotFound { .. })), "{:?}", expired.map(|content| content.len()));
     Ok(())
 }

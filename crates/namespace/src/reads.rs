@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
+use meshdrive_core::record::LogId;
 use meshdrive_drive::{
     Consistency, DirectoryEntry, DirectoryPage, DriveError, DrivePath, DriveResult, FileKind, HistoryPage, PageRequest,
     VersionInfo,
@@ -107,6 +108,32 @@ impl Namespace {
             }
         }
         Err(DriveError::NotFound { detail: format!("{:?} has no version {version}", path.as_str()), version: None })
+    }
+
+    /// Returns the error for content of `version` that cannot be fetched: `not_found` if a later version superseded it
+    /// more than the retention period ago, and else `error`. Wall clocks thus choose only between two errors.
+    pub async fn explain_missing_content(
+        &self,
+        version: &FileVersion,
+        error: DriveError,
+        timeout: Duration,
+    ) -> DriveError {
+        let (file_key, number) = (version.file_key, version.entry.version);
+        let retention = Duration::from_secs(self.roster.get_roster().retention_seconds);
+        let now_ns = self.environment.runtime.get_wall_time_ns();
+        let is_old = |version: &FileVersion| {
+            i128::from(now_ns) - i128::from(version.manifest.saved_ns) > retention.as_nanos() as i128
+        };
+        let is_superseded = self.heads.get_head(LogId::File(file_key)).is_some_and(|head| head.get_version() > number);
+        if matches!(error, DriveError::Unavailable(_))
+            && is_superseded
+            && is_old(version)
+            && self.read_past_version(file_key, number + 1, timeout).await.is_ok_and(|successor| is_old(&successor))
+        {
+            let detail = format!("version {number} is past the retention period of {} s", retention.as_secs());
+            return DriveError::NotFound { detail, version: None };
+        }
+        error
     }
 
     /// Reads `version`, which is known to exist, from the acceptors.

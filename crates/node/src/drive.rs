@@ -39,7 +39,7 @@ impl Drive for Node {
         if !version.is_file() {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
-        Ok(Arc::new(VersionReader { swarm: self.swarm.clone(), version, info }))
+        Ok(Arc::new(VersionReader { namespace: self.namespace.clone(), swarm: self.swarm.clone(), version, info }))
     }
 
     async fn write_file(

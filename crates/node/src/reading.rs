@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_content::{ContentError, ObjectSource, Tree, list_chunks, read_range};
 use meshdrive_core::environment::Priority;
 use meshdrive_drive::{DriveError, DriveResult, DriveStream, FileReader, VersionInfo};
-use meshdrive_namespace::FileVersion;
+use meshdrive_namespace::{FileVersion, Namespace};
 use meshdrive_swarm::{Download, Swarm};
 
 pub(crate) fn convert_content_error(error: ContentError) -> DriveError {
@@ -52,6 +52,7 @@ impl OpenContent {
 }
 
 pub(crate) struct VersionReader {
+    pub namespace: Arc<Namespace>,
     pub swarm: Arc<Swarm>,
     pub version: FileVersion,
     pub info: VersionInfo,
@@ -67,7 +68,9 @@ impl FileReader for VersionReader {
         let range = range.start..range.end.min(self.info.size);
         match OpenContent::open(&self.swarm, &self.version, Priority::Interactive, timeout) {
             Some(content) if !range.is_empty() => {
-                content.fetch_range(range.clone(), drop).await?;
+                if let Err(error) = content.fetch_range(range.clone(), drop).await {
+                    return Err(self.namespace.explain_missing_content(&self.version, error, timeout).await);
+                }
                 Ok(stream_plaintext(content.tree, range, content.download))
             }
             _ => Ok(stream::empty().boxed()),

@@ -159,7 +159,8 @@ impl FileSaver {
             )));
         }
         let length = info.size;
-        let reader = VersionReader { swarm: self.uploader.swarm.clone(), version, info };
+        let reader =
+            VersionReader { namespace: self.namespace.clone(), swarm: self.uploader.swarm.clone(), version, info };
         Ok(Body { stream: reader.read_range(0..length, timeout).await?, length: Some(length) })
     }
 
