@@ -1,0 +1,36 @@
+# Appends to one hot file
+
+**Problem.** A turn at a log takes 2 round trips, so one file admits at most 8 saves a second at 60 ms. The goal is 50.
+
+All runs: `meshdrive-testbed bench --profile fibre --sites 20 --servers 20 --laptops 20 --workload hot-append --size 1KiB
+--files 1 --duration 15s`, emulated WAN, on a shared 32-core machine at load 40 to 270. The baseline is a release
+build and the others are development builds. "Pause" rows use 6 sites and 6 servers, of which 2 stop for 10 s of 30.
+
+| Version | Load | Saved | p50 / p99 of the save, ms |
+| --- | --- | --- | --- |
+| `baseline`: writers take turns | 50/s | 108 of 1,012 | |
+| 1. Forward to one acceptor, which commits up to 32 appends in a slot. After 24 round trips the author commits by itself | 50/s, 5 runs | 206 of 1,012 once; all in 4 | 411-479 / 518-623 in those 4 |
+| 2. The author waits while the batcher is live | 50/s, 2 runs | all | 426-460 / 553-623 |
+| | 100/s, 2 runs | 61 of 1,984; all | 1,933 / 2,333 in the second |
+| | pause, 5 runs | 658 to 1,729 of 1,731 | |
+| 3. Acceptors remember abandoned ballots; a file stays hot at a peer that had to wait; duplicates share a queue entry; the batcher answers retries; 64 a slot | 50/s | all | 605 / 886 |
+| | 100/s | all | 882 / 1,703 |
+| | pause, 3 runs | all | 481-500 / 898-1,128 |
+
+The changes of row 3 were measured only together. In the pause runs the batcher is among the victims by chance.
+
+## What failed
+
+- **Falling back after a timeout** made overload permanent: each author that gave up queued at the log ahead of the
+  batcher's next turn, which made more authors give up.
+- **Leaving the queue did not free it.** A resent Prepare that arrived after its abandonment queued again, and later held
+  a 660 ms turn for nobody. My first guess, that large batches were too slow, was wrong: 32 appends took 100 ms.
+- **Sending retries back to their authors** cost one turn for each. `tests/drive/appends.rs` sends every append twice,
+  and timed out at 90 s with this and the previous fault; it takes 3 s now.
+
+## Options not built
+
+- Always forwarding would add 2 round trips to every uncontended append.
+- One version for a whole batch would be cheaper, but the API promises a version for each write.
+- A batch takes 3 round trips, because its receipts follow the promises. The author also spends one on a quorum read, so that
+  it never hands plaintext to a removed server. Overlapping the first would save about 100 ms.

@@ -1,0 +1,35 @@
+# Repair and garbage collection
+
+## Who repairs
+
+| Option | Finds total loss | State | Chosen |
+| --- | --- | --- | --- |
+| One acceptor for each shard walks the history and polls holders | Yes | Where repair put each copy; lost when that role moves | No |
+| Commit a record for each change of holders | Yes | None, but old versions have no head to carry it, and a lost server means a commit for each of its files | No |
+| Each holder watches its co-holders | No, but nothing could be done then | One row for each hold that differs from its head | Yes |
+
+Only the third was built. A holder's boot ID is in its receipt, so a pass sends no message until a co-holder restarts.
+Readers find moved copies by asking all servers once the recorded holders are gone. The cost: each of the 3 holders
+asks for the same confirmation, and a version that lost all its holders shows in a read, not in `status`.
+
+## How an unused receipt is fenced
+
+The plan bound each receipt to a ballot. That puts a round trip between promise and Accept in every retry, and
+keeps receipts from starting before the ballot exists. The first code instead reused receipts for 2 s by the writer's
+monotonic clock. That was wrong once collection existed: a suspended laptop's clock stops, so it could commit a
+receipt whose tree had been collected. This was found by reasoning, before collection was written.
+
+Now a receipt is valid only in the slot after the head that the writer knew when it asked (`8f8c8d7`). It needs no
+format change, and a slot that any other write decides fences it for free. It costs a laptop one LAN lookup before
+each save, and one more round trip when the predicted head is stale.
+
+## Evidence and gaps
+
+`tests/drive/repair.rs` runs real peers with their caches off: all 6 servers wiped two at a time; 4 of 9 servers gone for
+good, then 2 more killed; and 20 overwrites at 1 s of retention, after which each server stores less than 2 versions.
+
+- The simulator does not run this crate.
+- A small save asks 5 servers and needs 3. The 2 spare copies stay until the version expires, so small files can take
+  5/3 of the planned disk.
+- A hold that no version names costs one search of the file's whole history.
+- A sweep keeps the IDs of all of a server's objects in memory: 32 bytes each, plus the hash table.
