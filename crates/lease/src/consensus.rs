@@ -12,6 +12,7 @@ use meshdrive_heads::{HeadObserver, HeadStore};
 use meshdrive_roster::RosterStore;
 
 use crate::acceptor::Acceptor;
+use crate::admission::SaveWindow;
 use crate::ballots::BallotClock;
 use crate::batcher::{Batcher, RequestBatcher, create_request_batcher};
 use crate::history::History;
@@ -34,6 +35,7 @@ pub struct Consensus {
     pub(crate) history: History,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) queueing_delay: QueueingDelay,
+    pub(crate) save_window: SaveWindow,
     pub(crate) commit_locks: LogLocks,
     pub(crate) shard_queries: Arc<RequestBatcher<ShardQuery>>,
     pub(crate) cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
@@ -50,6 +52,7 @@ impl Consensus {
             history: History::new(environment.database.clone(), roster.clone(), heads.clone()),
             ballot_clock: BallotClock::new(environment.clone()),
             queueing_delay: QueueingDelay::default(),
+            save_window: SaveWindow::default(),
             commit_locks: LogLocks::default(),
             shard_queries: create_request_batcher(environment.clone()),
             cutover_requests: create_request_batcher(environment.clone()),

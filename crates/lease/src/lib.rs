@@ -7,6 +7,7 @@
 //! The crate performs no I/O itself, so the simulator runs the same code as a real peer.
 
 mod acceptor;
+mod admission;
 mod ballots;
 mod batcher;
 mod consensus;
@@ -25,6 +26,7 @@ mod recovery;
 mod tests;
 mod validation;
 
+pub use admission::SavePermit;
 pub use consensus::Consensus;
 pub use interface::{
     BuildContext, CommitError, CommitRequest, Committed, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease,

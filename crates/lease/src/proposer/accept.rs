@@ -51,7 +51,9 @@ impl Consensus {
             Round::new(&self.environment, group, request_vote).defer_acceptors(self.list_spare_acceptors(&prepared));
         let earliest_time = self.environment.get_time() + group.network_round_trip;
         let answers = round.collect_quorum(retry.get_remaining_time()).await;
-        self.queueing_delay.add_sample(self.environment.get_time().saturating_sub(earliest_time));
+        let queueing_delay = self.environment.get_time().saturating_sub(earliest_time);
+        self.queueing_delay.add_sample(queueing_delay);
+        self.save_window.add_sample(queueing_delay);
         let answers = answers?;
         let votes = answers.into_iter().map(|Answer { acceptor, incarnations, value, .. }| SignedVote {
             acceptor,
