@@ -51,8 +51,7 @@ pub async fn list_entries(session: &Session, arguments: ListArguments) -> Result
     let options = consistency.to_read_options(session.timeout);
     let info = session.drive.get_info(&root, options).await.context(root.clone())?;
     if info.kind == FileKind::File {
-        let columns = format_columns(Some(info.version), &format_size(info.size), info.modified_ns, &info.member);
-        return Ok(session.format.print_result(&info, format!("{}{}", if long { &columns } else { "" }, info.path))?);
+        return print_file_entry(session, &info, long).await;
     }
     let root_depth = root.iterate_names().count();
     let mut runs = pin!(list_tree(&session.drive, root, recursive, options).try_chunks(MAX_SORTED_ENTRIES));
@@ -63,6 +62,17 @@ pub async fn list_entries(session: &Session, arguments: ListArguments) -> Result
         }
     }
     Ok(())
+}
+
+async fn print_file_entry(session: &Session, info: &VersionInfo, is_long: bool) -> Result<()> {
+    let mut text = info.path.to_string();
+    if is_long {
+        // The holder is unknown without a quorum, but the file can still be listed.
+        let holder = session.drive.get_lease_holder(&info.path, session.timeout).await.ok().flatten();
+        let columns = format_columns(Some(info.version), &format_size(info.size), info.modified_ns, &info.member);
+        text = format!("{columns}{text}{}", format_lease(holder.as_ref().map(|holder| &holder.member)));
+    }
+    Ok(session.format.print_result(info, text)?)
 }
 
 pub async fn list_history(session: &Session, LogArguments { path, consistency }: LogArguments) -> Result<()> {
@@ -94,6 +104,10 @@ fn format_columns(version: Option<u64>, size: &str, time_ns: i64, member: &str) 
     format!("{version:<5} {size:>11}  {}  {member:<10}  ", format_time(time_ns))
 }
 
+fn format_lease(holder: Option<&String>) -> String {
+    holder.map(|member| format!("  (leased by {member})")).unwrap_or_default()
+}
+
 fn format_version(info: &VersionInfo) -> String {
     let size = match info.kind {
         _ if info.deleted => "deleted".to_owned(),
@@ -112,6 +126,6 @@ fn format_entry(TreeEntry { path, entry }: &TreeEntry, root_depth: usize, is_lon
     if !is_long {
         return name;
     }
-    let lease = entry.lease_member.as_ref().map(|member| format!("  (leased by {member})")).unwrap_or_default();
+    let lease = format_lease(entry.lease_member.as_ref());
     format!("{}{name}{lease}", format_columns(entry.version, &size, entry.modified_ns, &entry.member))
 }

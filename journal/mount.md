@@ -1,0 +1,48 @@
+# The mount: versions, bases and when to save
+
+The promises speak of versions, and POSIX has none. Three decisions bridge that. The rejected options were rejected by
+reasoning and not built, except where a measurement is given.
+
+## An open file stays on one version
+
+The kernel caches pages and the size by inode, so two handles of one inode cannot see different versions.
+
+| Option | Verdict |
+| --- | --- |
+| Direct I/O for every handle | No page cache, and shared mappings, which SQLite's write-ahead log needs, depend on the kernel's version. |
+| Keep the old version until its last handle closes | One idle viewer would hide a colleague's saves from the whole machine. |
+| **A new inode for each version from elsewhere** | Chosen. To programs it looks like a replacement by rename, which they all know. |
+
+`open` answers `ESTALE` for a superseded inode, and the kernel looks the path up again, once. The second attempt
+therefore accepts what it finds, and a writer carries its lease from the first attempt to the second. With 4 appenders
+on two mounts, 5 of 1,753 opens still failed with `ESTALE`. That case now releases the lease and answers `EBUSY`; the
+next run had none in 1,293. In both runs every confirmed append appeared exactly once, and none of 11,269 whole-file
+reads of a constantly replaced file was torn or went backward.
+
+## The base of a save by rename
+
+| Base | Verdict |
+| --- | --- |
+| The head at the rename | Silently overwrites a colleague. |
+| The version last opened on the mount | An indexer's read makes a stale editor current. |
+| The oldest version opened on the mount | After one conflict, even a reloaded editor is refused. |
+| **The version last opened by the saving process** | Chosen. Without one: its parent's, its session's, then the mount's. |
+
+Saves through the same mount advance every base that was current, because git's processes rewrite files that their
+parents read. A truncating `open` is refused at once and not at `close`, whose error shells ignore.
+
+## When to save
+
+FUSE sends `flush` for every `close` of a duplicate, and `release` only after the last `close` has returned. Saving at
+each `flush` publishes an empty version for every `>` in a shell. Saving at `release` cannot report an error. The mount
+asks `/proc` whether the opener still has a writable descriptor, and saves if it has none or if `/proc` does not answer.
+That `flush` also releases the lease. It costs one more commit, and lets a colleague write as soon as `close` returns.
+
+## Found by outside test suites
+
+- pjdfstest: a file created through a read-only descriptor, as `flock` does, was never saved and kept its lease. The
+  test `close_saves_one_version_and_frees_the_lease` covers it. With that fix and with directory times updated locally,
+  the passes rose from 167 to 175.
+- fsx found nothing, but its 100,000 operations on a file of at most 256 KiB made 20,304 versions and about 25 GB on 6
+  servers, and nearly filled the test machine's disk. A small change rewrites its whole chunk, and every version is
+  retained. Run it with a short retention.
