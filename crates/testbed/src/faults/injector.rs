@@ -20,6 +20,8 @@ use crate::retry_until_ok;
 
 const CRASH_LOOP_RESTART_COUNT: u32 = 4;
 const CRASH_LOOP_MAX_UPTIME: Duration = Duration::from_millis(600);
+const THROTTLED_PAUSE: Duration = Duration::from_millis(98);
+const THROTTLED_RUN: Duration = Duration::from_millis(2);
 /// Each kind of fault on one peer is drawn this many times for each fault of the whole drive.
 const PEER_FAULT_WEIGHT: usize = 3;
 const REPLICATION_PROBLEMS: [&str; 3] = ["under_replicated", "checking_replicas", "servers_unreachable"];
@@ -36,10 +38,7 @@ impl<'a> Injector<'a> {
         let has_wan = deployment.fleet.as_ref().is_some_and(|fleet| fleet.wan.is_some());
         let kinds = if options.only.is_empty() { FaultKind::value_variants() } else { &options.only };
         let kinds = kinds.iter().filter(|kind| has_wan || !kind.needs_wan()).flat_map(|&kind| {
-            let is_drive_wide = matches!(
-                kind,
-                FaultKind::RestartAll | FaultKind::RemoveMembers | FaultKind::Drain | FaultKind::ReplaceServer
-            );
+            let is_drive_wide = kind.affects_all_peers() || kind.changes_roster();
             std::iter::repeat_n(kind, if is_drive_wide { 1 } else { PEER_FAULT_WEIGHT })
         });
         let peer_kinds = deployment.endpoints.iter().map(|endpoint| endpoint.kind).collect();
@@ -104,7 +103,7 @@ impl<'a> Injector<'a> {
         let target = &fleet.peers[fault.target];
         let active_peers = self.list_active_indexes().into_iter().map(|index| &fleet.peers[index]);
         let affected: Vec<_> = match fault.kind {
-            FaultKind::RestartAll => active_peers.collect(),
+            kind if kind.affects_all_peers() => active_peers.collect(),
             FaultKind::RemoveMembers | FaultKind::Drain => Vec::new(),
             kind if kind.needs_wan() => active_peers.filter(|peer| peer.spec.site == target.spec.site).collect(),
             _ => vec![target],
@@ -161,6 +160,7 @@ impl<'a> Injector<'a> {
                 block_in_place(|| affected.iter().try_for_each(|peer| peer.kill()))?;
                 block_in_place(|| affected.iter().try_for_each(|peer| peer.start()))
             }
+            FaultKind::ThrottleAll => block_in_place(|| throttle_peers(affected, fault.duration)),
             FaultKind::IsolateSite | FaultKind::OneWayPartition => {
                 let (wan, site) = peer.get_wan_site().expect("network faults are planned only with a WAN");
                 if fault.kind == FaultKind::IsolateSite {
@@ -177,4 +177,15 @@ impl<'a> Injector<'a> {
             FaultKind::RemoveMembers => remove_two_members(self.workload, &mut rng).await,
         }
     }
+}
+
+fn throttle_peers(peers: &[&Peer], duration: Duration) -> Result<()> {
+    let end = Timestamp::now() + duration;
+    while Timestamp::now() < end {
+        peers.iter().try_for_each(|peer| peer.pause())?;
+        std::thread::sleep(THROTTLED_PAUSE);
+        peers.iter().try_for_each(|peer| peer.resume())?;
+        std::thread::sleep(THROTTLED_RUN);
+    }
+    Ok(())
 }

@@ -27,6 +27,8 @@ pub(super) enum FaultKind {
     OldDisk,
     /// SIGKILL of every peer, then a restart.
     RestartAll,
+    /// Every peer gets 2% of its CPU time, so that requests pile up.
+    ThrottleAll,
     /// A site loses its link. Needs an emulated WAN.
     IsolateSite,
     /// Packets from one site to about half of the others are lost. Needs an emulated WAN.
@@ -42,6 +44,14 @@ pub(super) enum FaultKind {
 impl FaultKind {
     pub fn needs_wan(self) -> bool {
         matches!(self, Self::IsolateSite | Self::OneWayPartition)
+    }
+
+    pub fn affects_all_peers(self) -> bool {
+        matches!(self, Self::RestartAll | Self::ThrottleAll)
+    }
+
+    pub fn changes_roster(self) -> bool {
+        matches!(self, Self::RemoveMembers | Self::Drain | Self::ReplaceServer)
     }
 
     fn loses_state(self) -> bool {
@@ -85,7 +95,7 @@ impl Planner {
         self.state_loss_servers = servers.sample(&mut self.rng.clone(), MAX_STATE_LOSSES);
     }
 
-    /// Draws faults on distinct peers among `candidates`. A restart of all peers is a round by itself.
+    /// Draws faults on distinct peers among `candidates`. A fault of all peers is a round by itself.
     pub fn draw_round(&mut self, mut candidates: Vec<usize>) -> Vec<PlannedFault> {
         let mut round: Vec<PlannedFault> = Vec::new();
         for _ in 0..self.rng.random_range(1..=MAX_CONCURRENT_FAULTS) {
@@ -95,7 +105,8 @@ impl Planner {
             }
             let is_compatible = |kind: &mut FaultKind| {
                 !round.iter().any(|other| {
-                    [*kind, other.kind].contains(&FaultKind::RestartAll)
+                    kind.affects_all_peers()
+                        || other.kind.affects_all_peers()
                         || (kind.needs_wan() && other.kind.needs_wan())
                         || [*kind, other.kind] == [FaultKind::ReplaceServer; 2]
                 })

@@ -125,6 +125,14 @@ fn a_refusal_needs_a_conflicting_write() {
 }
 
 #[test]
+fn an_unseen_write_justifies_a_refusal_unless_the_audit_disproves_it() {
+    let mut record = RecordBuilder::new();
+    record.add_write(build_append(3), build_problem(504, "outcome_unknown"));
+    record.add_write(build_put(4, Some(2)), build_problem(412, "stale_version")).assert_violations(&[]);
+    record.add_audit().assert_violations(&[Rule::JustifiedRefusal]);
+}
+
+#[test]
 fn only_the_new_holder_may_write_after_a_takeover() {
     for (lease_epoch, expected) in [(22, &[][..]), (21, &[Rule::Fencing])] {
         let mut record = RecordBuilder::new();
