@@ -76,3 +76,19 @@ Simulated, with 256 shards:
 | Removal with writes in flight, 0 / 1 / 2 of 6 servers down | 0.52 / 1.06 / 1.39 s |
 
 Each acceptor of a shard drives its cutover 450 ms after the one before. With 600 ms the worst case was 1.69 s.
+
+## Overload
+
+A fault run on a CPU-starved machine stopped saving altogether. The first guess was that the protocol's own fixed timeouts
+multiplied the work: above a second of latency every commit resends, hedges and is completed by its acceptors. Those
+timeouts now grow with the measured queueing delay of Accepts, but that alone gained nothing. The cause was admission: 12 peers
+with 1,024 saves each queue a minute of work, so every save misses its 10 s deadline after most of it is done.
+
+12 real peers on 2 cores of a loaded machine, mixed 4 KiB saves, one run each:
+
+| Change | Offered | Saved before | Saved after |
+| --- | --- | --- | --- |
+| Adaptive timeouts, waking one waiter at a time | 300/s for 21 s | 1,242 | 1,200 |
+| A window of saves for each peer, driven by queueing delay | 600/s for 16 s | 565 | 2,530 |
+
+With both, at 400 saves/s, no save failed that began in or after the 10 s interval in which the other cores were given back.
