@@ -44,3 +44,20 @@ roster and grants have 467 KB (measured), which every promise for slot 2 would h
 
 `cluster init` hard-links that file. Measured for 2,400 peers: 39 MB and 3.7 s with a development build on a loaded
 32-core machine, where copies would take 1.1 GB.
+
+## Measurements
+
+`docs/membership.md` has the removal figures of commit `0ab084c`. The first running version, `4d3ae9e`, was run
+alternately with it: removals took 0.85 to 1.29 s, and save-to-read p99 around them was 999, 557 and 924 ms. In both, most
+of the added latency is in the save and not in visibility. Its cause was not isolated.
+
+The following are single runs of a development build on loopback, with 256 shards, on a loaded 32-core machine. Except in
+the last row, four clients were saving and no save failed; the slowest took 0.9 s.
+
+| Operation | Time |
+| --- | --- |
+| 20 servers join a drive of 4 at once, until the shards settle at 39 to 64 a server | under 9 s |
+| 300 laptops enrol, 50 at a time, without being started | 36 s |
+| Removal of 3 live servers with a few MB of replicas | 3.1 s |
+| Removal of a server that was just killed; the same with `--lost` | 5.9 s; 7.7 s |
+| Removal with 2,400 enrolled peers, of which 30 servers run | 0.8 to 0.9 s |

@@ -38,3 +38,5 @@ everything anyway.
 
 There is no switch for the first option, because it breaks the guarantee. Removing several members in one command shares
 one rotation. `tests/membership/secrecy.rs` checks the guarantee against every peer's stored data.
+It fails, as it should, when re-encryption is
+disabled either for appends and patches or for moves and restores.

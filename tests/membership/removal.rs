@@ -42,6 +42,8 @@ async fn consecutive_rotations_fail_no_save_of_a_remaining_member() -> Result<()
 #[tokio::test]
 async fn removal_finishes_after_the_admin_peer_dies() -> Result<()> {
     let mut spec = create_spec(7, 3);
+    spec.peers[1..6].iter_mut().for_each(|server| server.member = "field".to_owned());
+    spec.extra.extend(toml::toml! { member = [{ name = "field", role = "reader" }] });
     spec.peers[6].member = "contractor".to_owned();
     spec.peers[9].member = spec.peers[0].member.clone();
     let fleet = Fleet::provision(BINARY, spec, LaunchOptions::default())?;
