@@ -109,8 +109,14 @@ impl Node {
             catalog.clone(),
             uploader.clone(),
         );
-        let saver =
-            FileSaver::start(environment.clone(), liveness.clone(), namespace.clone(), roster.clone(), uploader);
+        let saver = FileSaver::start(
+            consensus.clone(),
+            environment.clone(),
+            liveness.clone(),
+            namespace.clone(),
+            roster.clone(),
+            uploader,
+        );
         let pins = Pins::start(
             environment.clone(),
             roster.clone(),

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::liveness::Liveness;
@@ -20,6 +21,7 @@ use meshdrive_drive::{
     MAX_FILE_SET_PARTS, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_gossip::{Exposure, ReadPolicy};
+use meshdrive_lease::Consensus;
 use meshdrive_namespace::{BaseRule, Namespace, PendingWrite, PredictedHead};
 use meshdrive_roster::RosterStore;
 use meshdrive_swarm::UploadOptions;
@@ -38,6 +40,7 @@ const MAX_CONCURRENT_SAVES: usize = 1024;
 const EARLY_CHECK_BYTES: u64 = 4 << 20;
 
 pub(crate) struct FileSaver {
+    consensus: Arc<Consensus>,
     environment: Environment,
     liveness: Arc<dyn Liveness>,
     namespace: Arc<Namespace>,
@@ -50,6 +53,7 @@ pub(crate) struct FileSaver {
 
 impl FileSaver {
     pub fn start(
+        consensus: Arc<Consensus>,
         environment: Environment,
         liveness: Arc<dyn Liveness>,
         namespace: Arc<Namespace>,
@@ -58,6 +62,7 @@ impl FileSaver {
     ) -> Self {
         AppendBatcher::start(&environment, namespace.clone(), uploader.clone());
         Self {
+            consensus,
             environment,
             liveness,
             namespace,
@@ -94,6 +99,11 @@ impl FileSaver {
         {
             return self.append_unconditionally(&write, Bytes::copy_from_slice(body)).await;
         }
+        // A large save is paced by its upload, and would hold a permit for too long.
+        let admission = chunker.peek_whole_body().map(|_| tokio::time::timeout(timeout, self.consensus.admit_save()));
+        let _window_permit = OptionFuture::from(admission).await.transpose().map_err(|_| {
+            DriveError::Overloaded(format!("the servers had no capacity for this save within {timeout:?}"))
+        })?;
         if chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES)
             && let Some(earlier_result) = write.check_early().await?
         {
