@@ -4,4 +4,5 @@ mod appends;
 mod moves;
 mod pins;
 mod repair;
+mod stored_format;
 mod support;

@@ -39,7 +39,7 @@ pub async fn save_file(
     drive.write_file(&parse_path(path), WriteMode::Replace, Bytes::copy_from_slice(content).into(), options).await
 }
 
-pub async fn read_file(drive: &HttpDrive, path: &str, options: ReadOptions) -> DriveResult<Vec<u8>> {
+pub async fn read_file(drive: &dyn Drive, path: &str, options: ReadOptions) -> DriveResult<Vec<u8>> {
     let reader = drive.open_file(&parse_path(path), options).await?;
     let pieces: Vec<Bytes> = reader.read_range(0..u64::MAX, options.timeout).await?.try_collect().await?;
     Ok(pieces.concat())
@@ -53,7 +53,7 @@ pub async fn read_latest(drive: &HttpDrive, path: &str) -> DriveResult<Vec<u8>> 
     read_file(drive, path, build_read_options(Consistency::Latest)).await
 }
 
-pub async fn list_names(drive: &HttpDrive, path: &str) -> DriveResult<Vec<String>> {
+pub async fn list_names(drive: &dyn Drive, path: &str) -> DriveResult<Vec<String>> {
     let page =
         drive.list_directory(&parse_path(path), Default::default(), build_read_options(Consistency::Latest)).await?;
     Ok(page.entries.into_iter().map(|entry| entry.name).collect())
