@@ -20,18 +20,33 @@ The price is a protocol of our own, and competing proposers. The sections below 
 
 ## Competing proposers
 
-20 peers each append 10 times to one file. The floor is 200 commits of 2 round trips, 24 s. Simulated, 6 seeds, wall clocks
+20 peers each append 10 times to one file. 200 commits of 2 round trips, one after another, take 24 s. Simulated, 6 seeds, wall clocks
 up to 60 s wrong, 0 to 2 acceptors down:
 
 | Option | Total | Most commits between two of one writer (first seed) |
 | --- | --- | --- |
 | Preempt at once, random exponential backoff up to 0.25 s | 62 to 78 s | 107 |
 | The same, backoff up to 4 s | 41 to 53 s | 191 |
-| **Acceptors queue Prepares, lowest ballot first** | 26.3 to 27.1 s | 21 |
+| Acceptors queue Prepares, lowest ballot first | 26.3 to 27.1 s | 21 |
+| **The same, and promises carry the predecessor's signed vote** | 13.3 to 13.7 s | not recorded |
 
 Backoff trades throughput against starvation: whoever has just won retries soonest. Both backoff variants needed an
 unlimited timeout to finish. The queue costs one thing: a writer that pauses between its two phases blocks that file for
 its turn, 660 ms at this latency, where preemption would have cost nothing.
+
+With the plain queue, contention on popular files set the p99 of the whole benchmark: a waiter lost a round trip while the
+votes went to its predecessor and the certificate came back. Now an acceptor promises to the waiter as soon as it has voted, and
+the waiter assembles the certificate itself. That needs no new safety rule. The result passes the same verification as any
+certificate, its ballot is below the waiter's, and its voters had the slot before it as their head. 18 real peers, emulated
+`fibre` profile, 50 saves/s for 25 s on a loaded machine, the two builds alternating; p99 of saves up to 64 KiB, in ms:
+
+| Seed | Saved, before | Saved, after | Save-to-read, before | Save-to-read, after |
+| --- | --- | --- | --- | --- |
+| 1 | 247 | 197 | 282 | 233 |
+| 2 | 266 | 215 | 310 | 269 |
+| 3 | 321 | 277 | 371 | 317 |
+
+Not done: a waiter whose base version is stale still takes a turn of one round trip before it is refused.
 
 ## Promises without a row for each file
 

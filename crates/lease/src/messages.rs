@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::certificate::{Ballot, CertifiedRecord, Incarnation, IncarnationVector};
+use meshdrive_core::certificate::{Ballot, CertifiedRecord, Incarnation, IncarnationVector, SignedVote};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request, StorageError};
 use meshdrive_core::ids::{
@@ -142,6 +142,8 @@ pub struct LogView {
     pub head: Option<Arc<CertifiedRecord>>,
     /// The votes after the head.
     pub votes: Vec<Vote>,
+    /// The signature of the first of `votes`, if this acceptor has given that vote since its start.
+    pub signed_vote: Option<SignedVote>,
     /// The decided records that have one of [`ReadLog::request_ids`].
     pub request_records: Vec<SignedRecord>,
     pub lease_epoch: LeaseEpoch,

@@ -28,7 +28,7 @@ const RESEND_MARGIN: Duration = Duration::from_millis(250);
 const MAX_FIRST_RESEND_INTERVAL: Duration = Duration::from_secs(4);
 /// A shorter resend interval doubles up to this value, which bounds the delay after a partition heals.
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(1);
-/// Added to one round trip to give the time for which a round that could end waits for a better result.
+/// The part of a grace period that covers scheduling delays.
 const GRACE_MARGIN: Duration = Duration::from_millis(20);
 
 /// The acceptors of one generation of one shard, as seen from this peer.
@@ -42,6 +42,13 @@ pub struct Group {
     pub network_round_trip: Duration,
     /// The expected duration of a round, queueing included.
     pub round_trip: Duration,
+}
+
+impl Group {
+    /// Returns how long a round that could end waits for a better result.
+    pub fn get_grace_period(&self) -> Duration {
+        self.round_trip + GRACE_MARGIN
+    }
 }
 
 /// One acceptor's answer.
@@ -255,7 +262,7 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             }
             if has_fallback || self.rejections.values().any(Rejection::requires_new_round) {
                 // The acceptors that have not answered may be down.
-                deadline = deadline.min(now + self.group.round_trip + GRACE_MARGIN);
+                deadline = deadline.min(now + self.group.get_grace_period());
             }
             if now >= resend_time {
                 self.send_requests(is_preferred);
@@ -266,11 +273,11 @@ impl<'a, T: Send + 'a> Round<'a, T> {
         }
     }
 
-    /// Waits for an answer that arrives after the round's result.
-    pub async fn receive_late_answer(&mut self) -> Answer<T> {
+    /// Waits for an answer that arrives after the round's result. Returns `None` when no request is pending.
+    pub async fn receive_late_answer(&mut self) -> Option<Answer<T>> {
         loop {
-            if let (_, Ok(answer)) = receive_next(&mut self.calls).await {
-                return answer;
+            if let (_, Ok(answer)) = self.calls.next().await? {
+                return Some(answer);
             }
         }
     }

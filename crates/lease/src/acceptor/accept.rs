@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use meshdrive_core::certificate::{IncarnationVector, compute_vote_digest};
-use meshdrive_core::ids::{PeerId, RecordHash, Signature};
-use meshdrive_core::record::LogId;
+use meshdrive_core::certificate::{IncarnationVector, SignedVote, compute_vote_digest};
+use meshdrive_core::ids::{PeerId, RecordHash, ShardId, Signature};
+use meshdrive_core::record::{LogId, RecordKind};
 
 use crate::Consensus;
 use crate::consensus::{get_record, get_slot};
 use crate::cutover::{KeyStatus, get_key_status};
-use crate::messages::{Accept, Envelope, Outcome, Proposal, Rejection, RequiredState};
+use crate::messages::{Accept, Envelope, Outcome, Proposal, Rejection, RequiredState, Vote};
 use crate::validation::{require, verify_receipts};
 
 /// The record's predecessor and a cutover.
@@ -33,7 +33,20 @@ impl Consensus {
         let signature = self.environment.signer.sign(&digest);
         sync.await?;
         self.metrics.votes.inc();
+        let acceptor = self.environment.peer_id;
+        self.share_vote(request.shard, vote, SignedVote { acceptor, incarnations: incarnations.clone(), signature });
         Ok((incarnations, signature))
+    }
+
+    /// Puts the signature of the synced `vote` into later answers. A quorum of those is the certificate, so the next
+    /// proposer need not wait a round trip for the announcement.
+    fn share_vote(&self, shard: ShardId, vote: &Vote, signed: SignedVote) {
+        let (record, (mut state, _)) = (&vote.proposal.record, self.lock_shard(shard));
+        // Around other records, the next promise may depend on a lease that only the new head shows.
+        if matches!(record.kind, RecordKind::Write { .. }) && record.lease.is_none() {
+            state.votes.set_signature(vote, signed);
+            state.promises.end_turns_through(record.log, vote.ballot, self.environment.get_time());
+        }
     }
 
     /// Makes the checks that need no lock, because a later head or roster cannot make their result unsafe.

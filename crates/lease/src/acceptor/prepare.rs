@@ -107,6 +107,7 @@ impl Consensus {
         let view = LogView {
             head_slot,
             head: head.clone().filter(|_| head_slot > read.known_slot && read.log != LogId::Roster),
+            signed_vote: votes.first().and_then(|vote| shard.state.votes.get_signature(vote.get_position())),
             votes,
             request_records: head.iter().flat_map(|head| self.find_requests(&head.signed, &read.request_ids)).collect(),
             lease_epoch: head.as_ref().map_or(0, |head| head.lease_epoch),

@@ -202,7 +202,7 @@ impl Promises {
         self.abandoned.contains_key(&ballot)
     }
 
-    /// Ends the turns and waits of `ballot`, which has a certificate, and of all lower ballots.
+    /// Ends the turns and waits of `ballot`, which needs nothing more here, and of all lower ballots.
     pub fn end_turns_through(&mut self, log: LogId, ballot: Ballot, now: MonotonicTime) {
         let Some(entry) = self.entries.get_mut(&log) else { return };
         if entry.promised <= ballot {

@@ -1,6 +1,7 @@
 //! The proposer: commits, linearizable reads, renewals and slot completion.
 
 mod accept;
+mod assembly;
 mod commit;
 mod draft;
 mod history;

@@ -91,12 +91,16 @@ impl Consensus {
         let turn = Turn { environment: &self.environment, group, log, ballot, is_certified: false };
 
         let is_preferred = |view: &LogView| view.is_promised || target_slot.is_some_and(|slot| view.head_slot >= slot);
-        let answers = self
-            .begin_round(&turn.group, &request)
-            .collect_answers(is_preferred, turn.group.quorum_size, retry.get_remaining_time())
-            .await?;
+        let mut round = self.begin_round(&turn.group, &request);
+        let answers = round.collect_answers(is_preferred, turn.group.quorum_size, retry.get_remaining_time()).await?;
         let is_promised = answers.iter().all(|answer| answer.value.is_promised);
-        let view = self.merge_answers(log, known_head, answers)?;
+        let mut view = self.merge_answers(log, known_head, answers)?;
+        let is_assembled = self.assemble_next_head(&mut view, &mut round, turn.group.get_grace_period()).await;
+        drop(round);
+        if let Some(head) = view.head.as_ref().filter(|_| is_assembled && target_slot.is_some()) {
+            // A slot needs completion when its proposer has failed, so nobody else announces the record.
+            self.announce_record(head, &turn.group.acceptors).await?;
+        }
         // A head from a lower ballot got its votes before the promises, so they report every request up to it.
         if let Some(head) = view.head.as_ref().filter(|head| is_promised && head.ballot > ballot) {
             self.ballot_clock.observe_counter(head.ballot.counter);

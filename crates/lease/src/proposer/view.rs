@@ -14,6 +14,7 @@ use crate::quorum::Answer;
 use crate::{Consensus, LiveLease};
 
 pub struct QuorumView {
+    pub log: LogId,
     /// The highest head of the answers, or this peer's head from before the request if that is higher.
     pub head: Option<Arc<CertifiedRecord>>,
     /// The slot of this peer's head before the request.
@@ -73,7 +74,7 @@ impl Consensus {
         let known_slot = get_slot(&known_head);
         let highest = answers.iter().max_by_key(|answer| answer.value.head_slot);
         let Some(highest) = highest.filter(|answer| answer.value.head_slot > known_slot) else {
-            return Ok(QuorumView { head: known_head, known_slot, answers });
+            return Ok(QuorumView { log, head: known_head, known_slot, answers });
         };
         let slot = highest.value.head_slot;
         // The roster of every answer has been fetched.
@@ -85,7 +86,7 @@ impl Consensus {
             head.verify(&self.roster.get_roster(), &*self.environment.signer).map_err(Rejection::from_transient)?;
             self.heads.add_verified_record(head.clone());
         }
-        Ok(QuorumView { head: Some(head), known_slot, answers })
+        Ok(QuorumView { log, head: Some(head), known_slot, answers })
     }
 
     /// Sends the head to the acceptors that answered without it.

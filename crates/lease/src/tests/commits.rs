@@ -103,6 +103,22 @@ fn twenty_writers_with_skewed_clocks_take_turns_on_one_file() {
 }
 
 #[test]
+fn waiting_writer_finishes_one_round_trip_after_its_predecessor() {
+    let cluster = Cluster::launch(5, 4);
+    let start_time = cluster.get_time();
+    // The last writer retries the request of the one before it.
+    let commits = [0, 1, 2, 3].map(|index| {
+        cluster.run_for(ROUND_TRIP / 60);
+        cluster.spawn_append(cluster.laptops[index], create_request(index.min(2) as u128))
+    });
+    let results = commits.map(|commit| {
+        let version = cluster.wait_for_result(commit).unwrap().record.get_version();
+        (version, (cluster.get_time() - start_time).div_duration_f64(ROUND_TRIP).round())
+    });
+    assert_eq!(results, [(1, 2.0), (2, 3.0), (3, 4.0), (3, 5.0)]);
+}
+
+#[test]
 fn distant_writer_gets_through_while_a_near_one_never_stops() {
     let cluster = Cluster::launch(5, 2);
     let [near, distant] = [cluster.laptops[0], cluster.laptops[1]];
