@@ -67,12 +67,16 @@ impl Consensus {
         let voters = head.votes.iter().map(|vote| vote.acceptor);
         let mut replicas = voters.filter(|&voter| voter != self.environment.peer_id).collect();
         if durability == Durability::Replicas {
-            let late_voters =
-                stream::unfold(
-                    &mut round,
-                    |round| async move { Some((round.receive_late_answer().await?.acceptor, round)) },
-                );
-            self.add_replicas(&head, &mut replicas, late_voters.chain(stream::pending()).boxed(), retry.get_remaining_time()).await;
+            let late_voters = stream::unfold(&mut round, |round| async move {
+                Some((round.receive_late_answer().await?.acceptor, round))
+            });
+            self.add_replicas(
+                &head,
+                &mut replicas,
+                late_voters.chain(stream::pending()).boxed(),
+                retry.get_remaining_time(),
+            )
+            .await;
         }
         drop(round);
         prepared.turn.is_certified = true;
@@ -116,7 +120,11 @@ impl Consensus {
         if is_valid { Ok(answer) } else { Err(Rejection::from_transient("the signature of its vote is invalid")) }
     }
 
-    pub(super) async fn announce_record(&self, record: &Arc<CertifiedRecord>, acceptors: &[PeerId]) -> Result<(), Rejection> {
+    pub(super) async fn announce_record(
+        &self,
+        record: &Arc<CertifiedRecord>,
+        acceptors: &[PeerId],
+    ) -> Result<(), Rejection> {
         let peer_id = self.environment.peer_id;
         self.environment.notify(acceptors.iter().copied().filter(|&peer| peer != peer_id), &Decided(record.clone()));
         if record.log == LogId::Roster {

@@ -51,16 +51,19 @@ impl Consensus {
     fn maintain_shard(&self, shard: ShardId, now: MonotonicTime) -> Vec<(LogId, Slot)> {
         let (mut state, roster) = self.lock_shard(shard);
         state.promises.evict_entries(now);
-        let index = roster.get_shard(shard).and_then(|row| row.get_acceptor_set().find_index(self.environment.peer_id));
+        let peer_id = self.environment.peer_id;
+        // A replaced acceptor comes last. It keeps its votes too, since a writer may still count them as replicas.
+        let set = roster.get_shard(shard).map(|row| row.get_acceptor_set());
+        let index = set.map_or(0, |set| set.find_index(peer_id).unwrap_or(set.acceptors.len()));
         let slack = self.queueing_delay.get_average() * 2;
-        let due_time =
-            index.and_then(|index| now.checked_sub(VOTE_TIMEOUT + slack + (COMPLETION_STAGGER + slack) * index as u32));
+        let due_time = now.checked_sub(VOTE_TIMEOUT + slack + (COMPLETION_STAGGER + slack) * index as u32);
         let mut overdue = Vec::new();
         for (log, slot) in due_time.map(|time| state.votes.list_positions_since(time)).unwrap_or_default() {
             match log {
                 _ if self.get_head_slot(log) < slot => overdue.push((log, slot)),
                 // The head skipped the slot, so the vote may be one of the record's few copies.
-                LogId::File(file_key) if self.history.get_record(file_key, slot).is_none() => {}
+                LogId::File(file_key)
+                    if is_acceptor(&roster, shard, peer_id) && self.history.get_record(file_key, slot).is_none() => {}
                 _ => state.votes.delete_vote((log, slot), &*self.environment.database),
             }
         }
@@ -109,7 +112,7 @@ impl Consensus {
         }
     }
 
-    /// Deletes the votes and the history of `shards`, unless this peer becomes their acceptor again.
+    /// Deletes the history of `shards`, unless this peer becomes their acceptor again.
     pub(super) async fn delete_retired_shards(self: Arc<Self>, shards: Vec<ShardId>) {
         for shard in shards {
             while self.delete_retired_page(shard) && self.environment.database.sync().await.is_ok() {}
@@ -118,13 +121,7 @@ impl Consensus {
 
     fn delete_retired_page(&self, shard: ShardId) -> bool {
         // The lock keeps a new generation from beginning between the check and the deletion.
-        let (mut state, roster) = self.lock_shard(shard);
-        if is_acceptor(&roster, shard, self.environment.peer_id) {
-            return false;
-        }
-        for position in state.votes.list_positions_since(MonotonicTime::MAX) {
-            state.votes.delete_vote(position, &*self.environment.database);
-        }
-        self.history.delete_page(shard)
+        let (_state, roster) = self.lock_shard(shard);
+        !is_acceptor(&roster, shard, self.environment.peer_id) && self.history.delete_page(shard)
     }
 }

@@ -7,10 +7,14 @@ use meshdrive_roster::testing::create_peer_spec;
 use meshdrive_roster::{Enrolment, Grant, JoinRequest, RosterChange, TicketTerms};
 use meshdrive_simenv::{FakeSigner, Verdict};
 
-use super::cluster::{ADMIN, Cluster, ROUND_TRIP, TIMEOUT, is_accept};
+use super::cluster::{ADMIN, Cluster, ROUND_TRIP, SHARD, TIMEOUT, is_accept};
 use super::writes::{FILE, StaleVersion, create_request};
 use crate::CommitError;
 use crate::messages::Decided;
+
+fn list_other_servers(cluster: &Cluster) -> Vec<PeerId> {
+    cluster.servers.iter().copied().filter(|server| !cluster.list_acceptors().contains(server)).collect()
+}
 
 fn enrol_server(cluster: &mut Cluster, server: PeerId) {
     let (store, drive_id) = (cluster.get_peer(ADMIN).roster.clone(), cluster.get_roster().drive_id);
@@ -55,7 +59,7 @@ fn drive_grows_from_one_acceptor_to_five_and_shrinks_again() {
 fn disjoint_generation_inherits_votes_history_and_request_ids() {
     let cluster = Cluster::launch(10, 2);
     let (old_acceptors, [writer, reader]) = (cluster.list_acceptors(), [cluster.laptops[0], cluster.laptops[1]]);
-    let new_acceptors: Vec<_> = cluster.servers.iter().copied().filter(|id| !old_acceptors.contains(id)).collect();
+    let new_acceptors = list_other_servers(&cluster);
     // The last version exists only as votes.
     cluster.filter_messages(Verdict::Drop, move |message| message.source == writer && message.is_request::<Decided>());
     (1..=3).for_each(|number| _ = cluster.append_version(writer, number));
@@ -69,6 +73,23 @@ fn disjoint_generation_inherits_votes_history_and_request_ids() {
     }
     assert_eq!(cluster.append_version(reader, 1), 1);
     assert_eq!(cluster.read_history(reader), [1, 2, 3]);
+}
+
+#[test]
+fn replaced_acceptor_keeps_its_vote_until_it_has_the_head() {
+    let cluster = Cluster::launch(10, 1);
+    let (old_acceptors, writer) = (cluster.list_acceptors(), cluster.laptops[0]);
+    cluster.filter_messages(Verdict::Drop, move |message| message.source == writer && message.is_request::<Decided>());
+    cluster.append_version(writer, 1);
+    cluster.begin_handover(&list_other_servers(&cluster));
+    cluster.wait_for_handover();
+    let has_head = |&acceptor: &PeerId| cluster.get_peer(acceptor).get_head_slot(create_request(1).log) == 1;
+    let has_vote =
+        |&acceptor: &PeerId| cluster.get_peer(acceptor).lock_shard(SHARD).0.votes.iterate_votes_after(None).count() > 0;
+    assert!(cluster.run_until(TIMEOUT, || {
+        assert!(old_acceptors.iter().all(|acceptor| has_vote(acceptor) || has_head(acceptor)));
+        old_acceptors.iter().all(has_head)
+    }));
 }
 
 #[test]
@@ -88,8 +109,8 @@ fn accept_of_the_old_generation_is_refused_after_the_handover() {
 #[test]
 fn acceptor_that_missed_the_handover_inherits_the_state_from_the_new_generation() {
     let mut cluster = Cluster::launch(10, 1);
-    let (old_acceptors, writer) = (cluster.list_acceptors(), cluster.laptops[0]);
-    let mut new_acceptors: Vec<_> = cluster.servers.iter().copied().filter(|id| !old_acceptors.contains(id)).collect();
+    let writer = cluster.laptops[0];
+    let mut new_acceptors = list_other_servers(&cluster);
     new_acceptors.reverse();
     (1..=2).for_each(|number| _ = cluster.append_version(writer, number));
     cluster.pause_peer(new_acceptors[0]);
