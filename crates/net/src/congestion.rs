@@ -5,8 +5,8 @@
 //! queue short for other connections' control messages. Light loss is ignored, since radio links lose packets at random.
 
 use std::any::Any;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use quinn::congestion::{BbrConfig, Controller, ControllerFactory, CubicConfig};
@@ -21,6 +21,13 @@ const MIN_TARGET_DELAY: Duration = Duration::from_millis(12);
 /// A connection that uses little of the nominal bandwidth is unlikely to be the cause of a queue, so it tolerates up to
 /// this multiple of the target. Otherwise an upload, which delays a download's acknowledgements, would starve it.
 const MAX_TARGET_SCALE: f64 = 2.5;
+/// The queue that a slow site's uploads may cause. A download does not back off for it.
+const RETURN_PATH_DELAY: Duration = Duration::from_millis(25);
+/// Urgent messages get up to this share of the nominal window, and back off only for loss. The queue that they cause
+/// makes other connections' bulk transfers yield, so priorities hold across the connections and peers of a site.
+const MAX_URGENT_GAIN: f64 = 0.8;
+/// That share grows by this factor in each round without heavy loss.
+const URGENT_RECOVERY_FACTOR: f64 = 1.1;
 /// The base round trip is the minimum over two such periods, so it follows a route change.
 const BASE_ROUND_TRIP_PERIOD: Duration = Duration::from_secs(10);
 /// A backoff aims this far below the measured bandwidth-delay product, so that the queue drains completely.
@@ -54,28 +61,35 @@ pub enum CongestionControl {
 }
 
 impl CongestionControl {
-    pub(crate) fn build_factory(self, bandwidth: &NominalBandwidth) -> Arc<dyn ControllerFactory + Send + Sync> {
+    pub(crate) fn build_factory(self, inputs: &Arc<ControllerInputs>) -> Arc<dyn ControllerFactory + Send + Sync> {
         match self {
-            Self::DelayBased => Arc::new(bandwidth.clone()),
+            Self::DelayBased => inputs.clone(),
             Self::Bbr => Arc::new(BbrConfig::default()),
             Self::Cubic => Arc::new(CubicConfig::default()),
         }
     }
 }
 
-/// The expected bandwidth of one connection. It is zero until the remote peer, and with it its site, is known.
-#[derive(Clone, Default)]
-pub(crate) struct NominalBandwidth(Arc<AtomicU64>);
-
-impl NominalBandwidth {
-    pub(crate) fn set_bytes_per_second(&self, bytes_per_second: u64) {
-        self.0.store(bytes_per_second, Ordering::Relaxed);
-    }
+/// What the transport tells the controller of one connection.
+#[derive(Default)]
+pub(crate) struct ControllerInputs {
+    /// Set when the remote peer, and with it its site, is known.
+    pub(crate) path: OnceLock<PathProfile>,
+    /// The length of the unfinished messages that someone waits for.
+    pub(crate) urgent_bytes: AtomicU64,
 }
 
-impl ControllerFactory for NominalBandwidth {
+/// What the link classes of two sites suggest for one direction between them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PathProfile {
+    pub(crate) nominal_bytes_per_second: u64,
+    /// Whether the acknowledgements return over a slow uplink.
+    pub(crate) has_slow_return_path: bool,
+}
+
+impl ControllerFactory for ControllerInputs {
     fn build(self: Arc<Self>, now: Instant, current_mtu: u16) -> Box<dyn Controller> {
-        Box::new(DelayController::new(Self::clone(&self), now, current_mtu))
+        Box::new(DelayController::new(self, now, current_mtu))
     }
 }
 
@@ -97,10 +111,12 @@ impl Round {
 
 #[derive(Clone)]
 struct DelayController {
-    bandwidth: NominalBandwidth,
+    inputs: Arc<ControllerInputs>,
     mtu: f64,
     /// The window as a multiple of the nominal window.
     gain: f64,
+    /// The most that urgent messages may have in flight despite a queue, as a multiple of the nominal window.
+    urgent_gain: f64,
     round: Round,
     /// The smallest round trips of the current and the previous period.
     period_minima: [Option<Duration>; 2],
@@ -112,11 +128,12 @@ struct DelayController {
 }
 
 impl DelayController {
-    fn new(bandwidth: NominalBandwidth, now: Instant, mtu: u16) -> Self {
+    fn new(inputs: Arc<ControllerInputs>, now: Instant, mtu: u16) -> Self {
         Self {
-            bandwidth,
+            inputs,
             mtu: mtu.into(),
             gain: 1.0,
+            urgent_gain: MAX_URGENT_GAIN,
             round: Round::new(now),
             period_minima: [None; 2],
             period_start: now,
@@ -124,6 +141,10 @@ impl DelayController {
             is_draining: false,
             idle_since: None,
         }
+    }
+
+    fn get_path(&self) -> PathProfile {
+        self.inputs.path.get().copied().unwrap_or_default()
     }
 
     fn get_base_round_trip(&self) -> Duration {
@@ -135,7 +156,7 @@ impl DelayController {
     }
 
     fn get_nominal_window(&self) -> f64 {
-        let bytes_per_second = self.bandwidth.0.load(Ordering::Relaxed) as f64;
+        let bytes_per_second = self.get_path().nominal_bytes_per_second as f64;
         (NOMINAL_WINDOW_SHARE * bytes_per_second * self.get_round_seconds()).max(INITIAL_WINDOW_PACKETS * self.mtu)
     }
 
@@ -173,14 +194,19 @@ impl DelayController {
         let round_seconds = self.get_round_seconds();
         let unqueued_bytes = round.acked_bytes * round_seconds / (round_seconds + queue_delay.as_secs_f64());
         let target_scale = (self.get_nominal_window() / unqueued_bytes).clamp(1.0, MAX_TARGET_SCALE);
-        if round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu) {
+        let max_delay =
+            target_delay.mul_f64(target_scale) + RETURN_PATH_DELAY * self.get_path().has_slow_return_path.into();
+        let is_loss_heavy = round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu);
+        self.urgent_gain = (self.urgent_gain * if is_loss_heavy { LOSS_FACTOR } else { URGENT_RECOVERY_FACTOR })
+            .clamp(self.gain.min(MAX_URGENT_GAIN), MAX_URGENT_GAIN);
+        if is_loss_heavy {
             self.reduce_window(LOSS_FACTOR * unqueued_bytes);
-        } else if queue_delay > target_delay.mul_f64(target_scale) && flight_bytes > MIN_WINDOW_PACKETS * self.mtu {
+        } else if queue_delay > max_delay && flight_bytes > MIN_WINDOW_PACKETS * self.mtu {
             // The lower bound keeps one scheduling delay from collapsing the window of a lightly used connection.
             self.reduce_window((DRAIN_FACTOR * unqueued_bytes).max(window / 4.0));
         } else if flight_bytes < window / 2.0 {
             self.recover_window(now - round.start);
-        } else if queue_delay <= target_delay.mul_f64(target_scale) {
+        } else if queue_delay <= max_delay {
             self.increase_window(queue_delay, target_delay);
         }
     }
@@ -240,7 +266,10 @@ impl Controller for DelayController {
     }
 
     fn window(&self) -> u64 {
-        self.get_window() as u64
+        let urgent_bytes = self.inputs.urgent_bytes.load(Ordering::Relaxed) as f64;
+        let urgent_window =
+            (urgent_bytes + MIN_WINDOW_PACKETS * self.mtu).min(self.urgent_gain * self.get_nominal_window());
+        self.get_window().max(urgent_window) as u64
     }
 
     fn initial_window(&self) -> u64 {
@@ -269,9 +298,8 @@ mod tests {
     const QUEUE_PACKETS: usize = 100;
 
     fn create_controller(nominal_bytes_per_second: u64, now: Instant) -> DelayController {
-        let bandwidth = NominalBandwidth::default();
-        bandwidth.set_bytes_per_second(nominal_bytes_per_second);
-        DelayController::new(bandwidth, now, MTU)
+        let path = PathProfile { nominal_bytes_per_second, has_slow_return_path: false }.into();
+        DelayController::new(Arc::new(ControllerInputs { path, ..Default::default() }), now, MTU)
     }
 
     /// Runs saturating senders on a link that loses 1% of its packets, for 60 s of virtual time. Returns each sender's
@@ -326,13 +354,16 @@ mod tests {
     }
 
     #[test]
-    fn window_is_nominal_again_after_an_idle_period() {
+    fn reduced_window_reopens_for_urgent_messages_and_after_an_idle_period() {
         let start = Instant::now();
         let mut controller = create_controller(LINK_BYTES_PER_SECOND, start);
         controller.record_ack(start + ROUND_TRIP, start, MTU.into());
         assert_eq!(controller.window(), 60_000);
         controller.reduce_window(0.0);
-        assert_eq!(controller.window(), 5000);
+        for (urgent_bytes, expected_window) in [(1000, 6000), (1_000_000, 48_000), (0, 5000)] {
+            controller.inputs.urgent_bytes.store(urgent_bytes, Ordering::Relaxed);
+            assert_eq!(controller.window(), expected_window);
+        }
         controller.on_end_acks(start + ROUND_TRIP, 0, true, None);
         controller.on_sent(start + Duration::from_secs(2), MTU.into(), 1);
         assert_eq!(controller.window(), 60_000);

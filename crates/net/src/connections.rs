@@ -168,7 +168,7 @@ impl Network {
 
     fn register_link(&self, topology: &Topology, link: &Arc<Link>) -> Option<PeerId> {
         let peer = topology.find_peer(&link.remote_key)?;
-        link.apply_member_limits(topology.get_nominal_bandwidth(peer.id));
+        link.apply_member_limits(topology.get_path_profile(peer.id));
         self.lock_neighbor(peer.id).add_link(link.clone());
         self.metrics.connections.inc();
         self.link_changes.notify(usize::MAX);

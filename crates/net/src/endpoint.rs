@@ -119,7 +119,7 @@ impl Endpoint {
         ack_frequency.max_ack_delay(Some(MAX_ACK_DELAY));
         let mut mtu_discovery = MtuDiscoveryConfig::default();
         mtu_discovery.upper_bound(MAX_UDP_PAYLOAD_BYTES);
-        let factory = self.congestion_control.build_factory(&handles.bandwidth);
+        let factory = self.congestion_control.build_factory(&handles.inputs);
         let mut config = TransportConfig::default();
         config
             .congestion_controller_factory(Arc::new(AckCounting { inner: factory, counter: handles.acks.clone() }))

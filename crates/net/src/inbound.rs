@@ -168,6 +168,7 @@ impl Network {
         });
         let (header, response, _reservation) =
             admitted_response.unwrap_or_else(|failure| (Err(failure), Response::Local(Bytes::new()), None));
+        let _urgency = link.track_urgency(priority, header.as_ref().map_or(0, |header| header.length));
         let header = encode_header(&header);
         match response {
             Response::Local(payload) => {

@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::ack_counter::AckCounter;
 use crate::ack_margin::AckMargin;
-use crate::congestion::NominalBandwidth;
+use crate::congestion::{ControllerInputs, PathProfile};
 use crate::tls::get_remote_key;
 use crate::wire::{CloseCode, Failure};
 
@@ -31,6 +32,8 @@ pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(4);
 /// A round trip that exceeds the minimum by more than this is attributed to a pause, not to a queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
+/// A message with a full chunk is usually one of many, so it does not displace other connections' traffic.
+const MAX_URGENT_BYTES: usize = 1 << 20;
 /// Bytes of unanswered requests of each priority. Separate budgets keep bulk requests from blocking control requests.
 const OUTBOUND_BUDGET_BYTES: usize = 32 << 20;
 /// Bytes of received requests in progress and of their unacknowledged replies.
@@ -59,7 +62,7 @@ pub(crate) enum Probing {
 /// The state that a link shares with its congestion controller.
 #[derive(Default)]
 pub(crate) struct ControllerHandles {
-    pub(crate) bandwidth: NominalBandwidth,
+    pub(crate) inputs: Arc<ControllerInputs>,
     pub(crate) acks: Arc<AckCounter>,
 }
 
@@ -95,8 +98,8 @@ impl Link {
     }
 
     /// Replaces the limits for a guest with those for a peer in the roster.
-    pub(crate) fn apply_member_limits(&self, nominal_bytes_per_second: u64) {
-        self.controller.bandwidth.set_bytes_per_second(nominal_bytes_per_second);
+    pub(crate) fn apply_member_limits(&self, path: PathProfile) {
+        self.controller.inputs.path.get_or_init(|| path);
         self.connection.set_receive_window(MEMBER_WINDOW.into());
     }
 
@@ -193,6 +196,14 @@ impl Link {
     fn send_probe_datagram(&self) {
         // This fails only on a closed connection, whose task then stops probing.
         _ = self.connection.send_datagram(Bytes::from_static(&[0]));
+    }
+
+    /// Counts a message as urgent, if it is, until the result is dropped.
+    pub(crate) fn track_urgency(&self, priority: Priority, length: usize) -> impl Sized {
+        let byte_count = if priority != Priority::Bulk && length < MAX_URGENT_BYTES { length as u64 } else { 0 };
+        let urgent_bytes = &self.controller.inputs.urgent_bytes;
+        urgent_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        scopeguard::guard((), move |()| _ = urgent_bytes.fetch_sub(byte_count, Ordering::Relaxed))
     }
 
     pub(crate) fn record_sent_message(&self, priority: Priority) {

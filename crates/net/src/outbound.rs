@@ -116,6 +116,7 @@ impl Network {
         let request_header = encode_header(&RequestHeader { method, priority, length, expects_reply, envelope });
 
         let reservation = route.link.reserve_outbound(priority, length).await;
+        let _urgency = route.link.track_urgency(priority, length);
         self.metrics.sent_requests.inc();
         // A relay reports whether it could deliver a notification. From the destination, QUIC's acknowledgement suffices.
         let streams = match is_last_hop && !expects_reply {

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 /// A message may be overtaken by one later message of its priority for each such number of bytes in its payload.
-const BYTES_PER_OVERTAKING_MESSAGE: usize = 256;
+const BYTES_PER_OVERTAKING_MESSAGE: usize = 32;
 /// The stream priorities of one [`Priority`]. A wrap-around only reorders the messages in flight at that moment.
 const STREAM_PRIORITY_RANGE: u64 = 1 << 29;
 /// Unused capacity accumulates for this long, which compensates for late timers.

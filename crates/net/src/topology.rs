@@ -9,6 +9,8 @@ use std::sync::Arc;
 use meshdrive_core::ids::{PeerId, PublicKey};
 use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Roster};
 
+use crate::congestion::PathProfile;
+
 /// The longest route is laptop, gateway, hub, gateway, laptop.
 pub(crate) const MAX_RELAY_COUNT: u8 = 3;
 const MAX_HOME_GATEWAY_COUNT: usize = 4;
@@ -104,11 +106,14 @@ impl Topology {
         self.get_link_classes(peer) != [LinkClass::Fibre; 2]
     }
 
-    /// Returns the bytes per second that the link classes suggest for sending to `peer`.
-    pub(crate) fn get_nominal_bandwidth(&self, peer: PeerId) -> u64 {
+    /// Describes the direction from this peer to `peer`.
+    pub(crate) fn get_path_profile(&self, peer: PeerId) -> PathProfile {
         let [local_link, remote_link] = self.get_link_classes(peer);
         let ((_, upload_megabits), (download_megabits, _)) = (get_megabits(local_link), get_megabits(remote_link));
-        upload_megabits.min(download_megabits) * BYTES_PER_MEGABIT
+        PathProfile {
+            nominal_bytes_per_second: upload_megabits.min(download_megabits) * BYTES_PER_MEGABIT,
+            has_slow_return_path: remote_link != LinkClass::Fibre,
+        }
     }
 
     pub(crate) fn list_home_gateways(&self, peer: PeerId) -> Vec<PeerId> {
