@@ -3,3 +3,6 @@
 | Found by | Symptom | Cause | Fix | Regression test |
 | --- | --- | --- | --- | --- |
 | Random faults on real peers, `field` profile, seed 17 | Just after a partition, a server showed the target of a move, and a 404 without a version for its source. | The gate required the other parts of a transaction, but not the directories above them. The source's directory had been created during the partition. | The gate fetches, or waits for, every ancestor of every part. | `part_waits_for_the_directories_of_the_other` |
+| Simulator | A wiped laptop showed version 2 after it had saved version 3. | An acknowledged write counted as proof that the head was current. The idempotent retry of an old write returns as soon as it finds its request ID. | Only a record that this peer certified, or a quorum read, is such proof. | `acknowledged_retry_of_an_old_write_proves_no_floor` |
+| Simulator, 1 schedule in 20,000 | A connected laptop's stream skipped a version. | The gap before a change was measured from what the pushing server had known, and that server was ahead of the one that had fed the stream. | The gap starts at the last version that a running stream received. | `server_that_is_ahead_of_the_stream_causes_no_gap` |
+| Simulator | A laptop never caught up although it could reach synced servers. | Its only server was cut off or removed, and reported all others as dead. | After 10 s without a synced server, the laptop ignores that view and tries others. | `laptop_looks_beyond_a_server_that_cannot_sync` |

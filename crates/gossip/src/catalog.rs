@@ -70,7 +70,14 @@ impl Catalog {
                 catalog.handle_change(change);
             }
         }));
-        Disseminator::start(&context, is_server);
+        let (announcements, source) = (Disseminator::start(&context, is_server), Arc::downgrade(&catalog.source));
+        context.consensus.set_publisher(Box::new(move |record| {
+            // A quorum has just voted for this slot, so no later one was decided before this peer started.
+            if let Some((source, file_key)) = source.upgrade().zip(record.get_file_key()) {
+                source.record_quorum_access(file_key);
+            }
+            drop(announcements.try_send(record.clone()));
+        }));
         EventPublisher::start(catalog.clone(), changes);
         catalog
     }
@@ -188,7 +195,6 @@ impl Catalog {
 
     /// Records an acknowledged write: `local` reads of `file_key` never show less than `version`.
     pub fn raise_floor(&self, file_key: FileKey, version: Version) {
-        self.source.record_quorum_access(file_key);
         self.gate.record_saved(file_key, version);
     }
 

@@ -38,14 +38,14 @@ pub(crate) struct Disseminator {
 }
 
 impl Disseminator {
-    pub fn start(context: &Arc<Context>, is_server: bool) {
+    /// Returns the queue of the records to announce.
+    pub fn start(context: &Arc<Context>, is_server: bool) -> mpsc::Sender<Arc<CertifiedRecord>> {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_RECORDS);
         let disseminator =
             Arc::new(Self { context: context.clone(), queue: queue.clone(), unannounced_slots: Mutex::default() });
-        context.consensus.set_publisher(Box::new(move |record| drop(queue.try_send(record.clone()))));
         context.environment.spawn(disseminator.clone().publish_records(receiver));
         if !is_server {
-            return;
+            return queue;
         }
         context.environment.serve(&disseminator, Self::handle_announcement);
         let weak_disseminator = Arc::downgrade(&disseminator);
@@ -58,6 +58,7 @@ impl Disseminator {
             }
         }));
         context.environment.spawn(disseminator.publish_unannounced_records());
+        queue
     }
 
     async fn publish_records(self: Arc<Self>, mut receiver: mpsc::Receiver<Arc<CertifiedRecord>>) {

@@ -54,7 +54,7 @@ pub(crate) trait HeadSource: Send + Sync {
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage;
 
-    /// Records that this peer has just read or written `file_key` at a quorum.
+    /// Records that a quorum has just confirmed the stored head of `file_key` as the newest.
     fn record_quorum_access(&self, file_key: FileKey);
 
     /// Receives each change of a local head, under the shard's lock.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::StreamExt;
 use futures::stream::{BoxStream, poll_fn};
@@ -15,6 +16,8 @@ use crate::messages::{Change, MAX_WATCHED_TREES};
 use crate::{Exposure, ReadError};
 
 struct Watcher {
+    /// The number of watchers added before this one.
+    index: u64,
     tree: DirectoryId,
     exposure: Exposure,
     events: mpsc::Sender<Arc<(FileKey, Entry)>>,
@@ -22,13 +25,14 @@ struct Watcher {
 
 pub(crate) struct ChangeFeed {
     watchers: Mutex<Vec<Watcher>>,
+    added_count: AtomicU64,
     changes: mpsc::Sender<Change>,
 }
 
 impl ChangeFeed {
     pub fn new() -> (Arc<Self>, mpsc::Receiver<Change>) {
         let (changes, receiver) = mpsc::channel(MAX_BACKLOG);
-        (Arc::new(Self { watchers: Mutex::default(), changes }), receiver)
+        (Arc::new(Self { watchers: Mutex::default(), added_count: AtomicU64::new(0), changes }), receiver)
     }
 
     /// Returns the watchers whose streams have not been dropped.
@@ -50,7 +54,7 @@ impl ChangeFeed {
             )));
         }
         let (events, mut receiver) = mpsc::channel(MAX_BACKLOG);
-        watchers.push(Watcher { tree, exposure, events });
+        watchers.push(Watcher { index: self.added_count.fetch_add(1, Ordering::Relaxed), tree, exposure, events });
         Ok(poll_fn(move |context| receiver.poll_recv(context)).map(Arc::unwrap_or_clone).boxed())
     }
 
@@ -71,6 +75,16 @@ impl ChangeFeed {
     /// Tells every consumer that it may have missed a change.
     pub fn end_streams(&self) {
         self.watchers.lock().clear();
+    }
+
+    /// Returns the number of watchers added since this peer started.
+    pub(super) fn get_added_count(&self) -> u64 {
+        self.added_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether one of the first `added_count` watchers still watches one of `ancestors`.
+    pub(super) fn has_early_watcher(&self, ancestors: &BTreeSet<DirectoryId>, added_count: u64) -> bool {
+        self.lock_watchers().iter().any(|watcher| watcher.index < added_count && ancestors.contains(&watcher.tree))
     }
 
     /// Returns the exposure of each watcher of one of `ancestors`.

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, Table};
-use meshdrive_core::ids::{DirectoryId, FileKey, Version};
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
 use meshdrive_core::record::RecordKind;
 use meshdrive_drive::Consistency;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::MAX_BACKLOG;
@@ -18,9 +19,9 @@ use crate::messages::Change;
 use crate::policy::Read;
 use crate::{Catalog, Exposure, ReadPolicy};
 
-/// Maps a file key to its last version that became an event. A laptop receives each change from several servers,
+/// Maps a file key to its last [`Publication`]. A laptop receives each change from several servers,
 /// and one of them may lag by any amount.
-const PUBLISHED_VERSIONS: Table = Table(45);
+const PUBLICATIONS: Table = Table(46);
 /// Longest wait for each request that an event needs.
 const STEP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Time before a blocked file is checked again. It doubles up to the maximum.
@@ -32,6 +33,14 @@ const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Most versions of one file that become events after an outage. Older ones are skipped.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
+
+/// A version that became an event, and the watchers that existed then.
+#[derive(Serialize, Deserialize)]
+struct Publication {
+    version: Version,
+    boot_id: BootId,
+    added_watcher_count: u64,
+}
 
 /// The unpublished versions of one file.
 #[derive(Default)]
@@ -128,7 +137,7 @@ impl EventPublisher {
 
     async fn drain_backlog(self: Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
         let environment = &self.catalog.context.environment;
-        backlog.advance_base(environment.database.get_value(PUBLISHED_VERSIONS, &file_key.to_bytes()).unwrap_or(0));
+        backlog.advance_base(self.read_publication(file_key).map_or(0, |publication| publication.version));
         let mut retry_interval = FIRST_RETRY_INTERVAL;
         loop {
             let change = self.catalog.signals.get_signal(file_key).listen();
@@ -148,6 +157,10 @@ impl EventPublisher {
                 retry_interval = (retry_interval * 2).min(MAX_RETRY_INTERVAL);
             }
         }
+    }
+
+    fn read_publication(&self, file_key: FileKey) -> Option<Publication> {
+        self.catalog.context.environment.database.get_value(PUBLICATIONS, &file_key.to_bytes())
     }
 
     fn begin_step(&self) -> Read {
@@ -172,6 +185,13 @@ impl EventPublisher {
         if is_abandoned {
             backlog.awaited_version = 0;
         }
+        // A server whose session began later may have known more than the streams have received.
+        if let Some(last) = self.read_publication(file_key).filter(|last| last.boot_id == context.environment.boot_id)
+            && feed.has_early_watcher(&ancestors, last.added_watcher_count)
+        {
+            backlog.base_version = last.version;
+            backlog.advance_base(0);
+        }
         if self.complete_backlog(file_key, backlog).await {
             backlog.history_deadline = None;
         } else if now < *backlog.history_deadline.get_or_insert(now + HISTORY_TIMEOUT) {
@@ -188,7 +208,12 @@ impl EventPublisher {
             published_version = Some(entry.version);
         }
         if let Some(version) = published_version {
-            context.environment.database.put_value(PUBLISHED_VERSIONS, file_key.to_bytes(), &version);
+            let publication = Publication {
+                version,
+                boot_id: context.environment.boot_id,
+                added_watcher_count: feed.get_added_count(),
+            };
+            context.environment.database.put_value(PUBLICATIONS, file_key.to_bytes(), &publication);
             backlog.advance_base(version);
         }
     }

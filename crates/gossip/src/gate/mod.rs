@@ -249,11 +249,12 @@ impl Gate {
         Floor { version, entry, proven_in: None }
     }
 
-    /// Raises the floor of `file_key` to `version`, which this peer has just saved.
+    /// Raises the floor of `file_key` to `version`, which this peer has just acknowledged. That does not prove the
+    /// floor: the retry of an old write succeeds without learning the newest version.
     pub fn record_saved(&self, file_key: FileKey, version: Version) {
         let floor = self.build_floor(file_key, version);
         match &floor.entry {
-            Some(entry) => self.raise_floors(file_key, entry, &self.floors.get_floor(file_key), true),
+            Some(entry) => self.record_shown(file_key, entry),
             None => self.floors.raise_floors(vec![(file_key, floor)]),
         }
     }

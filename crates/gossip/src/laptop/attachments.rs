@@ -16,6 +16,9 @@ pub(super) const ATTACHMENT_COUNT: usize = 3;
 const RETURN_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(60);
 
+/// After this long without a synced server, a laptop distrusts its servers' view and tries others.
+const SYNC_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A laptop's side of its session with one server.
 #[derive(Default)]
 struct Attachment {
@@ -39,6 +42,8 @@ struct Attachment {
 pub(super) struct Attachments {
     servers: BTreeMap<PeerId, Attachment>,
     poll_sequence: u64,
+    /// Since when no connected server has had all shards synced.
+    unsynced_since: Option<MonotonicTime>,
     /// Rises whenever a session begins or ends, which voids the subscriptions.
     pub epoch: u64,
 }
@@ -60,6 +65,18 @@ impl Attachments {
         self.iterate_connected().map(|attachment| &attachment.unsynced_shards[..])
     }
 
+    /// Returns whether a connected server other than `excluded` has all shards synced.
+    pub fn has_synced_server(&self, excluded: Option<PeerId>) -> bool {
+        let mut others = self.servers.iter().filter(|(server, _)| Some(**server) != excluded);
+        others.any(|(_, attachment)| attachment.is_connected && attachment.unsynced_shards.is_empty())
+    }
+
+    /// Returns whether this laptop has been without a synced server for too long.
+    pub fn is_sync_overdue(&mut self, now: MonotonicTime) -> bool {
+        self.unsynced_since = self.unsynced_since.or(Some(now)).filter(|_| !self.has_synced_server(None));
+        self.unsynced_since.is_some_and(|since| now >= since + SYNC_WAIT_TIMEOUT)
+    }
+
     /// Returns whether a session delivers every change in `trees`.
     pub fn is_watching(&self, trees: &BTreeSet<DirectoryId>) -> bool {
         self.iterate_connected()
@@ -76,7 +93,7 @@ impl Attachments {
         now: MonotonicTime,
         current: Option<PeerId>,
     ) -> Option<PeerId> {
-        let has_view = self.iterate_connected().next().is_some();
+        let has_view = current.is_some() || (!self.is_sync_overdue(now) && self.iterate_connected().next().is_some());
         let is_free = |server: &PeerId| self.servers.get(server).is_none_or(|attachment| !attachment.is_claimed);
         let get_failure = |server: &PeerId| self.servers.get(server)?.last_failure;
         let looks_reachable = |server: &PeerId| match (liveness.get_boot_id(*server), get_failure(server)) {

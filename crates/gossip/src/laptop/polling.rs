@@ -54,12 +54,23 @@ impl Poller {
         self.tree_additions.notify(usize::MAX);
     }
 
+    /// On a slow link, a session with another site costs too much to be a mere standby.
+    fn is_task_needed(&self, task_index: usize, current: Option<PeerId>) -> bool {
+        let topology = self.context.liveness.get_topology();
+        let mut attachments = self.attachments.lock();
+        let is_useful = match current {
+            Some(server) => topology.home_servers.contains(&server) || !attachments.has_synced_server(current),
+            None => attachments.is_sync_overdue(self.context.environment.get_time()),
+        };
+        topology.is_home_well_connected || task_index < topology.home_servers.len().max(1) || is_useful
+    }
+
     fn claim_server(&self, task_index: usize, current: Option<PeerId>) -> Option<PeerId> {
         let Context { environment, liveness, .. } = &*self.context;
         let topology = liveness.get_topology();
-        // On a slow link, redundant sessions with other sites would cost more than they gain.
-        let is_needed = topology.is_home_well_connected || task_index < topology.home_servers.len().max(1);
-        if !is_needed || current.is_some_and(|server| topology.home_servers.contains(&server)) {
+        if !self.is_task_needed(task_index, current)
+            || current.is_some_and(|server| topology.home_servers.contains(&server))
+        {
             return None;
         }
         self.attachments.lock().claim_server(&topology, &**liveness, environment.get_time(), current)
@@ -79,7 +90,7 @@ impl Poller {
         }
     }
 
-    /// Polls `server` until it is unreachable, or until a nearer server has answered, which it returns.
+    /// Polls `server` until it is unreachable or not needed, or until a nearer server has answered, which it returns.
     async fn poll_until_replaced(&self, task_index: usize, server: PeerId) -> Option<PeerId> {
         loop {
             if let Err(error) = self.poll_once(server).await {
@@ -87,6 +98,8 @@ impl Poller {
                 if !self.record_failure(server, &error) {
                     return None;
                 }
+            } else if !self.is_task_needed(task_index, Some(server)) {
+                return None;
             } else if let Some(nearer_server) = self.claim_server(task_index, Some(server)) {
                 let Err(error) = self.poll_once(nearer_server).await else { return Some(nearer_server) };
                 self.record_failure(nearer_server, &error);

@@ -4,11 +4,12 @@ use futures::stream::{BoxStream, Fuse};
 use futures::{FutureExt, StreamExt};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, Version};
+use meshdrive_core::record::LogId;
 use meshdrive_gossip::Exposure;
 
 use crate::cluster::*;
 use crate::transactions::prepare_pair;
-use crate::writer::{create_key, create_root_key};
+use crate::writer::{WRITER, create_key, create_root_key};
 
 pub struct Watcher(Fuse<BoxStream<'static, (FileKey, Entry)>>);
 
@@ -107,4 +108,22 @@ fn stream_ends_when_the_laptop_has_lost_every_session() {
     cluster.resume_peer(laptop);
     assert_eq!(watcher.collect_events(&cluster), []);
     assert!(watcher.0.is_done());
+}
+
+#[test]
+fn server_that_is_ahead_of_the_stream_causes_no_gap() {
+    let (cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(SLOW_SITE));
+    let [leading_server, lagging_server] = [0, 1].map(|index| &cluster.get_peer(get_server(SLOW_SITE, index)).heads);
+    cluster.drop_gossip();
+    let [first_head, second_head, third_head] = [(); 3].map(|()| {
+        cluster.write_file(file_key);
+        cluster.get_peer(WRITER).heads.get_head(LogId::File(file_key)).unwrap()
+    });
+    leading_server.add_verified_record(second_head);
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    cluster.run_for(SECOND);
+    lagging_server.add_verified_record(first_head);
+    assert_eq!(watcher.collect_events(&cluster), [(file_key, 1)]);
+    leading_server.add_verified_record(third_head);
+    assert_eq!(watcher.collect_events(&cluster), [(file_key, 2), (file_key, 3)]);
 }

@@ -109,3 +109,22 @@ fn peeked_version_counts_as_shown_only_once_it_is_recorded() {
     cluster.restart_peer(laptop);
     assert_eq!(cluster.read_version(laptop, file_key, OFFLINE), Ok(2));
 }
+
+#[test]
+fn acknowledged_retry_of_an_old_write_proves_no_floor() {
+    for reader in list_readers() {
+        let (mut cluster, file_key) = (Cluster::start(), create_root_key("file"));
+        cluster.wait_for_version(reader, file_key, cluster.write_file(file_key));
+        let old_disk = cluster.snapshot_disk(reader);
+        cluster.wait_for_version(reader, file_key, cluster.write_file(file_key));
+        cluster.isolate_peer(reader);
+        cluster.restore_disk(reader, old_disk);
+        cluster.restart_peer(reader);
+        cluster.get_peer(reader).catalog.raise_floor(file_key, 1);
+        assert!(matches!(cluster.read_version(reader, file_key, LOCAL), Err(ReadError::CatchingUp(_))));
+        cluster.set_available(file_key, 2, false);
+        cluster.heal_network();
+        cluster.wait_until_ready(reader);
+        assert!(matches!(cluster.read_version(reader, file_key, LOCAL), Err(ReadError::Unavailable(_))));
+    }
+}

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use meshdrive_core::ids::DirectoryId;
+use meshdrive_core::ids::{DirectoryId, PeerId};
+use meshdrive_core::roster::PeerKind;
 use meshdrive_gossip::ReadError;
 
 use crate::cluster::*;
@@ -107,5 +108,29 @@ fn directory_is_found_by_its_id() {
         };
         assert_eq!(find_key(directory), Some(file_key));
         assert_eq!(find_key(DirectoryId([7; 16])), None);
+    }
+}
+
+#[test]
+fn laptop_without_servers_reads_its_own_write() {
+    let (cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(2));
+    cluster.write_file_from(laptop, file_key);
+    cluster.isolate_peer(laptop);
+    assert_eq!(cluster.read_version(laptop, file_key, LOCAL), Ok(1));
+}
+
+#[test]
+fn laptop_looks_beyond_a_server_that_cannot_sync() {
+    for site in [SLOW_SITE - 1, SLOW_SITE] {
+        let mut layout = vec![(0, PeerKind::Server); 7];
+        layout.extend([(site, PeerKind::Server), (site, PeerKind::Laptop)]);
+        let (mut cluster, home_server, laptop) = (Cluster::start_with_layout(&layout), PeerId(7), PeerId(8));
+        let remote_servers: Vec<_> = (0..7).map(PeerId).collect();
+        cluster.partition_network(&[home_server, laptop], &remote_servers);
+        cluster.restart_peer(laptop);
+        cluster.run_for(SECOND * 20);
+        cluster.heal_network();
+        cluster.partition_network(&[home_server], &remote_servers);
+        cluster.wait_until_ready(laptop);
     }
 }
