@@ -120,8 +120,8 @@ pub enum FetchMode {
     Subtree { root: TreeRoot, known_root: Option<TreeRoot> },
     /// It waits for the objects that it is fetching under a lower ticket.
     Neighbour { scope: Scope, pattern: Pattern, ticket: Ticket },
-    /// It fetches missing objects from other sites.
-    Gateway { origin: Origin, pattern: Pattern, is_page: bool, timeout: Duration },
+    /// It fetches missing objects in `scope`.
+    Proxy { origin: Origin, scope: Scope, pattern: Pattern, is_page: bool, timeout: Duration },
 }
 
 /// Registers the sender at a tracker as a downloader of `ids`.

@@ -149,8 +149,12 @@ impl Fetcher {
 
     /// Registers at the tracker, unless the extra round trip would delay a short read.
     async fn locate_neighbours(&self, objects: &[SizedObject]) -> Option<(Ticket, Vec<Vec<PeerId>>)> {
-        let is_shared_on_lan = self.priority == Priority::Bulk || self.origin.placement.is_striped();
-        if self.pattern == Pattern::Tree && !(self.scope == Scope::Lan && is_shared_on_lan) {
+        let topology = self.swarm.get_topology();
+        let is_tracked = match self.scope {
+            Scope::Lan => self.priority == Priority::Bulk || self.origin.placement.is_striped(),
+            Scope::Wan => self.pattern == Pattern::Chain && topology.is_well_connected(topology.local_peer),
+        };
+        if !is_tracked {
             return None;
         }
         for tracker in self.select_sources(&self.origin, |selector| selector.list_trackers(self.scope)) {
@@ -226,7 +230,13 @@ impl Fetcher {
                 if self.is_small_read {
                     sources.extend(selector.find_substitute().map(Source::Holder));
                 }
-                sources.extend(selector.list_holders(id, self.is_page, self.pattern).into_iter().map(Source::Holder));
+                let holders = selector.list_holders(id, self.is_page, self.pattern);
+                if self.pattern == Pattern::Chain
+                    && !holders.first().is_some_and(|&peer| selector.topology.is_local(peer))
+                {
+                    sources.extend(selector.find_supplier().map(Source::Supplier));
+                }
+                sources.extend(holders.into_iter().map(Source::Holder));
             }
         }
         sources

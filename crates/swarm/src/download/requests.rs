@@ -25,6 +25,8 @@ pub enum Source {
     Neighbour(PeerId, Ticket),
     /// A server of this site, which fetches from other sites.
     Gateway(PeerId),
+    /// A well-connected server, which fetches for this slow site as a reader of its own site would.
+    Supplier(PeerId),
     /// A peer that should have stored the objects.
     Holder(PeerId),
     /// This peer acts as the gateway itself.
@@ -34,7 +36,7 @@ pub enum Source {
 impl Source {
     fn get_peer(self) -> Option<PeerId> {
         match self {
-            Self::Neighbour(peer, _) | Self::Gateway(peer) | Self::Holder(peer) => Some(peer),
+            Self::Neighbour(peer, _) | Self::Gateway(peer) | Self::Supplier(peer) | Self::Holder(peer) => Some(peer),
             Self::OtherSites => None,
         }
     }
@@ -88,21 +90,23 @@ impl Fetcher {
                 Source::Neighbour(peer, ticket) => {
                     self.send_request(peer, &ids, FetchMode::Neighbour { scope, pattern, ticket }).await?;
                 }
-                Source::Gateway(peer) => {
+                Source::Gateway(peer) | Source::Supplier(peer) => {
+                    let scope = if source == Source::Gateway(peer) { Scope::Wan } else { Scope::Lan };
                     let origin = Origin::clone(&self.origin);
-                    self.send_request(peer, &ids, FetchMode::Gateway { origin, pattern, is_page, timeout }).await?;
+                    self.send_request(peer, &ids, FetchMode::Proxy { origin, scope, pattern, is_page, timeout })
+                        .await?;
                 }
                 Source::Holder(peer) => self.send_request(peer, &ids, self.select_holder_mode(&ids)).await?,
-                Source::OtherSites => self.fetch_as_gateway(&ids).await?,
+                Source::OtherSites => Self { scope: Scope::Wan, ..self.clone() }.attempt_batch(&ids).await?,
             }
         }
     }
 
-    /// Tries once to fetch the batch `ids` from other sites.
-    pub(super) async fn fetch_as_gateway(&self, ids: &[ObjectId]) -> Result<(), StorageError> {
+    /// Tries once to fetch the batch `ids`.
+    pub(super) async fn attempt_batch(&self, ids: &[ObjectId]) -> Result<(), StorageError> {
         self.swarm.register_interest(self.origin.file_key.directory);
         let objects: Vec<SizedObject> = ids.iter().map(|&id| SizedObject { id, size: 0 }).collect();
-        Self { scope: Scope::Wan, ..self.clone() }.attempt_fetch(&objects).await
+        self.attempt_fetch(&objects).await
     }
 
     /// A request for the root page of a small file also asks for the rest, so that a cold read takes one round trip.

@@ -37,11 +37,8 @@ impl Swarm {
         ids.truncate(MAX_REQUEST_ITEMS);
         let topology = self.get_topology();
         let root_count = compute_root_count(scope, pattern, topology.get_site_servers(topology.local_site).len());
-        let can_forward = match scope {
-            // A server's uplink is taken by its work as a gateway.
-            Scope::Lan => !topology.is_server(peer),
-            Scope::Wan => topology.is_well_connected(peer),
-        };
+        // A server's uplink is taken by its work as a gateway.
+        let can_forward = scope == Scope::Wan || !topology.is_server(peer);
         let registration = Registration { peer, scope, pattern, root_count, can_forward };
         let now = self.environment.get_time();
         let (sequence_number, ancestors) = self.downloads.tracker.lock().register_downloader(registration, &ids, now);
@@ -81,10 +78,10 @@ impl Swarm {
                     }
                 }
             }
-            FetchMode::Gateway { origin, pattern, is_page, timeout } => {
-                let fetcher = Fetcher::new(self, origin, Scope::Wan, priority, timeout.min(MAX_FETCH_TIME));
-                if let Err(error) = (Fetcher { pattern, is_page, ..fetcher }).fetch_as_gateway(&ids).await {
-                    tracing::warn!(%error, "cannot cache objects for this site");
+            FetchMode::Proxy { origin, scope, pattern, is_page, timeout } => {
+                let fetcher = Fetcher::new(self, origin, scope, priority, timeout.min(MAX_FETCH_TIME));
+                if let Err(error) = (Fetcher { pattern, is_page, ..fetcher }).attempt_batch(&ids).await {
+                    tracing::warn!(%error, "cannot cache objects for another peer");
                 }
             }
         }

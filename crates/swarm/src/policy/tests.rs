@@ -95,7 +95,7 @@ fn window_follows_the_delivery_rate_within_its_limit() {
     roster.sites[0].link = LinkClass::Geo;
     let mut window = Window::new(&Topology::new(Arc::new(roster), WRITER), 24 << 20);
     let mut now = Duration::ZERO;
-    for (interval_ms, expected_chunk_count) in [(10, 24), (3000, 4)] {
+    for (interval_ms, expected_chunk_count) in [(10, 24), (3000, 8)] {
         for _ in 0..100 {
             now += Duration::from_millis(interval_ms);
             window.record_start(1 << 20);

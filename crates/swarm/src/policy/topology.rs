@@ -94,17 +94,21 @@ impl Topology {
 
     /// Returns the round-trip time to assume for `peer` until one is measured.
     pub fn estimate_round_trip_time(&self, peer: PeerId) -> Duration {
-        let get_backbone_ms = |peer| match self.get_link_class(peer) {
+        if self.is_local(peer) {
+            LAN_ROUND_TRIP_TIME
+        } else {
+            self.estimate_backbone_round_trip_time(self.local_peer) + self.estimate_backbone_round_trip_time(peer)
+        }
+    }
+
+    /// Returns the typical round-trip time between the site of `peer` and the backbone.
+    pub fn estimate_backbone_round_trip_time(&self, peer: PeerId) -> Duration {
+        Duration::from_millis(match self.get_link_class(peer) {
             LinkClass::Fibre => 30,
             LinkClass::Starlink => 45,
             LinkClass::Lte => 70,
             LinkClass::Geo => 650,
-        };
-        if self.is_local(peer) {
-            LAN_ROUND_TRIP_TIME
-        } else {
-            Duration::from_millis(get_backbone_ms(self.local_peer) + get_backbone_ms(peer))
-        }
+        })
     }
 
     fn find_site(&self, peer: PeerId) -> Option<&Site> {

@@ -7,18 +7,21 @@ use meshdrive_core::environment::MonotonicTime;
 
 use super::topology::Topology;
 
-/// The window holds this much time of the measured rate. It exceeds the longest round trip, so that the window can
-/// grow, and is far below the default timeout, so that a slow link reports progress in time.
-const HORIZON: Duration = Duration::from_secs(2);
+/// The window holds this much time of the measured rate. It is far below the default timeout, so that a slow link
+/// reports progress in time.
+const BASE_HORIZON: Duration = Duration::from_secs(2);
+/// The window grows only if a request takes less than the horizon, so this many round trips are added to it.
+const HORIZON_ROUND_TRIPS: u32 = 4;
 /// Chunks in flight before a rate is known, at a well-connected site.
 const INITIAL_FAST_CHUNKS: u64 = 16;
 /// Chunks in flight before a rate is known, at any other site.
-const INITIAL_SLOW_CHUNKS: u64 = 3;
+const INITIAL_SLOW_CHUNKS: u64 = 6;
 /// Bounds the concurrent requests of one transfer when chunks are small.
 const MAX_CHUNKS: u64 = 256;
 
 /// A flow-control window that follows the delivery rate.
 pub struct Window {
+    horizon: Duration,
     min_bytes: u64,
     max_bytes: u64,
     completions: VecDeque<(MonotonicTime, u64)>,
@@ -32,6 +35,8 @@ impl Window {
         let chunk_size = u64::from(topology.roster.chunk_size);
         let is_fast = topology.is_well_connected(topology.local_peer);
         Self {
+            horizon: BASE_HORIZON
+                + topology.estimate_backbone_round_trip_time(topology.local_peer) * HORIZON_ROUND_TRIPS,
             min_bytes: chunk_size * if is_fast { INITIAL_FAST_CHUNKS } else { INITIAL_SLOW_CHUNKS },
             max_bytes: max_bytes.min(chunk_size * MAX_CHUNKS),
             completions: VecDeque::new(),
@@ -66,7 +71,7 @@ impl Window {
         self.completed_bytes += length;
         self.completions.push_back((now, length));
         while let Some(&(time, oldest_length)) = self.completions.front()
-            && (time + HORIZON < now || self.completed_bytes - oldest_length >= self.max_bytes)
+            && (time + self.horizon < now || self.completed_bytes - oldest_length >= self.max_bytes)
         {
             self.completed_bytes -= oldest_length;
             self.completions.pop_front();

@@ -56,6 +56,9 @@ pub struct FanOutOptions {
     /// When the save has succeeded, kill the writer, and kill or pause a tenth of the peers, 2 servers among them.
     #[arg(long)]
     failures: bool,
+    /// Read back and compare only this many copies. Default: all.
+    #[arg(long)]
+    verified_copies: Option<usize>,
     /// Afterwards, append and patch this many bytes, and report what each peer receives.
     #[arg(long, conflicts_with = "failures")]
     change_size: Option<ByteSize>,
@@ -218,7 +221,8 @@ impl<'a> FanOut<'a> {
     }
 
     async fn verify_copies(&self, file: &LargeFile, saved: &Version) -> Result<()> {
-        let verifications = futures::stream::iter(self.iterate_survivors()).map(|peer| {
+        let peers = self.iterate_survivors().take(self.options.verified_copies.unwrap_or(usize::MAX));
+        let verifications = futures::stream::iter(peers).map(|peer| {
             let (call, file) = (self.get_client(peer).read(&self.path).with_min_version(saved.version), file.clone());
             async { tokio::spawn(async move { file.verify_response(call.open_stream().await?).await }).await? }
         });
