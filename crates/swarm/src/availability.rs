@@ -26,6 +26,8 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 struct Confirmations {
     holders: Vec<Holder>,
     next_search_at: MonotonicTime,
+    /// All batches of a download fail together, and one search serves them.
+    next_download_search_at: MonotonicTime,
 }
 
 /// The holders that confirmed a tree on demand. A confirmation lasts until its holder restarts.
@@ -103,6 +105,14 @@ impl Swarm {
 
     /// Asks all live servers for `root`, until each of `stripes` has a holder in [`Self::list_confirmed_holders`].
     pub(crate) async fn search_holders(&self, file_key: FileKey, root: TreeRoot, stripes: StripeSet) {
+        {
+            let (mut cache, now) = (self.confirmations.0.lock(), self.environment.get_time());
+            let entry = cache.entry((file_key, root)).or_insert_with(Confirmations::default);
+            if entry.next_download_search_at > now {
+                return;
+            }
+            entry.next_download_search_at = now + SEARCH_INTERVAL;
+        }
         self.search_servers(&mut [Query { tree: (file_key, root), missing: stripes, likely_holders: Vec::new() }])
             .await;
     }

@@ -73,8 +73,8 @@ pub struct ReceiptRequest {
     pub stripes: StripeSet,
     /// Where to fetch missing objects, before the sender is asked.
     pub sources: Placement,
-    /// Objects that another server is about to push to the receiver.
-    pub awaited_ids: Vec<ObjectId>,
+    /// The carrier, and the objects that it is about to push to the receiver.
+    pub awaited: Option<(PeerId, Vec<ObjectId>)>,
     /// Where the receiver pushes `objects`.
     pub push: Option<PushPlan>,
     /// The new objects of a small save.
@@ -87,6 +87,8 @@ pub enum ReceiptReply {
     Signed(Holder, Signature),
     /// The server is still fetching or syncing. The writer asks again.
     InProgress,
+    /// The carrier does not answer this server's pings, so the writer's own link is not the cause of its silence.
+    CarrierUnresponsive(PeerId),
     StorageFailed(StorageError),
     /// The server could not obtain the objects, for the given reason.
     Unavailable(String),

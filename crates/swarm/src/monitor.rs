@@ -21,6 +21,11 @@ const SUSPICION_PERIOD: Duration = Duration::from_secs(10);
 /// The longest interval between pings.
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The most that late replies to pings add to the ping timeout.
+const MAX_EXTRA_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long a late reply raises the ping timeout.
+const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(3);
+
 /// How long a peer may be silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tolerance {
@@ -52,6 +57,15 @@ struct PeerActivity {
     last_ping_at: Option<MonotonicTime>,
     /// When the first ping since the last reply was sent.
     silent_since: Option<MonotonicTime>,
+    /// Twice the queueing delay of a recent ping, and when that expires. Hedging around a busy peer only adds load.
+    extra_timeout: (Duration, MonotonicTime),
+}
+
+impl PeerActivity {
+    fn get_extra_timeout(&self, now: MonotonicTime) -> Duration {
+        let (timeout, expires_at) = self.extra_timeout;
+        if now < expires_at { timeout } else { Duration::ZERO }
+    }
 }
 
 /// The recent replies and pings of each peer that this peer has called.
@@ -64,7 +78,17 @@ impl ActivityTable {
     }
 
     fn record_reply(&self, peer: PeerId, now: MonotonicTime) {
-        self.0.lock().insert(peer, PeerActivity { last_reply_at: Some(now), ..PeerActivity::default() });
+        let mut peers = self.0.lock();
+        let activity = peers.entry(peer).or_default();
+        *activity = PeerActivity { last_reply_at: Some(now), last_ping_at: None, silent_since: None, ..*activity };
+    }
+
+    fn record_queueing_delay(&self, peer: PeerId, delay: Duration, now: MonotonicTime) {
+        let mut peers = self.0.lock();
+        let (activity, timeout) = (peers.entry(peer).or_default(), (delay * 2).min(MAX_EXTRA_TIMEOUT));
+        if timeout >= activity.get_extra_timeout(now) {
+            activity.extra_timeout = (timeout, now + EXTRA_TIMEOUT_LIFETIME);
+        }
     }
 
     /// Pings `peer`, unless another request has done so after `since`.
@@ -80,10 +104,13 @@ impl ActivityTable {
             activity.silent_since.get_or_insert(now);
         }
         let reply = environment.call(peer, &PingRequest, SUSPICION_PERIOD);
+        let due_at = now + environment.transport.get_round_trip_time(peer).unwrap_or_default();
         let (table, runtime) = (self.clone(), environment.runtime.clone());
         environment.spawn(async move {
             if reply.await.is_ok() {
-                table.record_reply(peer, runtime.get_time());
+                let now = runtime.get_time();
+                table.record_reply(peer, now);
+                table.record_queueing_delay(peer, now.saturating_sub(due_at), now);
             }
         });
     }
@@ -157,6 +184,7 @@ impl Swarm {
     }
 
     fn compute_ping_timeout(&self, peer: PeerId, tolerance: Tolerance) -> Duration {
-        tolerance.compute_ping_timeout(self.get_round_trip_time(peer))
+        let extra_timeout = self.activity.get_activity(peer).get_extra_timeout(self.environment.get_time());
+        tolerance.compute_ping_timeout(self.get_round_trip_time(peer)) + extra_timeout
     }
 }

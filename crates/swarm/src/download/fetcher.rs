@@ -41,10 +41,14 @@ pub struct Fetcher {
     pub scope: Scope,
     pub pattern: Pattern,
     pub priority: Priority,
+    /// How quickly a silent source is bypassed.
+    pub tolerance: Tolerance,
     /// Whether the objects are index pages, which every holder has.
     pub is_page: bool,
     /// Whether a reader waits for unstriped content, which may have been pushed and may fit in one reply.
     pub is_small_read: bool,
+    /// Whether LAN neighbours may be asked. A supplier leaves their uplinks to its own site's readers.
+    pub uses_neighbours: bool,
     /// The longest wait without progress.
     pub timeout: Duration,
     /// Callers add the objects to it before they fetch them.
@@ -62,10 +66,12 @@ impl Fetcher {
             scope,
             pattern: Pattern::Tree,
             priority,
+            tolerance: if priority == Priority::Bulk { Tolerance::High } else { Tolerance::Low },
             is_page: false,
+            uses_neighbours: true,
             timeout,
             protection: Arc::new(swarm.store.protect([])),
-            last_progress_at: Arc::default(),
+            last_progress_at: Arc::new(Mutex::new(swarm.environment.get_time())),
         }
     }
 
@@ -89,7 +95,7 @@ impl Fetcher {
                 delay = (delay * 2).min(MAX_RETRY_DELAY);
             }
         };
-        match select(pin!(attempts), pin!(self.wait_until_stalled(self.timeout))).await {
+        match select(pin!(attempts), pin!(self.wait_until_stalled(self.timeout, self.timeout))).await {
             Either::Left((result, _)) => result,
             Either::Right(_) => {
                 Err(ContentError::Unavailable(format!("no holder has delivered any content for {:?}", self.timeout)))
@@ -115,19 +121,14 @@ impl Fetcher {
         .boxed()
     }
 
-    /// Returns how quickly a silent source is bypassed.
-    pub fn get_tolerance(&self) -> Tolerance {
-        if self.priority == Priority::Bulk { Tolerance::High } else { Tolerance::Low }
-    }
-
     /// Postpones the timeout.
     pub fn record_progress(&self) {
         *self.last_progress_at.lock() = self.swarm.environment.get_time();
     }
 
-    /// Completes when nothing has arrived for `period`, counted from this call at the earliest.
-    pub async fn wait_until_stalled(&self, period: Duration) {
-        let mut remaining = period;
+    /// Completes when nothing has arrived for `period`, but `min_delay` after this call at the earliest.
+    pub async fn wait_until_stalled(&self, period: Duration, min_delay: Duration) {
+        let mut remaining = min_delay;
         while !remaining.is_zero() {
             self.swarm.environment.sleep(remaining).await;
             remaining = self.swarm.environment.get_remaining_time(*self.last_progress_at.lock() + period);
@@ -139,7 +140,10 @@ impl Fetcher {
         claim.set_ticket(ticket);
         self.request_objects(&objects, ticket, &ancestors).await?;
         objects.retain(|object| !self.swarm.store.contains(object.id));
-        if let (Scope::Wan, Some(root), false) = (self.scope, self.origin.root, objects.is_empty()) {
+        if let Some(root) = self.origin.root
+            && !objects.is_empty()
+            && self.is_searcher()
+        {
             let stripes = objects.iter().fold(0, |stripes, object| stripes | 1 << StripeSet::get_stripe(object.id));
             self.swarm.search_holders(self.origin.file_key, root, StripeSet(stripes)).await;
             self.request_objects(&objects, ticket, &[]).await?;
@@ -147,11 +151,21 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Returns whether this fetch searches all servers when its sources fail. A laptop leaves that to its gateways.
+    fn is_searcher(&self) -> bool {
+        let topology = self.swarm.get_topology();
+        let mut gateways = topology.get_site_servers(topology.local_site).iter();
+        self.scope == Scope::Wan
+            && (topology.is_server(topology.local_peer) || !gateways.any(|&server| self.swarm.liveness.is_live(server)))
+    }
+
     /// Registers at the tracker, unless the extra round trip would delay a short read.
     async fn locate_neighbours(&self, objects: &[SizedObject]) -> Option<(Ticket, Vec<Vec<PeerId>>)> {
         let topology = self.swarm.get_topology();
         let is_tracked = match self.scope {
-            Scope::Lan => self.priority == Priority::Bulk || self.origin.placement.is_striped(),
+            Scope::Lan => {
+                self.uses_neighbours && (self.priority == Priority::Bulk || self.origin.placement.is_striped())
+            }
             Scope::Wan => self.pattern == Pattern::Chain && topology.is_well_connected(topology.local_peer),
         };
         if !is_tracked {
@@ -161,7 +175,7 @@ impl Fetcher {
             let ids = objects.iter().map(|object| object.id).collect();
             let request = LocateRequest { scope: self.scope, pattern: self.pattern, ids };
             let reply = pin!(self.swarm.call_peer(tracker, request, self.timeout / 2));
-            let failure = pin!(self.swarm.wait_until_unresponsive(tracker, self.get_tolerance()));
+            let failure = pin!(self.swarm.wait_until_unresponsive(tracker, self.tolerance));
             if let Either::Left((Ok(reply), _)) = select(reply, failure).await {
                 return Some((Ticket::Tracked { tracker, sequence_number: reply.sequence_number }, reply.ancestors));
             }
@@ -214,7 +228,7 @@ impl Fetcher {
         neighbours: &[PeerId],
     ) -> Vec<Source> {
         let neighbours = neighbours.iter().copied().take(MAX_ANCESTORS);
-        let responsive = neighbours.filter(|&peer| !self.swarm.is_suspect(peer, self.get_tolerance()));
+        let responsive = neighbours.filter(|&peer| !self.swarm.is_suspect(peer, self.tolerance));
         let mut sources: Vec<Source> = responsive.map(|peer| Source::Neighbour(peer, ticket)).collect();
         match self.scope {
             Scope::Lan => {
@@ -243,7 +257,7 @@ impl Fetcher {
     }
 
     fn select_sources<T>(&self, origin: &Origin, select: impl FnOnce(&SourceSelector) -> T) -> T {
-        let get_health = |server| self.swarm.get_health(server, self.get_tolerance());
+        let get_health = |server| self.swarm.get_health(server, self.tolerance);
         select(&SourceSelector { topology: &self.swarm.get_topology(), origin, get_health: &get_health })
     }
 }

@@ -25,6 +25,7 @@ use meshdrive_core::ids::FileKey;
 use parking_lot::Mutex;
 
 pub use self::fetcher::{Fetcher, SizedObject};
+use crate::monitor::Tolerance;
 use crate::policy::is_long_transfer;
 use crate::policy::placement::Placement;
 use crate::policy::sources::Origin;
@@ -86,7 +87,12 @@ impl ObjectSource for Download {
         if let Some(bytes) = store.get(object.id).await {
             return Ok(bytes);
         }
-        let fetcher = Fetcher { is_page: object.height > 0, ..self.fetcher.clone() };
+        let mut fetcher = Fetcher { is_page: object.height > 0, ..self.fetcher.clone() };
+        if fetcher.is_page {
+            // Pages are short and everything else waits for them, so they overtake queued chunks.
+            fetcher.priority = Priority::Interactive;
+        }
+        fetcher.record_progress();
         fetcher.fetch_group(vec![SizedObject { id: object.id, size: 0 }]).await?;
         let corrupt = || ContentError::Corrupt(format!("object {:?} does not survive a write to this disk", object.id));
         store.get(object.id).await.ok_or_else(corrupt)
@@ -117,7 +123,7 @@ impl Download {
             _ => missing.iter().map(|object| u64::from(object.size)).sum(),
         };
         if is_long_transfer(length, fetcher.swarm.get_topology().roster.chunk_size) {
-            (fetcher.pattern, fetcher.priority) = (Pattern::Chain, Priority::Bulk);
+            (fetcher.pattern, fetcher.priority, fetcher.tolerance) = (Pattern::Chain, Priority::Bulk, Tolerance::High);
         }
         fetcher.fetch_all(&missing, &|index| on_progress(indexes[index])).await
     }

@@ -91,6 +91,7 @@ impl Fetcher {
         on_progress: &(dyn Fn(usize) + Send + Sync),
     ) -> Result<(), ContentError> {
         let mut pipeline = Pipeline::new(&self.swarm);
+        self.record_progress();
         loop {
             objects = &objects[pipeline.start_objects(self, objects)..];
             match pipeline.wait_for_group().await? {

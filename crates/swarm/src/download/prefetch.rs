@@ -28,7 +28,7 @@ const MAX_QUEUED_CHUNKS: usize = 65_536;
 /// A prefetch ends after this long without an announcement or without a chunk.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// After the upload has ended, new chunks are requested for this long, until the pin's own download has taken over.
-const HANDOVER_PERIOD: Duration = Duration::from_secs(3);
+const HANDOVER_PERIOD: Duration = Duration::from_secs(8);
 /// The chunks stay protected from eviction for this long after the prefetch.
 const PROTECTION_PERIOD: Duration = Duration::from_secs(30);
 

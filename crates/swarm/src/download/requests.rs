@@ -17,6 +17,8 @@ use crate::policy::tracker::Scope;
 
 /// The longest time that a request for objects stays open, at either end.
 pub const MAX_FETCH_TIME: Duration = Duration::from_secs(120);
+/// Sources asked at once for one batch: one more than the 2 that may fail together.
+const MAX_CONCURRENT_SOURCES: usize = 3;
 
 /// Where a batch can come from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,13 +51,15 @@ impl Fetcher {
         let ids = &ids;
         for (index, &source) in sources.iter().enumerate() {
             requests.push(async move { (index, self.request_from(source, ids.clone()).await) });
-            let is_last = index + 1 == sources.len();
-            let mut hedge = pin!(self.wait_for_hedge(source.get_peer().filter(|_| !is_last)));
+            let next_source = sources.get(index + 1).copied();
+            let may_hedge = next_source.is_some_and(|next| !self.is_last_resort(next));
+            let is_eager = may_hedge && self.tolerance == Tolerance::Low && requests.len() < MAX_CONCURRENT_SOURCES;
+            let mut hedge = pin!(self.wait_for_hedge(next_source.and(Some(source)), is_eager));
             while let Either::Left((Some((finished_index, result)), _)) = select(requests.next(), &mut hedge).await {
                 if result? {
                     return Ok(());
                 }
-                if finished_index == index && !is_last {
+                if finished_index == index && may_hedge {
                     break;
                 }
             }
@@ -63,17 +67,39 @@ impl Fetcher {
         Ok(())
     }
 
-    /// Completes when the source after `peer` should be asked as well, and never if `peer` is `None`.
-    async fn wait_for_hedge(&self, peer: Option<PeerId>) {
-        let Some(peer) = peer else { return pending().await };
-        // A source that answers pings can still be stuck, or the request can be lost.
-        let stall = pin!(self.wait_until_stalled(self.timeout / 2));
-        match self.get_tolerance() {
-            Tolerance::Low => {
-                select(stall, pin!(self.swarm.wait_until_unresponsive(peer, Tolerance::Low))).await;
-            }
-            Tolerance::High => stall.await,
+    /// Returns whether `source` is asked only after all earlier ones have failed or stalled.
+    /// If a mere delay sent every laptop of
+    /// a site to the holders, or every site to a slow uplink, the load would prolong that delay without end.
+    fn is_last_resort(&self, source: Source) -> bool {
+        let topology = self.swarm.get_topology();
+        match source {
+            Source::OtherSites => !topology.is_server(topology.local_peer),
+            Source::Holder(peer) => !topology.is_local(peer) && !topology.is_well_connected(peer),
+            Source::Neighbour(..) | Source::Gateway(_) | Source::Supplier(_) => false,
         }
+    }
+
+    /// Completes when the source after `source` should be asked as well, and never if `source` is `None`.
+    async fn wait_for_hedge(&self, source: Option<Source>, is_eager: bool) {
+        let Some(peer) = source.and_then(Source::get_peer) else { return pending().await };
+        // A source that answers pings can still be stuck. At a slow site, the likelier cause is the site's own link.
+        let stall_period = match source {
+            Some(Source::Gateway(_)) if self.is_at_slow_site() => self.timeout,
+            Some(Source::Supplier(_) | Source::Holder(_)) if self.is_at_slow_site() => self.timeout * 3 / 5,
+            _ => self.timeout / 2,
+        };
+        // Once the download has stalled, several further sources must fit in what is left of the timeout.
+        let stall = pin!(self.wait_until_stalled(stall_period, self.timeout / 20));
+        if is_eager {
+            select(stall, pin!(self.swarm.wait_until_unresponsive(peer, Tolerance::Low))).await;
+        } else {
+            stall.await;
+        }
+    }
+
+    fn is_at_slow_site(&self) -> bool {
+        let topology = self.swarm.get_topology();
+        !topology.is_well_connected(topology.local_peer)
     }
 
     /// Asks `source` for as long as it delivers, since a reply has a size limit. Returns whether all `ids` are stored.
@@ -85,21 +111,35 @@ impl Fetcher {
                 return Ok(ids.is_empty());
             }
             previous_count = ids.len();
-            let Self { scope, pattern, is_page, timeout, .. } = *self;
+            let Self { scope, pattern, .. } = *self;
             match source {
                 Source::Neighbour(peer, ticket) => {
                     self.send_request(peer, &ids, FetchMode::Neighbour { scope, pattern, ticket }).await?;
                 }
-                Source::Gateway(peer) | Source::Supplier(peer) => {
-                    let scope = if source == Source::Gateway(peer) { Scope::Wan } else { Scope::Lan };
-                    let origin = Origin::clone(&self.origin);
-                    self.send_request(peer, &ids, FetchMode::Proxy { origin, scope, pattern, is_page, timeout })
-                        .await?;
-                }
+                Source::Gateway(peer) => self.request_from_gateway(peer, &ids).await?,
+                Source::Supplier(peer) => self.send_request(peer, &ids, self.build_proxy_mode(Scope::Lan)).await?,
                 Source::Holder(peer) => self.send_request(peer, &ids, self.select_holder_mode(&ids)).await?,
                 Source::OtherSites => Self { scope: Scope::Wan, ..self.clone() }.attempt_batch(&ids).await?,
             }
         }
+    }
+
+    /// At a slow site a stalled request is repeated, in case it was lost. Another gateway would fetch a second copy.
+    async fn request_from_gateway(&self, peer: PeerId, ids: &[ObjectId]) -> Result<(), StorageError> {
+        let mut first = pin!(self.send_request(peer, ids, self.build_proxy_mode(Scope::Wan)));
+        if !self.is_at_slow_site() {
+            return first.await;
+        }
+        let repetition = Box::pin(async {
+            self.wait_until_stalled(self.timeout / 2, self.timeout / 20).await;
+            self.send_request(peer, ids, self.build_proxy_mode(Scope::Wan)).await
+        });
+        select(&mut first, repetition).await.factor_first().0
+    }
+
+    fn build_proxy_mode(&self, scope: Scope) -> FetchMode {
+        let Self { pattern, is_page, timeout, .. } = *self;
+        FetchMode::Proxy { origin: Origin::clone(&self.origin), scope, pattern, is_page, timeout }
     }
 
     /// Tries once to fetch the batch `ids`.

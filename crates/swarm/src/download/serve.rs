@@ -80,7 +80,9 @@ impl Swarm {
             }
             FetchMode::Proxy { origin, scope, pattern, is_page, timeout } => {
                 let fetcher = Fetcher::new(self, origin, scope, priority, timeout.min(MAX_FETCH_TIME));
-                if let Err(error) = (Fetcher { pattern, is_page, ..fetcher }).attempt_batch(&ids).await {
+                if let Err(error) =
+                    (Fetcher { pattern, is_page, uses_neighbours: false, ..fetcher }).attempt_batch(&ids).await
+                {
                     tracing::warn!(%error, "cannot cache objects for another peer");
                 }
             }

@@ -19,11 +19,13 @@ use crate::policy::sources::Origin;
 use crate::service::Swarm;
 use crate::tree_walk::TreeWalk;
 
-/// A top-up of at most this many objects is on the path of a small save. Longer ones run at bulk priority.
+/// A top-up of at most this many chunks is on the path of a small save. Longer ones run at bulk priority.
 const MAX_INTERACTIVE_OBJECTS: usize = 16;
 /// Holders cannot read chunk sizes. An unstriped tree with many chunks grew by appends, so its chunks are assumed
 /// to be this many times smaller than a full one. A wrong guess costs round trips, not memory.
 const APPENDED_CHUNKS_PER_REQUEST: u32 = 16;
+/// The approximate length of a full index page.
+const PAGE_SIZE: u32 = 5000;
 
 impl Swarm {
     /// Makes this server a holder of `stripes` of `root`: records the hold, fetches missing objects from `sources` or
@@ -95,8 +97,10 @@ impl Swarm {
         ids.iter().for_each(|&id| fetcher.protection.add(id));
         let missing: Vec<ObjectId> = ids.iter().copied().filter(|&id| !self.store.contains(id)).collect();
         let mut size = self.get_topology().roster.chunk_size;
-        if missing.len() > MAX_INTERACTIVE_OBJECTS {
-            fetcher.priority = Priority::Bulk;
+        if fetcher.is_page {
+            size = PAGE_SIZE;
+        } else if missing.len() > MAX_INTERACTIVE_OBJECTS {
+            (fetcher.priority, fetcher.tolerance) = (Priority::Bulk, Tolerance::High);
             if !fetcher.origin.placement.is_striped() {
                 size /= APPENDED_CHUNKS_PER_REQUEST;
             }

@@ -1,17 +1,19 @@
 //! Answers a writer's request for a receipt.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Either, Shared, select};
 use meshdrive_content::ContentError;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_store::Protection;
 
 use crate::messages::{MAX_REQUEST_ITEMS, ReceiptReply, ReceiptRequest};
+use crate::monitor::Tolerance;
 use crate::policy::sources::Origin;
 use crate::service::Swarm;
 
@@ -29,20 +31,26 @@ pub type PendingReceipts = HashMap<(FileKey, TreeRoot, StripeSet), PendingReply>
 
 impl Swarm {
     pub(crate) async fn handle_receipt(self: Arc<Self>, writer: PeerId, request: ReceiptRequest) -> ReceiptReply {
-        let ReceiptRequest { file_key, root, stripes, sources, mut awaited_ids, push, objects } = request;
+        let ReceiptRequest { file_key, root, stripes, sources, awaited, push, objects } = request;
         if !self.get_topology().is_server(self.environment.peer_id) {
             return ReceiptReply::Unavailable("this peer is not a server".into());
         }
         if let Some(plan) = push {
             self.forward_push(&plan, &objects);
         }
-        awaited_ids.truncate(MAX_REQUEST_ITEMS);
-        let protection = self.store.protect(awaited_ids.iter().copied());
+        let protection = self.store.protect([]);
         if let Err(error) = self.receive_objects(writer, objects, Some(&protection)).await {
             return ReceiptReply::StorageFailed(error);
         }
         let reply = async {
-            self.wait_for_push(&awaited_ids).await;
+            if let Some((carrier, mut ids)) = awaited {
+                ids.truncate(MAX_REQUEST_ITEMS);
+                ids.iter().for_each(|&id| protection.add(id));
+                let failure = pin!(self.wait_until_unresponsive(carrier, Tolerance::Low));
+                if let Either::Right(_) = select(pin!(self.wait_for_push(&ids)), failure).await {
+                    return ReceiptReply::CarrierUnresponsive(carrier);
+                }
+            }
             let origin = Origin { file_key, root: Some(root), placement: sources, writer: Some(writer) };
             match self.start_receipt(origin, root, stripes, protection) {
                 Some(reply) => reply.await,

@@ -157,6 +157,18 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Adds a second server of the writer's site to an unstriped `placement`. Its receipt takes no WAN round trip.
+    pub fn add_local_spare(&self, placement: &mut Placement, excluded: &BTreeSet<PeerId>) {
+        let local = self.candidates.iter().filter(|candidate| self.topology.is_local(candidate.peer.id));
+        let usable =
+            local.filter(|candidate| candidate.health == Health::Responsive).map(|candidate| candidate.peer.id);
+        let spare = usable.filter(|peer| !excluded.contains(peer)).find(|&peer| placement.get_stripes(peer).0 == 0);
+        let local_count = placement.iterate_peers().filter(|&peer| self.topology.is_local(peer)).count();
+        if let Some(spare) = spare.filter(|_| local_count < REPLICA_COUNT - 1) {
+            placement.add_stripes(spare, StripeSet::ALL);
+        }
+    }
+
     /// Explains why `placement`, the servers that could be used, is not enough for a save.
     pub fn describe_shortage(&self, placement: &Placement) -> String {
         let missing_count = self.count_missing_servers(placement);

@@ -8,7 +8,7 @@ mod delivery;
 mod receipts;
 mod stream;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +16,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use meshdrive_content::{ContentError, ObjectSink, Tree, list_children};
 use meshdrive_core::content::{Content, TreeRoot};
-use meshdrive_core::ids::{FileKey, ObjectId, PathHash, PeerId, Signature};
+use meshdrive_core::ids::{FileKey, PathHash, PeerId, Signature};
 use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
+use self::delivery::DeliveryLog;
 use self::receipts::ReceiptCollector;
 use self::stream::UploadStream;
 use crate::policy::MAX_MESSAGE_BYTES;
@@ -56,8 +57,7 @@ pub struct Upload {
     options: UploadOptions,
     protection: Protection,
     mode: Mutex<Mode>,
-    /// The inline objects that each server has acknowledged, which a later request need not carry again.
-    delivered: Mutex<HashSet<(PeerId, ObjectId)>>,
+    deliveries: Mutex<DeliveryLog>,
 }
 
 impl Swarm {
@@ -68,7 +68,7 @@ impl Swarm {
             options,
             protection: self.store.protect([]),
             mode: Mutex::new(Mode::Inline { objects: HashMap::new(), length: 0 }),
-            delivered: Mutex::default(),
+            deliveries: Mutex::default(),
         }
     }
 }

@@ -27,6 +27,10 @@ const SPARE_COUNT: usize = 2;
 const EAGER_SAVES_PER_SECOND: f64 = 100.0;
 /// The same limit in bytes.
 const EAGER_BYTES_PER_SECOND: f64 = 8e6;
+/// A slow site sends more than this to a second carrier only when the first has clearly failed.
+const MAX_HEDGED_EXPORT_BYTES: usize = 16 << 10;
+/// An export counts as progress for this long, since a shared slow uplink can take longer than the save's timeout.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
 enum Event<'a> {
     Replied(Assignment, Result<ReceiptReply, TransportError>),
@@ -49,6 +53,7 @@ pub struct ReceiptCollector<'a> {
     excluded: BTreeSet<PeerId>,
     /// How often a server could not obtain the objects. After a few, no attempt extends the deadline.
     stall_count: usize,
+    exclusion_count: usize,
     receipts: Vec<(Holder, Signature)>,
     events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
     is_eager: bool,
@@ -82,6 +87,7 @@ impl<'a> ReceiptCollector<'a> {
             requested: Placement::default(),
             excluded: BTreeSet::new(),
             stall_count: 0,
+            exclusion_count: 0,
             receipts: Vec::new(),
             events: FuturesUnordered::new(),
             is_eager: is_small && swarm.eager_save_budget.lock().try_acquire(cost, now),
@@ -116,8 +122,11 @@ impl<'a> ReceiptCollector<'a> {
                 return Ok((Content { root: self.root, holders }, signatures));
             }
             planner.fill_placement(&mut self.placement, REPLICA_COUNT, is_striped, &self.excluded);
+            if self.is_eager && !self.excluded.is_empty() {
+                planner.add_local_spare(&mut self.placement, &self.excluded);
+            }
             self.send_requests(false);
-            let timeout = swarm.environment.get_remaining_time(self.deadline);
+            let timeout = swarm.environment.get_remaining_time(self.deadline + self.get_export_allowance());
             match swarm.environment.run_with_timeout(timeout, self.events.next()).await {
                 Ok(Some(event)) => self.handle_event(event),
                 Ok(None) | Err(_) => return Err(self.build_error(planner.describe_shortage(&signed))),
@@ -125,8 +134,21 @@ impl<'a> ReceiptCollector<'a> {
         }
     }
 
+    fn extend_deadline(&mut self) {
+        self.deadline = self.swarm.environment.get_time() + self.upload.options.timeout;
+    }
+
+    /// A save that has met more failures than it has spares gets no allowance, so that a site that is cut off fails in time.
+    fn get_export_allowance(&self) -> Duration {
+        let is_healthy = self.exclusion_count <= SPARE_COUNT;
+        if self.delivery.is_exporting() && is_healthy { EXPORT_TIMEOUT } else { Duration::ZERO }
+    }
+
     fn get_tolerance(&self) -> Tolerance {
-        if self.is_eager { Tolerance::Low } else { Tolerance::High }
+        let topology = self.swarm.get_topology();
+        let is_cheap =
+            topology.is_well_connected(topology.local_peer) || self.delivery.get_length() <= MAX_HEDGED_EXPORT_BYTES;
+        if self.is_eager && is_cheap { Tolerance::Low } else { Tolerance::High }
     }
 
     fn build_error(self, shortage: String) -> ContentError {
@@ -152,6 +174,9 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     fn handle_reply(&mut self, Assignment { peer, stripes }: Assignment, reply: ReceiptReply) {
+        if self.delivery.is_carrier(peer) && self.exclusion_count <= SPARE_COUNT {
+            self.extend_deadline();
+        }
         match reply {
             ReceiptReply::Signed(holder, signature) if (holder.peer, holder.stripes) == (peer, stripes) => {
                 self.delivery.record_receipt(Assignment { peer, stripes });
@@ -161,10 +186,17 @@ impl<'a> ReceiptCollector<'a> {
             ReceiptReply::InProgress => {
                 // Waiting for the carrier is no progress. A holder that is fetching fails by itself if it stalls.
                 if !self.delivery.is_awaiting_push(peer) && self.stall_count < REPLICA_COUNT {
-                    self.deadline = self.swarm.environment.get_time() + self.upload.options.timeout;
+                    self.extend_deadline();
                 }
+                self.delivery.record_arrival(peer);
                 self.excluded.remove(&peer);
                 self.requested.remove_peer(peer);
+            }
+            ReceiptReply::CarrierUnresponsive(carrier) => {
+                // Later reports are stale: their senders have been asked again.
+                if self.delivery.is_carrier(carrier) {
+                    self.handle_failure(carrier, format!("peer {carrier} does not answer peer {peer}"));
+                }
             }
             ReceiptReply::StorageFailed(error) => {
                 self.storage_error = Some(error);
@@ -196,7 +228,7 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     fn exclude_server(&mut self, peer: PeerId) {
-        self.excluded.insert(peer);
+        self.exclusion_count += usize::from(self.excluded.insert(peer));
         self.placement.remove_peer(peer);
         self.requested.remove_peer(peer);
         // Those that waited for a failed carrier are asked again, and one of them becomes the carrier.
@@ -207,6 +239,7 @@ impl<'a> ReceiptCollector<'a> {
     fn send_requests(&mut self, pushes_to_sites: bool) {
         let mut assignments = self.placement.assignments.clone();
         assignments.retain(|assignment| self.requested.get_stripes(assignment.peer) != assignment.stripes);
+        assignments.retain(|assignment| self.delivery.is_ready_for(assignment.peer));
         // The uplink sends one copy at a time. Those with the longest way go first, and the spares last.
         let (topology, required_count) = (self.swarm.get_topology(), assignments.len().min(REPLICA_COUNT));
         assignments[..required_count].sort_by_key(|assignment| topology.is_local(assignment.peer));
@@ -220,7 +253,8 @@ impl<'a> ReceiptCollector<'a> {
 
     /// The call runs in its own task, because a spare must still receive and push the objects after others have won.
     fn send_request(&mut self, assignment: Assignment, request: ReceiptRequest) {
-        let (swarm, tolerance, timeout) = (self.swarm, self.get_tolerance(), self.upload.options.timeout);
+        let (swarm, tolerance, timeout) =
+            (self.swarm, self.get_tolerance(), self.upload.options.timeout + self.get_export_allowance());
         let (caller, (sender, receiver)) = (self.upload.swarm.clone(), oneshot::channel());
         let mut call =
             async move { drop(sender.send(caller.call_peer(assignment.peer, request, timeout).await)) }.boxed();

@@ -122,7 +122,11 @@ impl UploadStream {
         let environment = &self.swarm.environment;
         let deadline = environment.get_time() + self.options.timeout;
         loop {
-            let chain: Vec<_> = self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
+            let mut chain: Vec<_> =
+                self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
+            // The object leaves this site once, and passes through no other slow site's uplink.
+            let topology = self.swarm.get_topology();
+            chain.sort_by_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
             let failures = self.swarm.send_along_chain(self.id, &chain, bytes.clone()).await;
             if failures.is_empty() || self.state.lock().is_closed {
                 return Ok(());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use meshdrive_core::ids::{PathHash, PeerId};
-use meshdrive_simenv::NetworkFaults;
+use meshdrive_simenv::{NetworkFaults, Verdict};
 
 use crate::cluster::Cluster;
 use crate::files::{LARGE_LENGTH, PATH_HASH, PendingSave, assert_copies};
@@ -28,6 +28,19 @@ fn concurrent_readers_share_the_load_and_each_chunk_enters_a_site_once() {
     cluster.peers.iter().for_each(|peer| assert_copies(peer.count_bytes("sent", "lan"), LARGE_LENGTH, 1.1));
     assert_copies(cluster.get_peer(WRITER).count_sent_bytes(), LARGE_LENGTH, 1.02);
     assert_eq!(cluster.count_wan_bytes(0, "sent"), 0, "a slow site forwards nothing");
+}
+
+#[test]
+fn laptops_do_not_bypass_gateways_that_are_merely_busy() {
+    let cluster = start_cluster();
+    let file = cluster.save_file(WRITER, None, LARGE_LENGTH);
+    let delay = Verdict::Delay(Duration::from_millis(200));
+    cluster
+        .simulation
+        .set_message_filter(move |message| if message.source.0 % 6 < 2 { delay } else { Verdict::Deliver });
+    let laptops = cluster.peers.chunks(6).flat_map(|site| &site[2..]);
+    cluster.run(try_join_all(laptops.clone().map(|peer| peer.read_file(&file)))).unwrap();
+    assert_eq!(laptops.map(|peer| peer.count_bytes("received", "wan")).sum::<usize>(), 0);
 }
 
 #[test]

@@ -1,13 +1,16 @@
 //! Saves, with and without failing holders.
 
+use std::time::Duration;
+
 use meshdrive_content::ContentError;
 use meshdrive_core::environment::StorageError;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::LinkClass;
 use meshdrive_roster::DriveSpec;
+use meshdrive_simenv::Verdict;
 
 use crate::cluster::Cluster;
-use crate::files::{LARGE_LENGTH, PendingSave, SMALL_LENGTH, assert_copies, assert_round_trips};
+use crate::files::{LARGE_LENGTH, PendingSave, SMALL_LENGTH, TIMEOUT, assert_copies, assert_round_trips};
 
 pub fn make_first_site_slow(spec: &mut DriveSpec) {
     spec.peers.iter_mut().filter(|peer| peer.site.name == "site-0").for_each(|peer| peer.site.link = LinkClass::Lte);
@@ -85,6 +88,35 @@ fn small_save_leaves_a_slow_site_once() {
     let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
     cluster.save_file(PeerId(2), None, SMALL_LENGTH);
     assert_copies(cluster.count_wan_bytes(0, "sent"), SMALL_LENGTH, 1.02);
+}
+
+#[test]
+fn congested_slow_uplink_still_carries_one_copy() {
+    let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
+    cluster.simulation.set_message_filter(|message| match message.source.0 < 3 && message.destination.0 >= 3 {
+        true if message.payload.len() >= SMALL_LENGTH => Verdict::Delay(TIMEOUT * 2),
+        true => Verdict::Delay(Duration::from_millis(300)),
+        false => Verdict::Deliver,
+    });
+    cluster.save_file(PeerId(2), None, SMALL_LENGTH);
+    assert_copies(cluster.count_wan_bytes(0, "sent"), SMALL_LENGTH, 1.02);
+}
+
+#[test]
+fn save_at_a_slow_site_that_is_cut_off_fails_within_its_timeout() {
+    let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
+    let peers: Vec<PeerId> = (0..12).map(PeerId).collect();
+    cluster.simulation.partition_network(&peers[..3], &peers[3..]);
+    let (result, elapsed) = cluster.measure(cluster.peers[2].save_file(None, SMALL_LENGTH));
+    assert!(result.is_err() && elapsed <= TIMEOUT + Duration::from_secs(1), "took {elapsed:?}");
+}
+
+#[test]
+fn large_append_does_not_pass_through_a_slow_holders_uplink() {
+    let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
+    let base = cluster.save_file(PeerId(2), None, LARGE_LENGTH);
+    cluster.save_file(PeerId(5), Some(&base), LARGE_LENGTH);
+    assert_copies(cluster.count_wan_bytes(0, "sent"), LARGE_LENGTH, 1.02);
 }
 
 #[test]
