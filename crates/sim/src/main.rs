@@ -8,6 +8,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
+/// The system allocator takes a fifth of the run time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs meshdrive's protocol code under seeded fault schedules.
 #[derive(Parser)]
 enum Command {
