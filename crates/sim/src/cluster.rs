@@ -23,6 +23,7 @@ use crate::checker::Checker;
 use crate::content::ContentModel;
 use crate::observer::observe_transport;
 use crate::plan::Plan;
+use crate::random::Distributions;
 
 /// The services of one run of one peer.
 pub struct Services {
@@ -63,6 +64,8 @@ struct State {
 pub struct Cluster {
     pub world: World,
     pub plan: Plan,
+/// The peers that clients call.
+pub client_peers: Vec<PeerId>,
     pub checker: Arc<Checker>,
     state: Mutex<State>,
 }
@@ -81,7 +84,9 @@ impl Cluster {
         }
         let (provisioned_peers, running_peers) = Default::default();
         let state = Mutex::new(State { provisioned_peers, running_peers, newest_roster: genesis.get_roster().into() });
-        let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world, plan, state });
+        let mut client_peers = world.draw_sample(&peers, world.draw_range(2..=5));
+client_peers.extend((plan.topology.laptop_count > 0).then_some(PeerId(plan.topology.server_count)));
+let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world, plan, client_peers, state });
         (0..plan.topology.get_joining_peer().0)
             .for_each(|index| cluster.provision_peer(PeerId(index), genesis.clone()));
         cluster

@@ -11,6 +11,7 @@ mod faults;
 mod healing;
 mod observer;
 mod plan;
+mod profile;
 mod random;
 mod workload;
 

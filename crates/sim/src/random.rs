@@ -15,10 +15,11 @@ pub trait Distributions {
     /// Draws a duration whose logarithm is uniform, so that each order of magnitude is equally likely.
     fn draw_milliseconds(&self, range: RangeInclusive<f64>) -> Duration;
 
-    /// Repeats each of `choices` 0 to 8 times. Leaving most kinds out of a schedule makes the others dense enough to
-    /// coincide, which a uniform mix rarely does.
+    /// Repeats each of `choices` 0 to 8 times, and one once more. Leaving kinds out of a schedule makes the others
+    /// dense enough to coincide, which a uniform mix rarely does.
     fn draw_mix<T: Clone>(&self, choices: &[T]) -> Vec<T> {
-        choices.iter().flat_map(|choice| vec![choice.clone(); self.draw_choice(&[0, 0, 0, 1, 2, 8])]).collect()
+        let mix = choices.iter().flat_map(|choice| vec![choice.clone(); self.draw_choice(&[0, 0, 0, 1, 2, 8])]);
+mix.chain([self.draw_choice(choices)]).collect()
     }
 }
 

@@ -62,7 +62,7 @@ impl Model {
 
     /// Returns the key of each path that has a decided record.
     pub fn list_file_keys(&self) -> Vec<FileKey> {
-        self.files.keys().copied().filter(|file_key| *file_key != FileKey::DIRECTORY_MOVES).collect()
+        self.files.keys().copied().filter(|file_key| file_key.directory != DirectoryId::INTERNAL).collect()
     }
 
     /// Handles the first quorum of votes for `record`, before it becomes the head of its log.

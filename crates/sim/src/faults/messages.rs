@@ -1,26 +1,35 @@
 //! Loses or delays whole flows of messages.
 //!
 //! Independent loss has little effect, because requests are sent again and gossip repairs every gap. So all messages of
-//! one method on one link share their fate for a period, which leaves a vote on a minority, or a decision unknown, for
-//! long enough to meet another fault.
+//! one type on one link, from one peer or to one peer share their fate for a period. That leaves a vote on a minority,
+//! or a decision unknown, for long enough to meet another fault.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshdrive_core::environment::{Method, Request};
-use meshdrive_core::ids::PeerId;
-use meshdrive_lease::messages::Decided;
+use meshdrive_core::ids::{PeerId, RosterVersion, ShardId};
+use meshdrive_lease::messages::{Decided, Envelope, Prepare};
 use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
 
 use crate::observer::{ACCEPT, PREPARE};
 use crate::plan::Plan;
 use crate::random::Distributions;
 
-/// The methods of the gossip crate.
-const GOSSIP_METHODS: std::ops::Range<u16> = 400..500;
+/// Spread decisions unasked: to the acceptors, then gossip's announcement and its anti-entropy.
+const ANNOUNCEMENT_METHODS: [Method; 3] = [Decided::METHOD, Method(401), Method(402)];
 
 /// A method, and whether the messages are its replies.
 type MessageType = (Method, bool);
+/// A source, a destination and a type. `None` stands for every peer.
+type Flow = (Option<PeerId>, Option<PeerId>, MessageType);
+
+#[derive(Clone, Copy)]
+enum FlowScope {
+    Link,
+    Source,
+    Destination,
+}
 
 #[derive(Clone, Copy)]
 enum FlowState {
@@ -28,17 +37,20 @@ enum FlowState {
     Dropping,
     /// Messages arrive after the period's end.
     Stalled,
+    /// Messages arrive when an acceptor has recovered from a lost disk, or an admin's call has returned.
+    Held,
 }
 
 pub struct FlowFaults {
-    pace: Duration,
-    /// Whether decisions spread only through the commit protocol's own requests.
+    plan: Plan,
     are_announcements_lost: bool,
+    /// The roster log gets no Prepare beyond this version.
+    last_roster_version: Option<RosterVersion>,
     /// Scales every probability.
     intensity: f64,
-    fault_probabilities: BTreeMap<MessageType, f64>,
+    fault_probabilities: BTreeMap<MessageType, (f64, FlowScope)>,
     /// The state of each flow, and the end of its period.
-    flows: BTreeMap<(PeerId, PeerId, MessageType), (FlowState, Duration)>,
+    flows: BTreeMap<Flow, (FlowState, Duration)>,
 }
 
 impl FlowFaults {
@@ -52,45 +64,54 @@ impl FlowFaults {
             error_probability: world.draw_choice(&[0.0, 0.5, 1.0]),
         });
         Self {
-            pace: plan.pace,
-            are_announcements_lost: world.draw_bool(0.4),
-            intensity: world.draw_choice(&[0.0, 0.5, 1.0, 1.0]),
+            plan,
+            are_announcements_lost: world.draw_bool(plan.profile.announcement_loss_probability),
+            last_roster_version: world.draw_bool(plan.profile.roster_outage_probability).then(|| world.draw_choice(&[2, 2, 4])),
+            intensity: world.draw_choice(&[0.0, 0.5, 1.0, 1.0, 1.0]),
             fault_probabilities: BTreeMap::new(),
             flows: BTreeMap::new(),
         }
     }
 
+    fn is_in_roster_outage(&self, message: &Message) -> bool {
+        self.last_roster_version.is_some_and(|last_version| {
+            let prepare = message.decode_request::<Envelope<Prepare>>();
+            prepare.is_some_and(|prepare| prepare.shard == ShardId::ROSTER && prepare.roster_version >= last_version)
+        })
+    }
+
     pub fn judge_message(&mut self, world: &World, message: &Message) -> Verdict {
         let Message { source, destination, method, is_reply, .. } = *message;
-        if source == destination {
-            return Verdict::Deliver;
-        }
-        if self.are_announcements_lost && (method == Decided::METHOD || GOSSIP_METHODS.contains(&method.0)) {
+        if self.are_announcements_lost && ANNOUNCEMENT_METHODS.contains(&method) || self.is_in_roster_outage(message) {
             return Verdict::Drop;
         }
-        let probability = *self.fault_probabilities.entry((method, is_reply)).or_insert_with(|| {
+        let (probability, scope) = *self.fault_probabilities.entry((method, is_reply)).or_insert_with(|| {
             let choices: &[f64] = match method {
-                ACCEPT => &[0.0, 0.2, 0.4, 0.6],
-                PREPARE => &[0.0, 0.0, 0.2, 0.4],
-                _ => &[0.0, 0.0, 0.0, 0.1, 0.3],
+                ACCEPT if !is_reply => &[0.1, 0.3, 0.5],
+                ACCEPT | PREPARE => &[0.0, 0.0, 0.15, 0.3],
+                _ => &[0.0, 0.0, 0.0, 0.0, 0.1, 0.3],
             };
-            world.draw_choice(choices) * self.intensity
+            let scope = world.draw_choice(&[FlowScope::Link, FlowScope::Link, FlowScope::Source, FlowScope::Destination]);
+            (world.draw_choice(choices) * self.intensity, scope)
         });
-        if probability == 0.0 {
-            return Verdict::Deliver;
-        }
+        let flow = match scope {
+            _ if probability == 0.0 => return Verdict::Deliver,
+            FlowScope::Link => (Some(source), Some(destination), (method, is_reply)),
+            FlowScope::Source => (Some(source), None, (method, is_reply)),
+            FlowScope::Destination => (None, Some(destination), (method, is_reply)),
+        };
         let now = world.get_time();
-        let (state, end_time) =
-            self.flows.entry((source, destination, (method, is_reply))).or_insert((FlowState::Open, now));
+        let (state, end_time) = self.flows.entry(flow).or_insert((FlowState::Open, now));
         if now >= *end_time {
-            let fault = world.draw_choice(&[FlowState::Dropping, FlowState::Stalled, FlowState::Stalled]);
+            let fault = world.draw_choice(&[FlowState::Dropping, FlowState::Stalled, FlowState::Stalled, FlowState::Held]);
             *state = if world.draw_bool(probability) { fault } else { FlowState::Open };
-            *end_time = now + self.pace.mul_f64(world.draw_choice(&[0.5, 1.0, 2.0, 4.0, 8.0]));
+            *end_time = now + self.plan.pace.mul_f64(world.draw_choice(&[0.25, 0.5, 1.0, 2.0, 6.0]));
         }
         match state {
             FlowState::Open => Verdict::Deliver,
             FlowState::Dropping => Verdict::Drop,
             FlowState::Stalled => Verdict::Delay(*end_time - now),
+            FlowState::Held => Verdict::Hold,
         }
     }
 }

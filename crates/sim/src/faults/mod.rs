@@ -18,7 +18,9 @@ use self::disks::DiskLosses;
 use self::messages::FlowFaults;
 use crate::cluster::Cluster;
 use crate::observer::{ACCEPT, PREPARE};
+use crate::plan::Plan;
 use crate::random::Distributions;
+use crate::workload::Client;
 
 /// No monotonic clock runs this many times faster than virtual time.
 pub const MAX_CLOCK_RATE: f64 = 1.5;
@@ -27,7 +29,7 @@ const TRIGGER_METHODS: [Method; 3] = [PREPARE, ACCEPT, EnvelopeBatch::<ShardQuer
 const FAST_SYNC_LATENCY: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     Crash,
     PowerLossEverywhere,
     OldDisk,
@@ -42,24 +44,6 @@ enum Fault {
     SlowDisk,
 }
 
-const FAULTS: [Fault; 12] = {
-    use Fault::*;
-    [
-        Crash,
-        PowerLossEverywhere,
-        OldDisk,
-        EmptyDisk,
-        Pause,
-        Suspend,
-        Isolation,
-        Partition,
-        OneWayPartition,
-        ClockSkew,
-        FullDisk,
-        SlowDisk,
-    ]
-};
-const TRIGGERED_FAULTS: [Fault; 5] = [Fault::Crash, Fault::OldDisk, Fault::EmptyDisk, Fault::Pause, Fault::Isolation];
 
 pub struct FaultInjector {
     cluster: Arc<Cluster>,
@@ -85,9 +69,9 @@ impl FaultInjector {
             disk_losses: DiskLosses::new(cluster),
             flow_faults: Mutex::new(Some(FlowFaults::draw(world, *plan))),
             start_time: if world.draw_bool(0.1) { Duration::ZERO } else { plan.workload_deadline / 6 },
-            trigger_probabilities: TRIGGER_METHODS.map(|method| (method, world.draw_choice(&[0.0, 0.0, 0.03, 0.15]))),
-            triggered_faults: [world.draw_mix(&TRIGGERED_FAULTS), vec![Fault::OldDisk, Fault::EmptyDisk]].concat(),
-            remaining_trigger_count: AtomicI64::new(world.draw_choice(&[2, 6, 20])),
+            trigger_probabilities: TRIGGER_METHODS.map(|method| (method, world.draw_choice(plan.profile.trigger_probabilities))),
+            triggered_faults: world.draw_mix(plan.profile.triggered_faults),
+            remaining_trigger_count: AtomicI64::new(world.draw_choice(&[3, 10, 40])),
             fault_duration: world.draw_choice(&[0.01, 0.1, 1.0, 4.0]),
             trace_hasher: Mutex::default(),
         });
@@ -124,13 +108,14 @@ impl FaultInjector {
 
     async fn inject_timed_faults(self: Arc<Self>) {
         let Cluster { world, plan, .. } = &*self.cluster;
-        let (faults, peers) = (world.draw_mix(&FAULTS), plan.topology.list_peers());
+        let (faults, peers) = (world.draw_mix(plan.profile.timed_faults), plan.topology.list_peers());
         let interval = world.draw_choice(&[0.5, 1.0, 2.0, 4.0]);
         world.sleep(self.start_time).await;
-        while self.cluster.is_workload_running() && !faults.is_empty() {
-            self.disk_losses.create_backup(world.draw_choice(&peers));
+        while self.cluster.is_workload_running()  {
+            let peer = world.draw_choice(world.draw_choice(&[&peers, &self.cluster.client_peers]));
+self.disk_losses.create_backup(peer);
             self.cluster.sleep_paces(interval).await;
-            self.inject_fault(world.draw_choice(&faults), world.draw_choice(&peers));
+            self.inject_fault(world.draw_choice(&faults), peer);
         }
     }
 
@@ -215,6 +200,9 @@ impl FaultInjector {
         if !self.cluster.world.is_running(peer) {
             self.cluster.start_peer(peer);
             self.disk_losses.watch_recovery(peer);
+// A read is most likely to go backward just after a start.
+let client = Client { cluster: self.cluster.clone(), peer, timeout: self.cluster.plan.pace * 4 };
+self.cluster.world.spawn(client.read_all_files());
         }
     }
 
@@ -222,9 +210,10 @@ impl FaultInjector {
     pub fn stop_faults(&self) {
         tracing::info!("all faults end");
         self.flow_faults.lock().take();
+self.cluster.world.release_held_messages();
         self.cluster.world.set_network_faults(NetworkFaults::default());
-        for peer in self.cluster.plan.topology.list_peers() {
-            FAULTS.into_iter().for_each(|fault| self.end_fault(fault, peer));
+        let Plan { profile, topology, .. } = self.cluster.plan;
+for peer in topology.list_peers() { profile.timed_faults.iter().chain(profile.triggered_faults).for_each(|&fault| self.end_fault(fault, peer));
         }
     }
 }

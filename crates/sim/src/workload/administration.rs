@@ -26,7 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const TICKET_TTL_SECONDS: u64 = 3600;
 
 #[derive(Clone, Copy, Debug)]
-enum Change {
+pub enum Change {
     ReplaceAcceptors,
     RemovePeer,
     RemoveMember,
@@ -35,10 +35,6 @@ enum Change {
     Join,
 }
 
-const CHANGES: [Change; 8] = {
-    use Change::*;
-    [ReplaceAcceptors, ReplaceAcceptors, RemovePeer, RemoveMember, DemoteMember, DemoteMember, DrainServer, Join]
-};
 
 pub struct Administrator {
     cluster: Arc<Cluster>,
@@ -57,7 +53,8 @@ impl Administrator {
             leaving_servers: Mutex::new(cluster.plan.expendable_server.into_iter().collect()),
             joining_kind: Mutex::new(Some(world.draw_choice(&[PeerKind::Server, PeerKind::Laptop]))),
         });
-        let changes = world.draw_sample(&world.draw_mix(&CHANGES), world.draw_choice(&[0, 0, 1, 2, 4]));
+        let mix = world.draw_mix(cluster.plan.profile.changes);
+let changes = (0..world.draw_choice(cluster.plan.profile.change_counts)).map(|_| world.draw_choice(&mix));
         let begin_task = |change: Option<Change>| -> RemoteHandle<()> {
             let administrator = administrator.clone();
             let (task, handle) = async move {
@@ -71,7 +68,7 @@ impl Administrator {
             world.spawn(task);
             handle
         };
-        join_all(changes.into_iter().map(Some).chain([None]).map(begin_task).collect::<Vec<_>>())
+        join_all(changes.map(Some).chain([None]).map(begin_task).collect::<Vec<_>>())
     }
 
     async fn apply_change(&self, change: Change) {
@@ -110,6 +107,7 @@ impl Administrator {
             }
         }
         tracing::info!(?change, %peer, "change returns");
+world.release_held_messages();
     }
 
     /// Returns whether enough servers stay if `peers` leave too, and if so counts them as leaving.

@@ -12,7 +12,7 @@ use futures::future::{RemoteHandle, join_all};
 use meshdrive_core::ids::PeerId;
 use meshdrive_drive::Consistency;
 
-pub use self::administration::Administrator;
+pub use self::administration::{Administrator, Change};
 pub use self::writes::{Target, Write};
 use crate::cluster::Cluster;
 use crate::random::Distributions;
@@ -24,7 +24,7 @@ const DIRECTORY_PATHS: [&str; 6] = ["x", "y", "x", "y", "x/z", "y/z"];
 const NESTED_FILE_PATHS: [&str; 4] = ["x/f", "y/f", "x/z/f", "x"];
 
 #[derive(Clone, Copy, Debug)]
-enum Operation {
+pub enum Operation {
     Append,
     Overwrite,
     Delete,
@@ -38,10 +38,6 @@ enum Operation {
     Watch,
 }
 
-const OPERATIONS: [Operation; 11] = {
-    use Operation::*;
-    [Append, Overwrite, Delete, WriteUnderLease, SaveFileSet, MoveFile, ChangeTree, Read, List, ReadHistory, Watch]
-};
 
 /// Calls one peer, and gives each result to the checker.
 #[derive(Clone)]
@@ -55,14 +51,14 @@ pub struct Client {
 /// completes when all of them have returned.
 pub async fn run_clients(cluster: &Arc<Cluster>) -> impl Future<Output = Vec<()>> + use<> {
     let Cluster { world, plan, .. } = &**cluster;
-    let mix = [world.draw_mix(&OPERATIONS), vec![Operation::Append, Operation::Read, Operation::Read]].concat();
-    let peers = world.draw_sample(&plan.topology.list_peers(), world.draw_range(2..=6));
+    let mix = [world.draw_mix(plan.profile.operations), vec![Operation::Append, Operation::Read]].concat();
+    
     let paths = &FILE_PATHS[..world.draw_range(1..=FILE_PATHS.len())];
     let interval = world.draw_choice(&[0.3, 0.5, 1.0]);
     let mut operations: Vec<RemoteHandle<()>> = Vec::new();
     while cluster.is_workload_running() {
         let timeout = (plan.pace + plan.latency * 2) * world.draw_choice(&[1, 4, 16, 16]);
-        let client = Client { cluster: cluster.clone(), peer: world.draw_choice(&peers), timeout };
+        let client = Client { cluster: cluster.clone(), peer: world.draw_choice(&cluster.client_peers), timeout };
         let (task, handle) = client.run_operation(world.draw_choice(&mix), paths).remote_handle();
         world.spawn(task);
         operations.push(handle);
@@ -101,7 +97,7 @@ impl Client {
     /// Runs two conflicting changes at once, on two peers.
     async fn change_tree(&self) {
         let world = &self.cluster.world;
-        let rival = Self { peer: world.draw_choice(&self.cluster.plan.topology.list_peers()), ..self.clone() };
+        let rival = Self { peer: world.draw_choice(&self.cluster.client_peers), ..self.clone() };
         let changes = [(self, "x", "y/z"), (&rival, "y", "x/z")].map(async |(client, source, destination)| {
             let directory = client.read_target(world.draw_choice(&DIRECTORY_PATHS)).await;
             let write = match world.draw_range(0..6) {

@@ -1,0 +1,94 @@
+//! The kinds of schedule. Some rules matter only when four or five events coincide, so most profiles spend all their
+//! operations and faults on one part of the protocol. A schedule uses a random subset of each list of its profile.
+
+use crate::faults::Fault::{self, *};
+use crate::workload::Change::{self, *};
+use crate::workload::Operation::{self, *};
+
+pub struct Profile {
+    name: &'static str,
+    pub operations: &'static [Operation],
+    pub changes: &'static [Change],
+    pub change_counts: &'static [usize],
+    pub timed_faults: &'static [Fault],
+    /// These strike a peer just after it has sent a promise, a vote or its state.
+    pub triggered_faults: &'static [Fault],
+    pub trigger_probabilities: &'static [f64],
+    /// Probability that decisions spread only through the commit protocol's own requests.
+    pub announcement_loss_probability: f64,
+    /// Probability that the roster log stops after a few changes, which keeps a handover open.
+    pub roster_outage_probability: f64,
+}
+
+impl std::fmt::Debug for Profile {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.name)
+    }
+}
+
+const MIXED: Profile = Profile {
+    name: "mixed",
+    operations: &[Append, Overwrite, Delete, WriteUnderLease, SaveFileSet, MoveFile, ChangeTree, Read, List, ReadHistory, Watch],
+    changes: &[ReplaceAcceptors, RemovePeer, RemoveMember, DemoteMember, DrainServer, Join],
+    change_counts: &[0, 1, 2, 4],
+    timed_faults: &[Crash, PowerLossEverywhere, OldDisk, EmptyDisk, Pause, Suspend, Isolation, Partition, OneWayPartition, ClockSkew, FullDisk, SlowDisk],
+    triggered_faults: &[Crash, OldDisk, EmptyDisk, Pause, Isolation],
+    trigger_probabilities: &[0.0, 0.0, 0.03, 0.15],
+    announcement_loss_probability: 0.3,
+    roster_outage_probability: 0.05,
+};
+
+const DISK_LOSS: Profile = Profile {
+    name: "disk loss",
+    operations: &[Append],
+    change_counts: &[0],
+    timed_faults: &[Crash, PowerLossEverywhere, OldDisk, ClockSkew],
+    triggered_faults: &[OldDisk, EmptyDisk, EmptyDisk, PowerLossEverywhere],
+    trigger_probabilities: &[0.0, 0.1, 0.3],
+    announcement_loss_probability: 0.8,
+    ..MIXED
+};
+
+const REPLACEMENT: Profile = Profile {
+    name: "replacement",
+    changes: &[ReplaceAcceptors, ReplaceAcceptors, ReplaceAcceptors, DemoteMember],
+    change_counts: &[1, 3],
+    timed_faults: &[EmptyDisk, Partition, ClockSkew],
+    triggered_faults: &[OldDisk, EmptyDisk],
+    trigger_probabilities: &[0.0, 0.0, 0.1],
+    roster_outage_probability: 0.6,
+    ..DISK_LOSS
+};
+
+const ROTATION: Profile = Profile {
+    name: "rotation",
+    operations: &[Append, Append, SaveFileSet],
+    changes: &[DemoteMember],
+    change_counts: &[2, 4],
+    timed_faults: &[Pause, OneWayPartition, ClockSkew, SlowDisk],
+    trigger_probabilities: &[0.0, 0.0, 0.0, 0.03],
+    announcement_loss_probability: 0.6,
+    ..MIXED
+};
+
+const GATE: Profile = Profile {
+    name: "gate",
+    operations: &[Read, Read, List, SaveFileSet, MoveFile, Watch],
+    change_counts: &[0],
+    timed_faults: &[OldDisk, OldDisk, OldDisk, Partition],
+    trigger_probabilities: &[0.0],
+    announcement_loss_probability: 0.6,
+    ..MIXED
+};
+
+const CONTENTION: Profile = Profile {
+    name: "contention",
+    operations: &[ChangeTree, ChangeTree, WriteUnderLease, SaveFileSet, MoveFile, List],
+    change_counts: &[0, 0, 1],
+    timed_faults: &[Pause, Suspend, ClockSkew],
+    trigger_probabilities: &[0.0],
+    announcement_loss_probability: 0.1,
+    ..MIXED
+};
+
+pub const PROFILES: [&Profile; 8] = [&MIXED, &MIXED, &DISK_LOSS, &DISK_LOSS, &REPLACEMENT, &ROTATION, &GATE, &CONTENTION];
