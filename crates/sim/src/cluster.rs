@@ -29,6 +29,7 @@ use crate::random::Distributions;
 pub struct Services {
     pub environment: Environment,
     pub roster: Arc<RosterStore>,
+    pub heads: Arc<HeadStore>,
     pub consensus: Arc<Consensus>,
     pub catalog: Arc<Catalog>,
     pub membership: Arc<Membership>,
@@ -64,8 +65,8 @@ struct State {
 pub struct Cluster {
     pub world: World,
     pub plan: Plan,
-/// The peers that clients call.
-pub client_peers: Vec<PeerId>,
+    /// The peers that clients call.
+    pub client_peers: Vec<PeerId>,
     pub checker: Arc<Checker>,
     state: Mutex<State>,
 }
@@ -85,8 +86,8 @@ impl Cluster {
         let (provisioned_peers, running_peers) = Default::default();
         let state = Mutex::new(State { provisioned_peers, running_peers, newest_roster: genesis.get_roster().into() });
         let mut client_peers = world.draw_sample(&peers, world.draw_range(2..=5));
-client_peers.extend((plan.topology.laptop_count > 0).then_some(PeerId(plan.topology.server_count)));
-let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world, plan, client_peers, state });
+        client_peers.extend((plan.topology.laptop_count > 0).then_some(PeerId(plan.topology.server_count)));
+        let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world, plan, client_peers, state });
         (0..plan.topology.get_joining_peer().0)
             .for_each(|index| cluster.provision_peer(PeerId(index), genesis.clone()));
         cluster
@@ -123,20 +124,26 @@ let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world
         heads.add_observer(Box::new(move |head| checker.check(|model| model.check_stored_head(peer, head))));
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
         let content = ContentModel::new(self.world.clone(), environment.clone(), roster.clone(), self.plan);
-        let (store, gate_content) = (heads.clone(), content.clone());
+
         let catalog = Catalog::start(
             environment.clone(),
             roster.clone(),
-            store,
+            heads.clone(),
             consensus.clone(),
             liveness.clone(),
-            gate_content,
+            content.clone(),
         );
         let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness);
-        let copier = content.clone();
-        let namespace =
-            Namespace::start(environment.clone(), roster.clone(), heads, consensus.clone(), catalog.clone(), copier);
-        let services = Services { environment, roster, consensus, catalog, membership, namespace, content };
+
+        let namespace = Namespace::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            catalog.clone(),
+            content.clone(),
+        );
+        let services = Services { environment, roster, heads, consensus, catalog, membership, namespace, content };
         self.state.lock().running_peers.insert(peer, Arc::new(services));
     }
 

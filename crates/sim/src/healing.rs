@@ -20,6 +20,11 @@ use crate::workload::{Client, Target, Write};
 /// and several handovers in a row on the slowest links.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// An acceptor that restarted from an old disk may look ready until the periodic exchange of incarnations makes it
+/// catch up again. This covers that exchange on the slowest clock.
+const SETTLING_DELAY: Duration = Duration::from_secs(15);
+/// Low, because [`SETTLING_DELAY`] doubles the cost of a schedule.
+const FINAL_CRASH_PROBABILITY: f64 = 0.1;
 
 /// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
 pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
@@ -27,12 +32,17 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
         let cause = check_readiness(cluster).err().unwrap_or_default();
         return Err(Violation::new(Rule::Recovery, format!("a client's or the admin's call does not finish. {cause}")));
     }
-    wait_until(cluster, async || check_readiness(cluster)).await?;
+
     let roster = cluster.find_newest_roster();
     roster.peers.iter().filter(|peer| peer.removed_at.is_some()).for_each(|peer| cluster.decommission_peer(peer.id));
+    wait_until(cluster, async || check_readiness(cluster)).await?;
     wait_until(cluster, async || check_convergence(cluster, &roster).await).await?;
     wait_until(cluster, async || check_history(cluster, &roster).await).await?;
-    crash_spare_servers(cluster);
+    // The catch-up of a new generation needs all of its acceptors, so no handover may begin after these crashes.
+    let has_fixed_acceptors = roster.version == 1 && roster.repair_delay_seconds > STEP_TIMEOUT.as_secs();
+    if has_fixed_acceptors && cluster.world.draw_bool(FINAL_CRASH_PROBABILITY) {
+        crash_spare_servers(cluster).await?;
+    }
     let client = create_client(cluster, draw_writer(cluster, &roster));
     let describe_error = |error| format!("peer {} cannot save: {error}", client.peer);
     wait_until(cluster, async || client.submit_write(Write::Append(Target::new("a"))).await.map_err(describe_error))
@@ -73,6 +83,11 @@ async fn check_convergence(cluster: &Arc<Cluster>, roster: &Roster) -> Result<()
     if let Some(orphan) = cluster.checker.lock_model().find_orphan() {
         return Err(format!("no path leads to {orphan:?}"));
     }
+    let servers = roster.iterate_servers().filter_map(|server| cluster.get_services(server.id));
+    let fingerprints: Vec<_> = servers.map(|services| services.heads.get_fingerprint()).collect();
+    if fingerprints.windows(2).any(|pair| pair[0] != pair[1]) {
+        return Err("the servers have different heads".to_owned());
+    }
     let file_keys = cluster.checker.lock_model().list_file_keys();
     let pairs = roster.iterate_peers().flat_map(|peer| file_keys.iter().map(|&file_key| (peer.id, file_key)));
     let reads = pairs.map(async |(peer, file_key)| {
@@ -96,15 +111,14 @@ async fn check_history(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), St
 }
 
 /// Crashes up to 2 servers, so that saving needs every other acceptor to have recovered.
-fn crash_spare_servers(cluster: &Cluster) {
-    let roster = cluster.find_newest_roster();
-    let servers: Vec<PeerId> = roster.iterate_servers().map(|server| server.id).collect();
-    let victims = cluster.world.draw_sample(&servers[1..], servers.len().saturating_sub(MIN_SERVER_COUNT).min(2));
-    // After a change of the roster a further handover may begin at any time, and its cold start needs all acceptors.
-    if roster.version == 1 && cluster.plan.topology.repair_delay_seconds > STEP_TIMEOUT.as_secs() {
-        tracing::info!(?victims, "final crash");
-        victims.into_iter().for_each(|server| cluster.decommission_peer(server));
-    }
+async fn crash_spare_servers(cluster: &Cluster) -> CheckResult {
+    cluster.world.sleep(SETTLING_DELAY).await;
+    wait_until(cluster, async || check_readiness(cluster)).await?;
+    let servers = cluster.plan.topology.list_servers();
+    let victims = cluster.world.draw_sample(&servers, (servers.len() - MIN_SERVER_COUNT).min(2));
+    tracing::info!(?victims, "final crash");
+    victims.into_iter().for_each(|server| cluster.decommission_peer(server));
+    Ok(())
 }
 
 fn draw_writer(cluster: &Cluster, roster: &Roster) -> PeerId {

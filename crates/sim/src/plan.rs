@@ -87,7 +87,7 @@ pub fn get_peer_name(peer: PeerId) -> String {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
-pub profile: &'static Profile,
+    pub profile: &'static Profile,
     pub topology: Topology,
     /// The typical one-way delay between sites.
     pub latency: Duration,
@@ -112,6 +112,13 @@ impl Plan {
         let pace = latency.min(Duration::from_millis(50)) * 2 + world.draw_milliseconds(5.0..=300.0);
         let has_spare_server = topology.server_count as usize > MIN_SERVER_COUNT && world.draw_bool(0.1);
         let expendable_server = has_spare_server.then(|| PeerId(world.draw_range(1..topology.server_count - 1)));
-        Self { profile: world.draw_choice(&PROFILES), topology, latency, pace, workload_deadline: (pace + latency * 2) * 16, expendable_server }
+        Self {
+            profile: world.draw_choice(&PROFILES),
+            topology,
+            latency,
+            pace,
+            workload_deadline: (pace + latency * 2) * 16,
+            expendable_server,
+        }
     }
 }

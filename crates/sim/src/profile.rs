@@ -28,10 +28,35 @@ impl std::fmt::Debug for Profile {
 
 const MIXED: Profile = Profile {
     name: "mixed",
-    operations: &[Append, Overwrite, Delete, WriteUnderLease, SaveFileSet, MoveFile, ChangeTree, Read, List, ReadHistory, Watch],
+    operations: &[
+        Append,
+        Overwrite,
+        Delete,
+        WriteUnderLease,
+        SaveFileSet,
+        MoveFile,
+        ChangeTree,
+        Read,
+        List,
+        ReadHistory,
+        Watch,
+    ],
     changes: &[ReplaceAcceptors, RemovePeer, RemoveMember, DemoteMember, DrainServer, Join],
     change_counts: &[0, 1, 2, 4],
-    timed_faults: &[Crash, PowerLossEverywhere, OldDisk, EmptyDisk, Pause, Suspend, Isolation, Partition, OneWayPartition, ClockSkew, FullDisk, SlowDisk],
+    timed_faults: &[
+        Crash,
+        PowerLossEverywhere,
+        OldDisk,
+        EmptyDisk,
+        Pause,
+        Suspend,
+        Isolation,
+        Partition,
+        OneWayPartition,
+        ClockSkew,
+        FullDisk,
+        SlowDisk,
+    ],
     triggered_faults: &[Crash, OldDisk, EmptyDisk, Pause, Isolation],
     trigger_probabilities: &[0.0, 0.0, 0.03, 0.15],
     announcement_loss_probability: 0.3,
@@ -91,4 +116,5 @@ const CONTENTION: Profile = Profile {
     ..MIXED
 };
 
-pub const PROFILES: [&Profile; 8] = [&MIXED, &MIXED, &DISK_LOSS, &DISK_LOSS, &REPLACEMENT, &ROTATION, &GATE, &CONTENTION];
+pub const PROFILES: [&Profile; 8] =
+    [&MIXED, &MIXED, &DISK_LOSS, &DISK_LOSS, &REPLACEMENT, &ROTATION, &GATE, &CONTENTION];

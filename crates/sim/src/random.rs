@@ -19,7 +19,7 @@ pub trait Distributions {
     /// dense enough to coincide, which a uniform mix rarely does.
     fn draw_mix<T: Clone>(&self, choices: &[T]) -> Vec<T> {
         let mix = choices.iter().flat_map(|choice| vec![choice.clone(); self.draw_choice(&[0, 0, 0, 1, 2, 8])]);
-mix.chain([self.draw_choice(choices)]).collect()
+        mix.chain([self.draw_choice(choices)]).collect()
     }
 }
 

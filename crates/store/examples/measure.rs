@@ -18,7 +18,11 @@ const CACHE_BYTES: usize = 16 << 20;
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(3);
 
 /// Repeats `operation` in `client_count` closed loops, and prints its rate and latency.
-fn measure_operation(name: &str, client_count: usize, operation: impl AsyncFn() -> Result<(), StorageError>) -> Result<(), StorageError> {
+fn measure_operation(
+    name: &str,
+    client_count: usize,
+    operation: impl AsyncFn() -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
     let start_time = Instant::now();
     let run_client = async |_| {
         let mut latencies = Vec::new();
@@ -44,12 +48,14 @@ async fn put_object(store: &ChunkStore, length: usize) -> Result<ObjectId, Stora
 }
 
 fn measure_chunks(store: &ChunkStore) -> Result<(), StorageError> {
-    let save_object = async |length| store.retain(Retention::Replica, &[put_object(store, length).await?]).await.map(drop);
+    let save_object =
+        async |length| store.retain(Retention::Replica, &[put_object(store, length).await?]).await.map(drop);
     measure_operation("put and retain 4 KiB", 1, async || save_object(4 << 10).await)?;
     measure_operation("put and retain 4 KiB", 256, async || save_object(4 << 10).await)?;
     measure_operation("put and retain 1 MiB", 1, async || save_object(1 << 20).await)?;
     std::thread::scope(|scope| {
-        let bulk = scope.spawn(|| measure_operation("put 1 MiB", 2, async || put_object(store, 1 << 20).await.map(drop)));
+        let bulk =
+            scope.spawn(|| measure_operation("put 1 MiB", 2, async || put_object(store, 1 << 20).await.map(drop)));
         measure_operation("put and retain 4 KiB beside it", 1, async || save_object(4 << 10).await)?;
         bulk.join().expect("the measurement does not panic")
     })

@@ -74,7 +74,7 @@ impl DiskLosses {
             }
             if services.environment.database.sync().await.is_ok() {
                 losses.unrecovered_peers.lock().remove(&peer);
-losses.cluster.world.release_held_messages();
+                losses.cluster.world.release_held_messages();
             }
         });
     }

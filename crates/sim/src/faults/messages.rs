@@ -66,7 +66,9 @@ impl FlowFaults {
         Self {
             plan,
             are_announcements_lost: world.draw_bool(plan.profile.announcement_loss_probability),
-            last_roster_version: world.draw_bool(plan.profile.roster_outage_probability).then(|| world.draw_choice(&[2, 2, 4])),
+            last_roster_version: world
+                .draw_bool(plan.profile.roster_outage_probability)
+                .then(|| world.draw_choice(&[2, 2, 4])),
             intensity: world.draw_choice(&[0.0, 0.5, 1.0, 1.0, 1.0]),
             fault_probabilities: BTreeMap::new(),
             flows: BTreeMap::new(),
@@ -91,7 +93,8 @@ impl FlowFaults {
                 ACCEPT | PREPARE => &[0.0, 0.0, 0.15, 0.3],
                 _ => &[0.0, 0.0, 0.0, 0.0, 0.1, 0.3],
             };
-            let scope = world.draw_choice(&[FlowScope::Link, FlowScope::Link, FlowScope::Source, FlowScope::Destination]);
+            let scope =
+                world.draw_choice(&[FlowScope::Link, FlowScope::Link, FlowScope::Source, FlowScope::Destination]);
             (world.draw_choice(choices) * self.intensity, scope)
         });
         let flow = match scope {
@@ -103,7 +106,8 @@ impl FlowFaults {
         let now = world.get_time();
         let (state, end_time) = self.flows.entry(flow).or_insert((FlowState::Open, now));
         if now >= *end_time {
-            let fault = world.draw_choice(&[FlowState::Dropping, FlowState::Stalled, FlowState::Stalled, FlowState::Held]);
+            let fault =
+                world.draw_choice(&[FlowState::Dropping, FlowState::Stalled, FlowState::Stalled, FlowState::Held]);
             *state = if world.draw_bool(probability) { fault } else { FlowState::Open };
             *end_time = now + self.plan.pace.mul_f64(world.draw_choice(&[0.25, 0.5, 1.0, 2.0, 6.0]));
         }

@@ -44,7 +44,6 @@ pub enum Fault {
     SlowDisk,
 }
 
-
 pub struct FaultInjector {
     cluster: Arc<Cluster>,
     disk_losses: Arc<DiskLosses>,
@@ -69,7 +68,8 @@ impl FaultInjector {
             disk_losses: DiskLosses::new(cluster),
             flow_faults: Mutex::new(Some(FlowFaults::draw(world, *plan))),
             start_time: if world.draw_bool(0.1) { Duration::ZERO } else { plan.workload_deadline / 6 },
-            trigger_probabilities: TRIGGER_METHODS.map(|method| (method, world.draw_choice(plan.profile.trigger_probabilities))),
+            trigger_probabilities: TRIGGER_METHODS
+                .map(|method| (method, world.draw_choice(plan.profile.trigger_probabilities))),
             triggered_faults: world.draw_mix(plan.profile.triggered_faults),
             remaining_trigger_count: AtomicI64::new(world.draw_choice(&[3, 10, 40])),
             fault_duration: world.draw_choice(&[0.01, 0.1, 1.0, 4.0]),
@@ -111,9 +111,9 @@ impl FaultInjector {
         let (faults, peers) = (world.draw_mix(plan.profile.timed_faults), plan.topology.list_peers());
         let interval = world.draw_choice(&[0.5, 1.0, 2.0, 4.0]);
         world.sleep(self.start_time).await;
-        while self.cluster.is_workload_running()  {
+        while self.cluster.is_workload_running() {
             let peer = world.draw_choice(world.draw_choice(&[&peers, &self.cluster.client_peers]));
-self.disk_losses.create_backup(peer);
+            self.disk_losses.create_backup(peer);
             self.cluster.sleep_paces(interval).await;
             self.inject_fault(world.draw_choice(&faults), peer);
         }
@@ -200,9 +200,9 @@ self.disk_losses.create_backup(peer);
         if !self.cluster.world.is_running(peer) {
             self.cluster.start_peer(peer);
             self.disk_losses.watch_recovery(peer);
-// A read is most likely to go backward just after a start.
-let client = Client { cluster: self.cluster.clone(), peer, timeout: self.cluster.plan.pace * 4 };
-self.cluster.world.spawn(client.read_all_files());
+            // A read is most likely to go backward just after a start.
+            let client = Client { cluster: self.cluster.clone(), peer, timeout: self.cluster.plan.pace * 4 };
+            self.cluster.world.spawn(client.read_all_files());
         }
     }
 
@@ -210,10 +210,11 @@ self.cluster.world.spawn(client.read_all_files());
     pub fn stop_faults(&self) {
         tracing::info!("all faults end");
         self.flow_faults.lock().take();
-self.cluster.world.release_held_messages();
+        self.cluster.world.release_held_messages();
         self.cluster.world.set_network_faults(NetworkFaults::default());
         let Plan { profile, topology, .. } = self.cluster.plan;
-for peer in topology.list_peers() { profile.timed_faults.iter().chain(profile.triggered_faults).for_each(|&fault| self.end_fault(fault, peer));
+        for peer in topology.list_peers() {
+            profile.timed_faults.iter().chain(profile.triggered_faults).for_each(|&fault| self.end_fault(fault, peer));
         }
     }
 }

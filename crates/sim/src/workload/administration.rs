@@ -35,7 +35,6 @@ pub enum Change {
     Join,
 }
 
-
 pub struct Administrator {
     cluster: Arc<Cluster>,
     /// The servers that are or may be drained, removed or destroyed.
@@ -54,7 +53,7 @@ impl Administrator {
             joining_kind: Mutex::new(Some(world.draw_choice(&[PeerKind::Server, PeerKind::Laptop]))),
         });
         let mix = world.draw_mix(cluster.plan.profile.changes);
-let changes = (0..world.draw_choice(cluster.plan.profile.change_counts)).map(|_| world.draw_choice(&mix));
+        let changes = (0..world.draw_choice(cluster.plan.profile.change_counts)).map(|_| world.draw_choice(&mix));
         let begin_task = |change: Option<Change>| -> RemoteHandle<()> {
             let administrator = administrator.clone();
             let (task, handle) = async move {
@@ -107,7 +106,7 @@ let changes = (0..world.draw_choice(cluster.plan.profile.change_counts)).map(|_|
             }
         }
         tracing::info!(?change, %peer, "change returns");
-world.release_held_messages();
+        world.release_held_messages();
     }
 
     /// Returns whether enough servers stay if `peers` leave too, and if so counts them as leaving.

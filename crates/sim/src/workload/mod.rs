@@ -38,7 +38,6 @@ pub enum Operation {
     Watch,
 }
 
-
 /// Calls one peer, and gives each result to the checker.
 #[derive(Clone)]
 pub struct Client {
@@ -52,7 +51,7 @@ pub struct Client {
 pub async fn run_clients(cluster: &Arc<Cluster>) -> impl Future<Output = Vec<()>> + use<> {
     let Cluster { world, plan, .. } = &**cluster;
     let mix = [world.draw_mix(plan.profile.operations), vec![Operation::Append, Operation::Read]].concat();
-    
+
     let paths = &FILE_PATHS[..world.draw_range(1..=FILE_PATHS.len())];
     let interval = world.draw_choice(&[0.3, 0.5, 1.0]);
     let mut operations: Vec<RemoteHandle<()>> = Vec::new();

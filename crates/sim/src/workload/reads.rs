@@ -63,12 +63,13 @@ impl Client {
     }
 
     /// Reads every file with `local` consistency.
-pub async fn read_all_files(self) {
-let (file_keys, policy) = (self.cluster.checker.lock_model().list_file_keys(), ReadPolicy::new(Consistency::Local, self.timeout));
-join_all(file_keys.into_iter().map(|file_key| self.read_version(file_key, policy))).await;
-}
+    pub async fn read_all_files(self) {
+        let (file_keys, policy) =
+            (self.cluster.checker.lock_model().list_file_keys(), ReadPolicy::new(Consistency::Local, self.timeout));
+        join_all(file_keys.into_iter().map(|file_key| self.read_version(file_key, policy))).await;
+    }
 
-pub(super) async fn read_repeatedly(&self) {
+    pub(super) async fn read_repeatedly(&self) {
         for _ in (0..READ_COUNT).take_while(|_| self.cluster.is_workload_running()) {
             let exposure = if self.cluster.world.draw_bool(0.2) { Exposure::Shown } else { Exposure::Newest };
             let policy = ReadPolicy { exposure, ..ReadPolicy::new(self.draw_consistency(), self.timeout) };
