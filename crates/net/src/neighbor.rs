@@ -24,7 +24,7 @@ const DIAL_BACKOFF_RESET_TIME: Duration = Duration::from_secs(10);
 const REMOVED_DIAL_BACKOFF: Duration = Duration::from_secs(60);
 /// After every relay has failed to reach a peer, none is asked for this long, so a dead peer causes little traffic.
 const RELAY_BACKOFF: Duration = Duration::from_millis(500);
-const NOTIFICATION_BUDGET_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+pub(crate) const NOTIFICATION_BUDGET_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
 pub(crate) struct Neighbor {
     /// Oldest first.

@@ -18,7 +18,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use prometheus_client::registry::Registry;
 use quinn::Side;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -27,7 +27,7 @@ use crate::endpoint::Endpoint;
 use crate::guest::{GuestHandler, MAX_GUEST_CONNECTION_COUNT, MAX_GUEST_REQUEST_COUNT};
 use crate::link::ROUTE_TIMEOUT;
 use crate::metrics::Metrics;
-use crate::neighbor::Neighbor;
+use crate::neighbor::{NOTIFICATION_BUDGET_BYTES, Neighbor};
 use crate::outbound::{Message, Reply};
 use crate::payload::{Payload, PayloadIo};
 use crate::topology::{MAX_RELAY_COUNT, Topology};
@@ -37,6 +37,8 @@ use crate::wire::{Envelope, Failure, MAX_MESSAGE_BYTES, ReplyHeader, check_lengt
 const MIN_NOTIFICATION_COST: usize = 4 << 10;
 /// A notification is dropped after this time. The largest message takes 45 s on a geostationary uplink.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bulk notifications are speculative. Behind a longer queue to a slow site they would arrive too late to be of use.
+const MAX_BULK_NOTIFICATION_BACKLOG: Duration = Duration::from_millis(250);
 /// Bounds the round trip that a relay reports, because callers compute timeouts from it.
 const MAX_REPORTED_ROUND_TRIP: Duration = Duration::from_secs(10);
 
@@ -216,6 +218,19 @@ impl Network {
         handler(origin, payload).await.map_err(Failure::from_refusal)
     }
 
+    /// Reserves space for a notification in the queue to `peer`, unless the queue is full.
+    fn admit_notification(&self, peer: PeerId, priority: Priority, length: usize) -> Option<OwnedSemaphorePermit> {
+        let topology = self.get_topology();
+        let budget = self.lock_neighbor(topology.roster.get_peer(peer)?.id).notification_budget.clone();
+        let (path, queued_bytes) =
+            (topology.get_path_profile(peer), NOTIFICATION_BUDGET_BYTES - budget.available_permits());
+        let backlog = Duration::from_secs_f64(queued_bytes as f64 / path.nominal_bytes_per_second as f64);
+        if priority == Priority::Bulk && path.has_slow_return_path && backlog > MAX_BULK_NOTIFICATION_BACKLOG {
+            return None;
+        }
+        budget.try_acquire_many_owned(length.max(MIN_NOTIFICATION_COST).try_into().ok()?).ok()
+    }
+
     fn clone_arc(&self) -> Arc<Self> {
         self.weak_self.upgrade().expect("a network exists only inside the Arc that `bind` returns")
     }
@@ -281,10 +296,7 @@ impl Transport for Network {
     }
 
     fn notify(&self, peer: PeerId, method: Method, priority: Priority, payload: Bytes) {
-        let cost = u32::try_from(payload.len().max(MIN_NOTIFICATION_COST)).unwrap_or(u32::MAX);
-        let budget =
-            self.get_topology().roster.get_peer(peer).map(|_| self.lock_neighbor(peer).notification_budget.clone());
-        let Some(reservation) = budget.and_then(|budget| budget.try_acquire_many_owned(cost).ok()) else {
+        let Some(reservation) = self.admit_notification(peer, priority, payload.len()) else {
             self.metrics.dropped_notifications.inc();
             return;
         };
