@@ -100,7 +100,9 @@ impl Catalog {
         self.read_entry(file_key, Read::begin(&self.context.environment, policy)).await
     }
 
-    async fn read_entry(&self, file_key: FileKey, read: Read) -> EntryResult {
+    async fn read_entry(&self, file_key: FileKey, mut read: Read) -> EntryResult {
+        // An acknowledged transaction raises the floors of parts whose heads may not have arrived.
+        read.policy.min_version = read.policy.min_version.max(self.gate.get_floor_version(file_key));
         let environment = &self.context.environment;
         loop {
             let change = self.signals.get_signal(file_key).listen();
@@ -195,7 +197,7 @@ impl Catalog {
 
     /// Records an acknowledged write: `local` reads of `file_key` never show less than `version`.
     pub fn raise_floor(&self, file_key: FileKey, version: Version) {
-        self.gate.record_saved(file_key, version);
+        self.gate.record_acknowledged(file_key, version);
     }
 
     /// Makes `entry`, which a read with [`Exposure::Peek`] returned, the version that reads fall back to.

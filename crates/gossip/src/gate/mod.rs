@@ -109,7 +109,8 @@ impl Gate {
         for ((entry, candidate), result) in choices.into_iter().zip(results) {
             let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
             if result.is_ok() && read.policy.exposure != Exposure::Peek {
-                self.raise_floors(candidate.file_key, &entry, &candidate.floor, is_newest && candidate.is_proven);
+                self.raise_floors(candidate.file_key, &entry, is_newest && candidate.is_proven);
+                self.transactions.record_shown(&entry);
             }
             if result.is_ok() || is_newest {
                 candidate.result = result.map(|()| entry);
@@ -166,12 +167,9 @@ impl Gate {
 
     /// Checks whether each of `versions`, which have all taken effect, passes now.
     pub async fn check_versions(&self, versions: &[(FileKey, &Entry)], read: Read) -> Vec<Result<(), Blocker>> {
-        // The floors of a transaction's parts rise together, so a part at or below its floor needs no other part.
-        let get_unshown_transaction = |&(file_key, entry): &(FileKey, &Entry)| {
-            let transaction = entry.transaction.as_ref()?;
-            (self.floors.get_floor(file_key).version < entry.version).then_some(transaction.id)
-        };
-        let transaction_ids: Vec<Option<TransactionId>> = versions.iter().map(get_unshown_transaction).collect();
+        // The floors of a transaction's parts rise together, so the parts are checked together only once.
+        let transaction_ids: Vec<Option<TransactionId>> =
+            versions.iter().map(|(_, entry)| self.transactions.find_unshown_transaction(entry)).collect();
         let transactions: BTreeMap<_, _> =
             transaction_ids.iter().zip(versions).filter_map(|(id, version)| Some(((*id)?, *version))).collect();
         let check_transaction =
@@ -229,18 +227,15 @@ impl Gate {
         versions.iter().map(check_entry).collect()
     }
 
-    /// Raises the floor of `file_key` from `floor` to `entry`, and the floors of the other parts with it.
-    fn raise_floors(&self, file_key: FileKey, entry: &Entry, floor: &Floor, is_proven: bool) {
+    /// Raises the floor of `file_key` to `entry`, and the floors of the other parts with it.
+    fn raise_floors(&self, file_key: FileKey, entry: &Entry, is_proven: bool) {
         let proven_in = is_proven.then_some(self.context.environment.boot_id);
-        let mut floors = Vec::new();
-        if entry.version != floor.version {
+        let mut floors = vec![(file_key, Floor { version: entry.version, entry: Some(entry.clone()), proven_in })];
+        if self.transactions.find_unshown_transaction(entry).is_some() {
             floors.extend(
                 iterate_other_parts(entry).map(|(part_key, version)| (part_key, self.build_floor(part_key, version))),
             );
-        } else if floor.entry.is_some() && (!is_proven || floor.proven_in == proven_in) {
-            return;
         }
-        floors.push((file_key, Floor { version: entry.version, entry: Some(entry.clone()), proven_in }));
         self.floors.raise_floors(floors);
     }
 
@@ -249,25 +244,36 @@ impl Gate {
         Floor { version, entry, proven_in: None }
     }
 
-    /// Raises the floor of `file_key` to `version`, which this peer has just acknowledged. That does not prove the
-    /// floor: the retry of an old write succeeds without learning the newest version.
-    pub fn record_saved(&self, file_key: FileKey, version: Version) {
+    /// Returns whether `version` is provably at least everything that this peer showed before its start.
+    fn is_version_proven(&self, file_key: FileKey, version: Version) -> bool {
+        self.transactions.source.get_coverage(file_key) == Coverage::Current
+            && self
+                .context
+                .heads
+                .get_head(LogId::File(file_key))
+                .is_some_and(|head| get_highest_version(&head) == version)
+    }
+
+    pub fn get_floor_version(&self, file_key: FileKey) -> Version {
+        self.floors.get_floor(file_key).version
+    }
+
+    /// Raises the floor of `file_key` to `version`, which a reply to a client has named without passing the gate.
+    ///
+    /// Little follows from that: the retry of an old write, or a lease, may name a version whose successors or other
+    /// parts are unknown here.
+    pub fn record_acknowledged(&self, file_key: FileKey, version: Version) {
         let floor = self.build_floor(file_key, version);
         match &floor.entry {
-            Some(entry) => self.record_shown(file_key, entry),
+            Some(entry) => self.raise_floors(file_key, entry, self.is_version_proven(file_key, version)),
             None => self.floors.raise_floors(vec![(file_key, floor)]),
         }
     }
 
     /// Raises the floor of `file_key` to `entry`, which has passed the gate.
     pub fn record_shown(&self, file_key: FileKey, entry: &Entry) {
-        let is_proven = self.transactions.source.get_coverage(file_key) == Coverage::Current
-            && self
-                .context
-                .heads
-                .get_head(LogId::File(file_key))
-                .is_some_and(|head| get_highest_version(&head) == entry.version);
-        self.raise_floors(file_key, entry, &self.floors.get_floor(file_key), is_proven);
+        self.raise_floors(file_key, entry, self.is_version_proven(file_key, entry.version));
+        self.transactions.record_shown(entry);
     }
 
     /// Keeps what `head` proves about its transaction, and returns the newest version of `previous_head`.

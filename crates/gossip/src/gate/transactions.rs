@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Table;
-use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::ids::{FileKey, TransactionId, Version};
 use meshdrive_core::record::{Intent, LogId, Record};
 
 use crate::context::Context;
@@ -14,6 +14,8 @@ use crate::source::{Coverage, HeadSource};
 
 /// Maps a transaction ID to whether it committed. A head proves that only until the next record replaces it.
 const OUTCOMES: Table = Table(44);
+/// Has a row for each transaction that has passed the gate and raised the floors of all its parts.
+const SHOWN_TRANSACTIONS: Table = Table(47);
 /// Most quorum reads in flight for one read's missing parts.
 const MAX_CONCURRENT_FETCHES: usize = 64;
 
@@ -51,6 +53,18 @@ impl Transactions {
     pub fn record_outcome(&self, entry: &Entry, is_committed: bool) {
         if let Some(transaction) = entry.transaction.as_ref().filter(|_| self.read_outcome(entry).is_none()) {
             self.context.environment.database.put_value(OUTCOMES, transaction.id.0, &is_committed);
+        }
+    }
+
+    /// Returns the ID of the transaction of `entry`, unless it has none or this peer has shown it.
+    pub fn find_unshown_transaction(&self, entry: &Entry) -> Option<TransactionId> {
+        let id = entry.transaction.as_ref()?.id;
+        self.context.environment.database.get(SHOWN_TRANSACTIONS, &id.0).is_none().then_some(id)
+    }
+
+    pub fn record_shown(&self, entry: &Entry) {
+        if let Some(id) = self.find_unshown_transaction(entry) {
+            self.context.environment.database.put_value(SHOWN_TRANSACTIONS, id.0, &true);
         }
     }
 

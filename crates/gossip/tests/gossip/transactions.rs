@@ -26,6 +26,17 @@ fn assert_versions(cluster: &Cluster, reader: PeerId, pair: &FilePair, expected:
     assert_eq!(file_keys.map(|file_key| cluster.read_version(reader, file_key, LOCAL).unwrap()), expected);
 }
 
+/// Lets only the primary record reach the slow site, and then cuts that site off.
+fn commit_pair_with_lost_intent(cluster: &Cluster, pair: &FilePair) {
+    cluster.drop_gossip();
+    cluster.commit_intent(pair);
+    cluster.run_for(VISIBILITY_LIMIT);
+    cluster.drop_messages(|message| message.method == COMPARE_SHARDS);
+    cluster.commit_primary(pair);
+    cluster.run_for(SECOND);
+    cluster.isolate_site(SLOW_SITE);
+}
+
 #[test]
 fn intent_takes_effect_with_its_primary_record() {
     for reader in list_readers() {
@@ -58,13 +69,7 @@ fn outcome_is_found_after_the_primary_log_has_moved_on() {
 fn part_that_gossip_lost_is_fetched_or_blocks_the_other() {
     for reader in list_readers() {
         let (cluster, pair) = prepare_pair(reader);
-        cluster.drop_gossip();
-        cluster.commit_intent(&pair);
-        cluster.run_for(VISIBILITY_LIMIT);
-        cluster.drop_messages(|message| message.method == COMPARE_SHARDS);
-        cluster.commit_primary(&pair);
-        cluster.run_for(SECOND);
-        cluster.isolate_site(SLOW_SITE);
+        commit_pair_with_lost_intent(&cluster, &pair);
         assert_versions(&cluster, reader, &pair, [1, 1]);
         cluster.heal_network();
         assert_versions(&cluster, reader, &pair, [2, 2]);
@@ -124,5 +129,21 @@ fn part_waits_for_the_directories_of_the_other() {
         cluster.clear_message_filter();
         cluster.wait_for_version(reader, pair.primary.0, 2);
         assert_eq!(cluster.read_version(reader, top_key, LOCAL), Ok(if is_recreated { 3 } else { 1 }));
+    }
+}
+
+#[test]
+fn part_that_a_reply_named_still_needs_the_other() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        let pair = FilePair { secondary: (create_root_key("new.dbf"), 1), ..pair };
+        commit_pair_with_lost_intent(&cluster, &pair);
+        cluster.read_version(reader, pair.primary.0, LOCAL).unwrap();
+        cluster.get_peer(reader).catalog.raise_floor(pair.primary.0, 2);
+        for file_key in [pair.primary.0, pair.secondary.0] {
+            assert!(matches!(cluster.read_version(reader, file_key, LOCAL), Err(ReadError::Unavailable(_))));
+        }
+        cluster.heal_network();
+        assert_versions(&cluster, reader, &pair, [2, 1]);
     }
 }
