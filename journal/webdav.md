@@ -1,0 +1,41 @@
+# WebDAV
+
+## A library or our own handlers
+
+The plan was dav-server. Reading the source of version 0.11 showed these conflicts with the guarantees. None was run.
+
+| dav-server | Consequence |
+| --- | --- |
+| `MOVE` and `COPY` delete an existing destination first. | A save by rename is not atomic. A rename that changes only letter case deletes the file. |
+| `PUT` flushes before it compares the length. | A short upload is saved. |
+| `PROPFIND` skips listing errors. | An unreachable directory looks empty, and a sync tool deletes its copy. |
+| `GET` sends its status before it reads. | A 200 can be cut short. |
+| The lock trait has no error besides a conflict, and the built-in table never expires a lock. | An unavailable drive looks locked. |
+| File system errors cannot express 412, 423 or 503. | Refusals lose their cause. |
+
+Nearly every method would have needed a wrapper. The handlers are written on axum and roxmltree instead, and share the
+HTTP API's upload, range and error code. litmus passed 103 of 104 tests at the first run: roxmltree accepts a prefix
+bound to an empty namespace, which is now checked. One warning remains, because the HTTP library drops a URL's fragment
+before a handler can refuse it.
+
+## The base of a save
+
+Most clients send no etag, and WebDAV has neither process IDs nor a close event.
+
+| Rule | Fault |
+| --- | --- |
+| The version at `LOCK` | A program that locks only while saving overwrites a colleague. |
+| The client's last read | Behind a file system client, an indexer's read hides the conflict. |
+| The client's oldest read since its last save | Reopening a changed file never helps. |
+
+An indexer's read and a user's reopening are the same request, so no rule is right in both cases. Single programs get
+the second rule. File system clients get the third, because a false refusal loses nothing. A long-held lock or a repeated
+save overrides it. The 10 s and 5 s in that rule are estimates: no macOS or Windows client was available.
+
+Bases are in the peer's database, since a restart would otherwise turn each open file's next save into a blind
+overwrite. That costs a disk sync at a client's first read of a version: 2.6 ms instead of 0.3 on a loaded machine.
+
+## Lease lifetime
+
+A lease as long as the lock needs no renewal task, but a laptop that sleeps would block the file for 10 minutes. So the
+lease lasts 10 s, and the peer renews it or acquires it again.
