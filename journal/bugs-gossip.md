@@ -7,3 +7,4 @@
 | Simulator, 1 schedule in 20,000 | A connected laptop's stream skipped a version. | The gap before a change was measured from what the pushing server had known, and that server was ahead of the one that had fed the stream. | The gap starts at the last version that a running stream received. | `server_that_is_ahead_of_the_stream_causes_no_gap` |
 | Simulator | A laptop never caught up although it could reach synced servers. | Its only server was cut off or removed, and reported all others as dead. | After 10 s without a synced server, the laptop ignores that view and tries others. | `laptop_looks_beyond_a_server_that_cannot_sync` |
 | Simulator | A peer showed one part of a file set, and then no version of another. | The gate skipped the other parts for any version at or below the floor. But a lease's reply raises the floor without the gate, and an event may show a version below it. | The gate records which transactions have passed. A read waits for a head that reaches the floor. | `part_that_a_reply_named_still_needs_the_other` |
+| Simulator | A moved file stayed unavailable for ever. | The first fix above waited for the source's directory, which no log has once it is removed and another directory takes its name. | A directory that a quorum sync does not find has no path on any peer, and blocks nothing. | `part_in_a_directory_that_no_log_has_blocks_nothing` |

@@ -79,7 +79,12 @@ pub(crate) struct Gate {
 impl Gate {
     pub fn new(context: Arc<Context>, source: Arc<dyn HeadSource>, availability: Arc<dyn Availability>) -> Self {
         let floors = Floors::new(context.environment.clone());
-        Self { transactions: Transactions { context: context.clone(), source }, context, availability, floors }
+        Self {
+            transactions: Transactions { context: context.clone(), source, sync_lock: Default::default() },
+            context,
+            availability,
+            floors,
+        }
     }
 
     /// Decides what `read` shows for each of `heads`, which were read after `coverage` was obtained.

@@ -42,6 +42,8 @@ enum LocalOutcome {
 pub(super) struct Transactions {
     pub context: Arc<Context>,
     pub source: Arc<dyn HeadSource>,
+    /// Held during a quorum sync that looks for a directory.
+    pub sync_lock: tokio::sync::Mutex<()>,
 }
 
 impl Transactions {

@@ -147,3 +147,14 @@ fn part_that_a_reply_named_still_needs_the_other() {
         assert_versions(&cluster, reader, &pair, [2, 1]);
     }
 }
+
+#[test]
+fn part_in_a_directory_that_no_log_has_blocks_nothing() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        let pair = FilePair { secondary: (create_key(DirectoryId([7; 16]), "orphan"), 1), ..pair };
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.wait_for_version(reader, pair.primary.0, 2);
+    }
+}
