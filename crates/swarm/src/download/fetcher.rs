@@ -4,8 +4,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Either, select, try_join_all};
+use futures::future::{BoxFuture, Either, ready, select, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use meshdrive_content::ContentError;
 use meshdrive_core::content::StripeSet;
 use meshdrive_core::environment::{MonotonicTime, Priority, StorageError};
@@ -25,6 +26,8 @@ use crate::service::Swarm;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The longest such pause.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Progress shows only when a whole chunk has arrived, which on a shared slow link can take this many timeouts.
+const SLOW_LINK_TIMEOUT_FACTOR: u32 = 3;
 
 /// An object and its approximate length, which decides how many share a request.
 #[derive(Clone, Copy)]
@@ -95,7 +98,7 @@ impl Fetcher {
                 delay = (delay * 2).min(MAX_RETRY_DELAY);
             }
         };
-        match select(pin!(attempts), pin!(self.wait_until_stalled(self.timeout, self.timeout))).await {
+        match select(pin!(attempts), pin!(self.wait_for_timeout())).await {
             Either::Left((result, _)) => result,
             Either::Right(_) => {
                 Err(ContentError::Unavailable(format!("no holder has delivered any content for {:?}", self.timeout)))
@@ -133,6 +136,28 @@ impl Fetcher {
             self.swarm.environment.sleep(remaining).await;
             remaining = self.swarm.environment.get_remaining_time(*self.last_progress_at.lock() + period);
         }
+    }
+
+    /// Completes when the fetch has timed out. At a slow site that takes longer while a holder confirms the content.
+    async fn wait_for_timeout(&self) {
+        let half = self.timeout / 2;
+        self.wait_until_stalled(half, half).await;
+        let mut timeout = pin!(self.wait_until_stalled(self.timeout, half));
+        if let (true, Some(root)) = (self.is_at_slow_site(), self.origin.root) {
+            let tree = [(self.origin.file_key, root)];
+            let topology = self.swarm.get_topology();
+            let holders = self.origin.placement.iterate_peers().filter(|&holder| !topology.is_local(holder));
+            let replies: FuturesUnordered<_> = holders.map(|holder| self.swarm.confirm_holds(holder, &tree)).collect();
+            let is_confirmed = replies.any(|reply| ready(reply.is_some_and(|holders| holders[0].stripes.0 != 0)));
+            match select(is_confirmed, &mut timeout).await {
+                Either::Left((true, _)) => {
+                    return self.wait_until_stalled(self.timeout * SLOW_LINK_TIMEOUT_FACTOR, half).await;
+                }
+                Either::Left((false, _)) => {}
+                Either::Right(_) => return,
+            }
+        }
+        timeout.await;
     }
 
     async fn fetch_claimed(&self, claim: &Claim<'_>, mut objects: Vec<SizedObject>) -> Result<(), StorageError> {

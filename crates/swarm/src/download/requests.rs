@@ -84,7 +84,7 @@ impl Fetcher {
         let Some(peer) = source.and_then(Source::get_peer) else { return pending().await };
         // A source that answers pings can still be stuck. At a slow site, the likelier cause is the site's own link.
         let stall_period = match source {
-            Some(Source::Gateway(_)) if self.is_at_slow_site() => self.timeout,
+            Some(Source::Gateway(_)) if self.is_at_slow_site() => self.timeout * 2,
             Some(Source::Supplier(_) | Source::Holder(_)) if self.is_at_slow_site() => self.timeout * 3 / 5,
             _ => self.timeout / 2,
         };
@@ -97,7 +97,7 @@ impl Fetcher {
         }
     }
 
-    fn is_at_slow_site(&self) -> bool {
+    pub(super) fn is_at_slow_site(&self) -> bool {
         let topology = self.swarm.get_topology();
         !topology.is_well_connected(topology.local_peer)
     }

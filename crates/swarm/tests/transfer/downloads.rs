@@ -5,6 +5,7 @@ use std::time::Duration;
 use meshdrive_content::ContentError;
 use meshdrive_core::content::StripeSet;
 use meshdrive_core::ids::PeerId;
+use meshdrive_simenv::Verdict;
 use meshdrive_swarm::Placement;
 
 use crate::cluster::{Cluster, TestPeer};
@@ -65,6 +66,22 @@ fn read_succeeds_without_gateways_and_with_two_holders_paused() {
         [PeerId(0), PeerId(1), WRITER].into_iter().for_each(|peer| cluster.remove_peer(peer));
         cluster.run(cluster.get_peer(READER).read_file(&file)).unwrap();
     }
+}
+
+#[test]
+fn read_at_a_slow_site_outlasts_a_slow_chunk_but_not_a_partition() {
+    let cluster = start_cluster();
+    let [first, second] = [(); 2].map(|()| cluster.save_file(WRITER, None, SMALL_LENGTH));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.simulation.set_message_filter(|message| {
+        let is_slow = message.source.0 >= 3 && message.payload.len() >= SMALL_LENGTH;
+        if is_slow { Verdict::Delay(TIMEOUT * 3 / 2) } else { Verdict::Deliver }
+    });
+    cluster.run(cluster.get_peer(READER).read_file(&first)).unwrap();
+    let peers: Vec<PeerId> = (0..12).map(PeerId).collect();
+    cluster.simulation.partition_network(&peers[..3], &peers[3..]);
+    let (result, elapsed) = cluster.measure(cluster.get_peer(READER).read_file(&second));
+    assert!(result.is_err() && elapsed <= TIMEOUT, "took {elapsed:?}");
 }
 
 #[test]
