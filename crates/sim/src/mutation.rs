@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
+use meshdrive_sim::run_schedule;
 use serde::Deserialize;
 
 use crate::campaign::FAILURE_PREFIX;
@@ -75,14 +76,22 @@ pub fn run_mutations(options: &MutationOptions) -> anyhow::Result<bool> {
         let output =
             run_mutant(&tree, &options.run_arguments).with_context(|| format!("mutation {}", mutation.name))?;
         fs::write(&path, original_source)?;
-        let failure = output.lines().find_map(|line| line.strip_prefix(FAILURE_PREFIX));
-        let seed_and_rule = failure.map(|failure| failure.split(':').take(2).collect::<String>());
-        let verdict = seed_and_rule.map_or("NOT DETECTED".to_owned(), |failure| format!("seed {failure}"));
+        let failure = parse_failure(&output);
+        if let Some((seed, _)) = failure {
+            ensure!(run_schedule(seed).violation.is_none(), "seed {seed} fails without any mutation: fix that first");
+        }
+        let verdict = failure.map_or("NOT DETECTED".to_owned(), |(seed, rule)| format!("seed {seed} {rule}"));
         println!("{:<36} {verdict:<40} {}", mutation.name, output.lines().last().unwrap_or_default());
         undetected_count += u32::from(failure.is_none());
     }
     println!("{} mutations, {undetected_count} not detected", mutations.len());
     Ok(undetected_count == 0)
+}
+
+/// Returns the seed and the rule of the first failure in the `output` of `run`.
+fn parse_failure(output: &str) -> Option<(u64, &str)> {
+    let mut fields = output.lines().find_map(|line| line.strip_prefix(FAILURE_PREFIX))?.split(": ");
+    Some((fields.next()?.parse().ok()?, fields.next()?))
 }
 
 /// Copies only the files that differ, so that Cargo reuses the previous build.

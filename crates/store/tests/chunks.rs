@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::executor::block_on;
 use meshdrive_core::ids::ObjectId;
 use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention, SqliteDatabase, Usage};
@@ -37,7 +38,7 @@ fn put_objects(store: &ChunkStore, numbers: Range<u64>, length: u64) -> Vec<Obje
 fn retain_new_objects(store: &ChunkStore, numbers: Range<u64>, length: u64) -> Vec<ObjectId> {
     let _protection = store.protect(list_ids(numbers.clone(), length));
     let ids = put_objects(store, numbers, length);
-    assert_eq!(block_on(futures::FutureExt::boxed(store.retain(Retention::Replica, &ids))), Ok(Vec::new()));
+    assert_eq!(block_on(store.retain(Retention::Replica, &ids)), Ok(Vec::new()));
     ids
 }
 
@@ -158,4 +159,18 @@ fn concurrent_retention_release_and_compaction_lose_nothing() {
     assert_eq!((store.get_usage().retained_bytes, store.get_corrupt_count()), (retained_bytes, 0));
     drop(store);
     assert!(are_readable(&open_store(directory.path(), 0), &kept_ids));
+}
+
+#[test]
+fn reads_that_are_no_longer_polled_block_no_other_call() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), u64::MAX);
+    let ids = retain_new_objects(&store, 0..1, MIB);
+    let mut stalled_reads: Vec<_> = (0..32).map(|_| store.get(ids[0]).boxed()).collect();
+    stalled_reads.retain_mut(|read| read.now_or_never().is_none());
+    let other_store = store.clone();
+    let other_client =
+        std::thread::spawn(move || are_readable(&other_store, &retain_new_objects(&other_store, 1..2, MIB)));
+    wait_until(|| other_client.is_finished());
+    assert!(other_client.join().unwrap());
 }

@@ -1,6 +1,7 @@
 //! Chunks and index pages in append-only pack files, indexed in the [`Database`].
 
 mod index;
+mod job_queue;
 mod pack_files;
 mod packs;
 mod protection;
@@ -16,10 +17,10 @@ use meshdrive_core::environment::{Database, StorageError};
 use meshdrive_core::ids::ObjectId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use self::index::{Index, LOCATIONS, Location, PINNED_LOCATIONS, WriteClass};
-use self::pack_files::{IoMode, PackFiles};
+use self::job_queue::{IoMode, JobQueue};
+use self::pack_files::PackFiles;
 use self::packs::Packs;
 pub use self::protection::Protection;
 use self::reclamation::Reclaimer;
@@ -105,7 +106,7 @@ impl ChunkStore {
             protection_counts: Arc::default(),
             memory_cache: Mutex::new(ByteCache::new(options.memory_cache_bytes)),
             reclaimer: Reclaimer::new(options.cache_quota),
-            io_permits: Semaphore::new(MAX_IO_THREADS),
+            io_queue: JobQueue::new(io_mode, MAX_IO_THREADS),
             corrupt_count: 0.into(),
             synced_change_count: 0.into(),
         });

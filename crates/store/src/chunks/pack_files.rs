@@ -12,6 +12,7 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::job_queue::{IoMode, JobQueue};
 use crate::directory::{create_durable_directory, sync_directory};
 
 /// Descriptors kept open between operations.
@@ -30,30 +31,14 @@ pub(super) struct Extent {
     pub length: u64,
 }
 
-/// Where disk operations run.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum IoMode {
-    ThreadPool,
-    CallingThread,
-}
-
-impl IoMode {
-    pub async fn run_operation<T: Send + 'static>(self, operation: impl FnOnce() -> T + Send + 'static) -> T {
-        match self {
-            Self::ThreadPool => blocking::unblock(operation).await,
-            Self::CallingThread => operation(),
-        }
-    }
-}
-
 pub(super) struct PackFile {
-    io_mode: IoMode,
+    sync_queue: JobQueue,
     file: File,
     directory: Arc<Path>,
     /// Calls of `sync` so far.
     request_count: AtomicU64,
     /// The calls that completed syncs cover. A failure is permanent: the kernel may have discarded the dirty pages.
-    synced_request_count: Arc<tokio::sync::Mutex<Result<u64, io::ErrorKind>>>,
+    synced_request_count: Mutex<Result<u64, io::ErrorKind>>,
 }
 
 impl PackFile {
@@ -64,25 +49,26 @@ impl PackFile {
     /// Makes the file's name and all completed writes durable. Concurrent calls share one disk sync.
     pub async fn sync(self: Arc<Self>) -> io::Result<()> {
         let earlier_request_count = self.request_count.fetch_add(1, Ordering::SeqCst);
-        let mut outcome = self.synced_request_count.clone().lock_owned().await;
+        let file = self.clone();
+        self.sync_queue.run_job(move || file.sync_after(earlier_request_count)).await
+    }
+
+    fn sync_after(&self, earlier_request_count: u64) -> io::Result<()> {
+        let mut outcome = self.synced_request_count.lock();
         let synced_request_count = (*outcome)?;
         if synced_request_count > earlier_request_count {
             return Ok(());
         }
-        self.io_mode
-            .run_operation(move || {
-                let request_count = self.request_count.load(Ordering::SeqCst);
-                let sync_name = |()| if synced_request_count == 0 { sync_directory(&self.directory) } else { Ok(()) };
-                let result = self.file.sync_data().and_then(sync_name);
-                *outcome = result.as_ref().map(|()| request_count).map_err(io::Error::kind);
-                result
-            })
-            .await
+        let request_count = self.request_count.load(Ordering::SeqCst);
+        let sync_name = |()| if synced_request_count == 0 { sync_directory(&self.directory) } else { Ok(()) };
+        let result = self.file.sync_data().and_then(sync_name);
+        *outcome = result.as_ref().map(|()| request_count).map_err(io::Error::kind);
+        result
     }
 }
 
 pub(super) struct PackFiles {
-    pub io_mode: IoMode,
+    io_mode: IoMode,
     directory: Arc<Path>,
     open_files: Mutex<LruCache<PackId, Arc<PackFile>>>,
 }
@@ -115,11 +101,11 @@ impl PackFiles {
             return Ok(file.clone());
         }
         let file = Arc::new(PackFile {
-            io_mode: self.io_mode,
+            sync_queue: JobQueue::new(self.io_mode, 1),
             file: File::options().read(true).write(true).create(may_create).open(self.get_path(pack))?,
             directory: self.directory.clone(),
             request_count: AtomicU64::new(0),
-            synced_request_count: Arc::new(Ok(0).into()),
+            synced_request_count: Mutex::new(Ok(0)),
         });
         open_files.insert(pack, file.clone());
         Ok(file)

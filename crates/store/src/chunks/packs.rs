@@ -9,9 +9,9 @@ use bytes::Bytes;
 use meshdrive_core::environment::{Database, StorageError};
 use meshdrive_core::ids::ObjectId;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::index::{Index, LOCATIONS, Location, WriteClass};
+use super::job_queue::JobQueue;
 use super::pack_files::{Extent, PackFile, PackFiles, PackId};
 use super::protection::ProtectionCounts;
 use super::reclamation::Reclaimer;
@@ -38,7 +38,7 @@ pub(super) struct Packs {
     pub memory_cache: Mutex<ByteCache<ObjectId, Bytes>>,
     pub reclaimer: Reclaimer,
     /// Bounds the threads that read and write objects.
-    pub io_permits: Semaphore,
+    pub io_queue: JobQueue,
     pub corrupt_count: AtomicU64,
     /// The value of [`Index::retention_change_count`] that is known to be durable.
     pub synced_change_count: AtomicU64,
@@ -50,8 +50,8 @@ impl Packs {
         self: &Arc<Self>,
         operation: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> T {
-        let (_permit, packs) = (self.io_permits.acquire().await, self.clone());
-        self.files.io_mode.run_operation(move || operation(&packs)).await
+        let packs = self.clone();
+        self.io_queue.run_job(move || operation(&packs)).await
     }
 
     /// Returns the location of `id` unless its bytes are known to be missing.
