@@ -20,6 +20,8 @@ use crate::saving::append_batcher::ForwardedAppend;
 const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
 /// Longer than a forwarded append normally takes on fibre.
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(600);
+/// A laptop that rarely saves has measured no round trip yet.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// On a LAN, processing outweighs the round trip.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// A file counts as hot for this long after a batch or a wait. Wall clocks affect only the route here, never the result.
@@ -166,7 +168,7 @@ impl FileSaver {
         let roster = self.roster.get_roster();
         let acceptors = list_acceptors(&roster, file_key).iter();
         acceptors
-            .filter_map(|&acceptor| self.environment.transport.get_round_trip_time(acceptor))
+            .map(|&acceptor| self.environment.transport.get_round_trip_time(acceptor).unwrap_or(DEFAULT_ROUND_TRIP))
             .fold(MIN_ROUND_TRIP, Duration::max)
     }
 }
