@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Drive, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_drive::{
+    Administration, Drive, DriveError, DriveResult, FileSetPart, MoveRequest, Role, VersionInfo, WriteOptions,
+};
 use meshdrive_testbed::{FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_latest, save_file};
@@ -93,6 +95,26 @@ async fn crossing_directory_moves_form_no_cycle() -> Result<()> {
 #[tokio::test]
 async fn file_created_in_a_removed_directory_stays_reachable() -> Result<()> {
     let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    race_creations_with_removals(&drives[0], &drives[1]).await
+}
+
+#[tokio::test]
+async fn orphan_is_recovered_when_its_acceptors_cannot_write() -> Result<()> {
+    let mut spec = FleetSpec::new(2, 5, 0);
+    spec.extra.insert("shard_count".to_owned(), 2.into());
+    spec.peers[1..].iter_mut().for_each(|peer| peer.member = "storage".to_owned());
+    let (_fleet, drives) = launch_drives(spec).await?;
+    drives[0].set_role("storage", Role::Reader, LONG_TIMEOUT).await?;
+    drives[0].set_draining("server-0", true, LONG_TIMEOUT).await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        ensure!(drives[0].list_peers().await?[0].shard_count == 0);
+        Ok(())
+    })
+    .await?;
+    race_creations_with_removals(&drives[0], &drives[0]).await
+}
+
+async fn race_creations_with_removals(creator: &HttpDrive, remover: &HttpDrive) -> Result<()> {
     for (directory, is_name_taken) in [("removed", false), ("replaced", true)] {
         // The upload resolves its directory after its first chunk, and commits when the sender is dropped.
         let (sender, receiver) = futures::channel::mpsc::unbounded();
@@ -101,13 +123,13 @@ async fn file_created_in_a_removed_directory_stays_reachable() -> Result<()> {
         let body = meshdrive_drive::Body { stream: Box::pin(receiver), length: None };
         let path = parse_path(&format!("{directory}/late"));
         let options = WriteOptions { timeout: LONG_TIMEOUT, ..WriteOptions::default() };
-        let upload = drives[0].write_file(&path, meshdrive_drive::WriteMode::Replace, body, options);
+        let upload = creator.write_file(&path, meshdrive_drive::WriteMode::Replace, body, options);
         let removal = async {
             let remove_directory =
-                async || anyhow::Ok(drives[1].remove_directory(&parse_path(directory), Default::default()).await?);
+                async || anyhow::Ok(remover.remove_directory(&parse_path(directory), Default::default()).await?);
             retry_until_ok(LONG_TIMEOUT, remove_directory).await?;
             if is_name_taken {
-                save_file(&drives[1], directory, None, b"a file").await?;
+                save_file(remover, directory, None, b"a file").await?;
             }
             drop(sender);
             anyhow::Ok(())
@@ -118,12 +140,12 @@ async fn file_created_in_a_removed_directory_stays_reachable() -> Result<()> {
             let parent = match is_name_taken {
                 true => format!(
                     "lost+found/{}",
-                    list_names(&drives[2], "lost+found").await?.first().map_or("none", |name| name)
+                    list_names(remover, "lost+found").await?.first().map_or("none", |name| name)
                 ),
                 false => directory.to_owned(),
             };
-            ensure!(list_names(&drives[2], &parent).await? == ["late"]);
-            ensure!(read_latest(&drives[2], &format!("{parent}/late")).await? == content);
+            ensure!(list_names(remover, &parent).await? == ["late"]);
+            ensure!(read_latest(remover, &format!("{parent}/late")).await? == content);
             Ok(())
         })
         .await?;

@@ -1,7 +1,7 @@
 //! Keeps every saved file reachable when its creation races the removal of its directory.
 //!
-//! The two writes go to different logs, so both can succeed. The acceptors of either log notice the result. They
-//! recreate the directory or, if its name is taken, move its entries to `lost+found`.
+//! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
+//! act recreates the directory or, if its name is taken, moves its entries to `lost+found`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use meshdrive_core::entry::EntryKind;
 use meshdrive_core::environment::{Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
 use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
 
@@ -20,8 +21,10 @@ use crate::{BaseRule, FileVersion, Namespace, PendingWrite};
 
 /// Directories that may have entries although no path leads to them. Stored, so that a restart resumes the check.
 const SUSPECTED_DIRECTORIES: Table = Table(70);
-/// Mean delay before a check. It lets records that are in flight arrive, and lets one acceptor act before the others.
+/// The delay before a check lets records that are in flight arrive. It grows with the server's position in the roster,
+/// so that usually one server acts and the others find nothing left to do.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
+const CHECK_STAGGER: Duration = Duration::from_millis(250);
 const LOST_AND_FOUND: &str = "lost+found";
 
 pub(crate) struct OrphanRecovery {
@@ -45,8 +48,8 @@ impl OrphanRecovery {
         let (Some(file_key), Some(entry)) = (record.get_file_key(), &record.entry) else { return };
         let Namespace { environment, roster, .. } = &*self.namespace;
         let roster = roster.get_roster();
-        let shard = roster.get_shard(roster.get_log_shard(record.log));
-        if shard.and_then(|shard| shard.get_acceptor_set().find_index(environment.peer_id)).is_none() {
+        let is_server = roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server);
+        if !is_server {
             return;
         }
         let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
@@ -73,7 +76,13 @@ impl OrphanRecovery {
         let iterate_suspects = || environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new());
         loop {
             wait_until(&self.suspicions, || iterate_suspects().next()).await;
-            environment.sleep(environment.draw_jitter(CHECK_DELAY)).await;
+            let roster = self.namespace.roster.get_roster();
+            if roster.get_role_at(environment.peer_id, roster.version) < Some(Role::Writer) {
+                self.namespace.roster.wait_for_version(roster.version + 1).await;
+                continue;
+            }
+            let position = roster.iterate_servers().take_while(|server| server.id != environment.peer_id).count();
+            environment.sleep(environment.draw_jitter(CHECK_DELAY) + CHECK_STAGGER * position as u32).await;
             for (_, directory_id) in iterate_suspects() {
                 if let Err(error) = self.check_directory(directory_id).await {
                     tracing::debug!(%directory_id, %error, "the check for orphaned entries will be repeated");
