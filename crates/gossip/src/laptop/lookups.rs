@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::Shared;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use meshdrive_core::environment::MonotonicTime;
@@ -38,16 +39,34 @@ struct Subscriptions {
     files: BTreeMap<FileKey, (Slot, MonotonicTime)>,
 }
 
+impl Subscriptions {
+    fn update_files<'a>(
+        &mut self,
+        epoch: u64,
+        slots: impl Iterator<Item = (&'a FileKey, &'a Slot)>,
+        expiry_time: MonotonicTime,
+    ) {
+        if epoch < self.epoch {
+            return;
+        }
+        if epoch > self.epoch || self.files.len() >= MAX_SUBSCRIPTIONS {
+            *self = Self { epoch, files: BTreeMap::new() };
+        }
+        self.files.extend(slots.map(|(&file_key, &slot)| (file_key, (slot, expiry_time))));
+    }
+}
+
 pub(super) struct LookupClient {
     context: Arc<Context>,
     poller: Arc<Poller>,
     marks: Arc<CoverageMarks>,
     subscriptions: Mutex<Subscriptions>,
+    unanswered_lookups: Mutex<BTreeMap<Vec<FileKey>, Shared<oneshot::Receiver<()>>>>,
 }
 
 impl LookupClient {
     pub fn new(context: Arc<Context>, poller: Arc<Poller>, marks: Arc<CoverageMarks>) -> Arc<Self> {
-        Arc::new(Self { context, poller, marks, subscriptions: Mutex::default() })
+        Arc::new(Self { context, poller, marks, subscriptions: Mutex::default(), unanswered_lookups: Mutex::default() })
     }
 
     pub fn is_subscribed(&self, file_key: FileKey) -> bool {
@@ -67,54 +86,61 @@ impl LookupClient {
     }
 
     /// Asks all connected servers for `file_keys`. It returns at the first reply with current coverage, or after all.
+    ///
+    /// Concurrent calls for the same files share one lookup: every save into a new directory asks for that directory.
     pub async fn look_up_files(self: &Arc<Self>, file_keys: &[FileKey]) {
-        let (first_reply_guard, first_reply) = oneshot::channel();
-        let known_slots =
-            file_keys.iter().map(|&file_key| (file_key, self.context.heads.get_slot(LogId::File(file_key))));
-        let request = LookUpFiles { boot_id: self.context.environment.boot_id, known_slots: known_slots.collect() };
-        self.context.environment.spawn(self.clone().collect_replies(request, first_reply_guard));
+        let start_lookup = || {
+            let (first_reply_guard, first_reply) = oneshot::channel();
+            self.context.environment.spawn(self.clone().collect_replies(file_keys.to_vec(), first_reply_guard));
+            first_reply.shared()
+        };
+        let first_reply = self.unanswered_lookups.lock().entry(file_keys.to_vec()).or_insert_with(start_lookup).clone();
         first_reply.map(drop).await
     }
 
-    /// Drops `first_reply_guard` at the first current reply, and subscribes if every server does.
-    async fn collect_replies(self: Arc<Self>, request: LookUpFiles, first_reply_guard: oneshot::Sender<()>) {
-        let environment = &self.context.environment;
+    /// Drops `first_reply_guard` at the first current reply. The files are subscribed until a server fails to confirm.
+    async fn collect_replies(self: Arc<Self>, file_keys: Vec<FileKey>, first_reply_guard: oneshot::Sender<()>) {
+        let Context { environment, heads, metrics, .. } = &*self.context;
+        let known_slots = file_keys.iter().map(|&file_key| (file_key, heads.get_slot(LogId::File(file_key)))).collect();
+        let request = LookUpFiles { boot_id: environment.boot_id, known_slots };
         let (epoch, sessions) = {
             let attachments = self.poller.attachments.lock();
             (attachments.epoch, attachments.list_sessions())
         };
-        let expiry_time = environment.get_time() + SUBSCRIPTION_LIFETIME;
         let mut calls = FuturesUnordered::new();
         for &(server, session_id) in &sessions {
             let call = environment.call(server, &request, self.compute_timeout(server));
             calls.push(call.map(move |result| (server, session_id, result)));
         }
-        let mut is_subscribed = !sessions.is_empty();
-        self.context.metrics.lookups.inc_by(u64::from(is_subscribed));
+        metrics.lookups.inc_by(u64::from(!sessions.is_empty()));
         let mut first_reply_guard = Some(first_reply_guard);
-        let mut subscribed_slots = vec![Slot::MAX; request.known_slots.len()];
+        let mut release_callers = || {
+            if let Some(_guard) = first_reply_guard.take() {
+                self.unanswered_lookups.lock().remove(&file_keys);
+            }
+        };
+        let mut expiry_time = environment.get_time() + SUBSCRIPTION_LIFETIME;
+        let mut slots = vec![Slot::MAX; file_keys.len()];
         while let Some((server, session_id, result)) = calls.next().await {
-            match result {
-                Ok(reply) if self.store_reply(server, &request, &reply).await => {
-                    drop(first_reply_guard.take());
-                    is_subscribed &= reply.subscribed_in.is_some() && reply.subscribed_in == session_id;
-                    for (slot, &(file_key, known_slot)) in subscribed_slots.iter_mut().zip(&request.known_slots) {
+            let reply = match result {
+                Ok(reply) if self.store_reply(server, &request, &reply).await => Some(reply),
+                _ => None,
+            };
+            match reply.as_ref().filter(|reply| session_id.is_some() && reply.subscribed_in == session_id) {
+                Some(reply) => {
+                    for (slot, &(file_key, known_slot)) in slots.iter_mut().zip(&request.known_slots) {
                         let newer_head = reply.newer_heads.iter().find(|head| head.log == LogId::File(file_key));
                         *slot = newer_head.map_or(known_slot, |head| head.slot).min(*slot);
                     }
                 }
-                _ => is_subscribed = false,
+                None => expiry_time = MonotonicTime::ZERO,
+            }
+            self.subscriptions.lock().update_files(epoch, file_keys.iter().zip(&slots), expiry_time);
+            if reply.is_some() {
+                release_callers();
             }
         }
-        let mut subscriptions = self.subscriptions.lock();
-        if is_subscribed && epoch >= subscriptions.epoch {
-            if epoch > subscriptions.epoch || subscriptions.files.len() >= MAX_SUBSCRIPTIONS {
-                *subscriptions = Subscriptions { epoch, files: BTreeMap::new() };
-            }
-            for (&(file_key, _), slot) in request.known_slots.iter().zip(subscribed_slots) {
-                subscriptions.files.insert(file_key, (slot, expiry_time));
-            }
-        }
+        release_callers();
     }
 
     /// Returns whether `reply` is valid and makes every requested file current.

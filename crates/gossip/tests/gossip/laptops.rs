@@ -134,3 +134,12 @@ fn laptop_looks_beyond_a_server_that_cannot_sync() {
         cluster.wait_until_ready(laptop);
     }
 }
+
+#[test]
+fn concurrent_reads_of_one_file_share_a_lookup() {
+    let cluster = Cluster::start();
+    let reads = (0..20).map(|_| cluster.get_peer(get_laptop(2)).catalog.get_entry(create_root_key("file"), LOCAL));
+    let messages = cluster.record_messages(|| drop(cluster.block_on(futures::future::try_join_all(reads)).unwrap()));
+    let lookups = messages.iter().filter(|message| message.method == LOOK_UP_FILES && !message.is_reply);
+    assert_eq!(lookups.count(), SERVERS_PER_SITE as usize);
+}
