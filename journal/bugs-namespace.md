@@ -1,4 +1,4 @@
-# Bugs that tests found in the namespace and the peer
+# Bugs found in the namespace, the peer and repair
 
 | Found by | Bug | Fix | Regression test |
 | --- | --- | --- | --- |
@@ -6,3 +6,6 @@
 | Growth test | A save just after a promotion got `forbidden` from the peer's stale roster. | A reader asks the roster's quorum before it refuses. | The growth test in `tests/membership` |
 | Hot-file benchmark | Appends collapsed under contention. | See [hot-file-appends.md](hot-file-appends.md). | `burst_of_appends_gives_each_its_own_version_and_replicas` |
 | Simulator, seed 64812 | A file created in a removed directory stayed unreachable. Only the acceptors at the time of the record's arrival looked for it, and they had the reader role or were replaced. | Every server records the suspicion, and those that may write act on it. | `orphan_is_recovered_when_its_acceptors_cannot_write` |
+| Outside checker, 30-minute field run | A server's removal took over 300 s once 60,000 versions existed. It needed two clean passes on every live server, while any co-holder that was briefly down made a pass unclean; and a pass waited 60 s for each paused copy target. | Only the leaving servers report; a briefly absent holder counts; waits end with the target's liveness; 8 times the concurrency. | `removal_does_not_wait_for_a_briefly_absent_holder` |
+| Review | A transient read error on an index page made a sweep release a live version's chunks. | The sweep is abandoned. | None: the store cannot inject that error. |
+| Review | A version that only an unsettled intent named was not repaired for an hour. | The second pass that sees the intent settles it, and a removal waits for that. | None: the window needs a crash between two commits. |

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, DriveError, ReadOptions};
+use meshdrive_drive::{Administration, DriveError, ReadOptions, RemovalRequest};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file};
@@ -96,6 +96,18 @@ async fn servers_that_stay_away_are_replaced_as_holders() -> Result<()> {
     // The remaining 5 servers are the acceptors of every shard, and hold 3 replicas again.
     fleet.peers[7..].iter().try_for_each(|peer| peer.kill())?;
     check_files(&drives[4]).await
+}
+
+#[tokio::test]
+async fn removal_does_not_wait_for_a_briefly_absent_holder() -> Result<()> {
+    let (fleet, drives) = launch_drives(build_spec(7, "repair_delay", "1h")).await?;
+    shrink_caches(&fleet).await?;
+    save_files(&drives[0]).await?;
+    fleet.peers[1].kill()?;
+    let request = RemovalRequest { peers: vec!["server-2".to_owned()], ..Default::default() };
+    drives[0].remove_access(request, LONG_TIMEOUT).await?;
+    fleet.peers[2].kill()?;
+    check_files(&drives[3]).await
 }
 
 #[tokio::test]

@@ -27,11 +27,11 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(60);
 pub(crate) struct PassReport {
     /// Trees with too few confirmed replicas.
     pub under_replicated_count: u64,
-    /// Those of them that a draining server holds.
+    /// Trees that would have too few without the draining servers.
     pub draining_count: u64,
     /// Trees whose local copy is incomplete.
     pub damaged_count: u64,
-    /// Files whose logs could not be read.
+    /// Files whose logs could not be read, and holds whose intents are unsettled.
     pub unreviewed_count: u64,
     /// The servers that were draining during this pass and the one before it.
     pub draining: BTreeSet<PeerId>,
@@ -162,12 +162,15 @@ impl Repair {
 impl ReplicaCensus for Repair {
     async fn count_remaining_replicas(&self, servers: &[PeerId], timeout: Duration) -> Option<u64> {
         let view = self.build_view();
-        // If all holders of a tree may be unreachable, no report would mention it.
-        let unreachable_count = view.servers.len() - view.iterate_live_servers().count();
-        if unreachable_count >= REPLICA_COUNT && servers.iter().any(|&server| view.get_boot_id(server).is_none()) {
-            return None;
+        let mut reporters = servers.to_vec();
+        if servers.iter().any(|&server| view.get_boot_id(server).is_none()) {
+            // The other holders report for an unreachable server, unless all holders of a tree may be unreachable.
+            reporters = view.iterate_live_servers().collect();
+            if view.servers.len() - reporters.len() >= REPLICA_COUNT {
+                return None;
+            }
         }
-        let requests = view.iterate_live_servers().map(|server| self.environment.call(server, &ReportRequest, timeout));
+        let requests = reporters.into_iter().map(|server| self.environment.call(server, &ReportRequest, timeout));
         let count_remaining = |report: Option<PassReport>| {
             let report = report.filter(|report| servers.iter().all(|server| report.draining.contains(server)))?;
             Some(report.draining_count + report.unreviewed_count)

@@ -24,6 +24,11 @@ impl ReviewedHold {
         entry.content.as_ref().is_some_and(|content| content.root == self.hold.root)
     }
 
+    /// Returns whether `head` is an intent that names the tree. Only the record after it shows whether it took effect.
+    fn is_intended_by(&self, head: Option<&Record>) -> bool {
+        head.and_then(Record::get_intent).is_some_and(|intent| self.is_named_by(&intent.entry))
+    }
+
     /// Returns whether the tree is the newest version in `head`, and takes note of that.
     fn match_head(&mut self, head: Option<&Record>) -> bool {
         let Some(entry) = head.and_then(|head| head.entry.as_ref()).filter(|entry| self.is_named_by(entry)) else {
@@ -54,8 +59,10 @@ impl Repair {
             !reviewed.match_head(local_head.as_deref().map(|head| &**head))
                 && reviewed.review.fence.is_none_or(|fence| !fence.is_closed)
         });
-        let expired_holds = open_holds.iter().filter(|reviewed| self.is_expired(&reviewed.review));
-        if let Some(slot) = expired_holds.filter_map(|reviewed| Some(reviewed.review.fence?.last_usable_slot)).max() {
+        // An intent that has outlasted a pass was left unsettled by its writer, and may be an acknowledged version.
+        let overdue_holds =
+            open_holds.iter().filter(|reviewed| self.is_expired(&reviewed.review) || self.is_intended(reviewed));
+        if let Some(slot) = overdue_holds.filter_map(|reviewed| Some(reviewed.review.fence?.last_usable_slot)).max() {
             self.consensus.fill_slot(log, slot, STEP_TIMEOUT).await?;
         }
         let is_waiting = |fence: Fence| self.heads.get_slot(log) < fence.last_usable_slot;
@@ -95,14 +102,17 @@ impl Repair {
             return;
         }
         let head_slot = head.map_or(0, |head| head.slot);
-        // Whether an intent took effect shows only in the record after it.
-        let is_intended = head.and_then(Record::get_intent).is_some_and(|intent| reviewed.is_named_by(&intent.entry));
-        let earlier_fence = reviewed.review.fence.filter(|_| !is_intended);
+        let earlier_fence = reviewed.review.fence.filter(|_| !reviewed.is_intended_by(head));
         let last_usable_slot = earlier_fence.map_or(head_slot + 1, |fence| fence.last_usable_slot);
         let searched_version = head.map_or(0, Record::get_version);
         reviewed.review.fence =
             Some(Fence { last_usable_slot, searched_version, is_closed: head_slot >= last_usable_slot });
         reviewed.review.idle_since.get_or_insert(self.reviews.get_uptime());
+    }
+
+    /// Returns whether the local head is an unsettled intent that names the tree of `reviewed`.
+    pub(crate) fn is_intended(&self, reviewed: &ReviewedHold) -> bool {
+        reviewed.is_intended_by(self.heads.get_head(LogId::File(reviewed.hold.file_key)).as_deref().map(|head| &**head))
     }
 
     /// Returns whether the tree of `review` has been idle for its whole lifetime.

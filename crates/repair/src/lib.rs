@@ -24,6 +24,7 @@ use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 use meshdrive_swarm::Swarm;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 /// The longest wait without progress in one step of background work. A later pass repeats a step that fails.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,6 +42,7 @@ pub struct Repair {
     store: Arc<ChunkStore>,
     reviews: reviews::ReviewTable,
     census: Mutex<census::CensusState>,
+    copy_permits: Semaphore,
 }
 
 impl Repair {
@@ -56,7 +58,19 @@ impl Repair {
     ) -> Arc<Self> {
         let reviews = reviews::ReviewTable::open(environment.clone());
         let census = Mutex::default();
-        let repair = Arc::new(Self { environment, roster, heads, consensus, liveness, swarm, store, reviews, census });
+        let copy_permits = Semaphore::new(replication::COPY_PERMITS);
+        let repair = Arc::new(Self {
+            environment,
+            roster,
+            heads,
+            consensus,
+            liveness,
+            swarm,
+            store,
+            reviews,
+            census,
+            copy_permits,
+        });
         if repair.is_server() {
             repair.environment.serve(&repair, Self::handle_copy_request);
             repair.serve_census();

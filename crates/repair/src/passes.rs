@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use meshdrive_core::content::{Holder, count_replicas};
+use meshdrive_swarm::Hold;
+use parking_lot::Mutex;
 
 use crate::census::PassReport;
 use crate::reviews::ReviewedHold;
@@ -22,8 +24,10 @@ const PASSES_PER_RETENTION_PERIOD: u32 = 4;
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3600);
 /// Unless the servers change, the pause after a pass is at least this many times its duration.
 const PAUSE_FACTOR: u32 = 4;
-/// Files that are reviewed, or trees that are copied, at once. It hides the round trips and leaves room for clients.
-const CONCURRENCY: usize = 16;
+/// Pages in progress at once, so that one slow reply does not stop the pass.
+const CONCURRENT_PAGES: usize = 4;
+/// Files that are reviewed, or copies that are requested, at once for one page. It hides a satellite link's round trip.
+const CONCURRENCY: usize = 32;
 
 impl Repair {
     pub(crate) async fn run_passes(self: Arc<Self>) {
@@ -55,35 +59,43 @@ impl Repair {
     }
 
     async fn run_pass(&self, checks_local_copies: bool) -> PassReport {
-        let mut report = PassReport::default();
-        let mut cursor = None;
-        loop {
-            let page = self.swarm.list_holds(cursor.as_ref(), PAGE_LENGTH);
-            let Some(&last) = page.last() else { break };
-            cursor = Some(last);
-            let mut holds: Vec<_> = page.into_iter().map(|hold| self.reviews.load_review(hold)).collect();
-            report.unreviewed_count += self.review_page(&mut holds).await;
-            let mut retained = self.release_holds(holds).await;
-            // A pass can take hours, so each page is judged by the servers' current state.
-            let view = &self.build_view();
-            self.replicate_page(&mut retained, view, checks_local_copies).await;
-            for reviewed in &retained {
-                self.reviews.store_review(reviewed);
-                self.count_deficits(reviewed, view, checks_local_copies, &mut report);
-            }
-            self.reviews.store_uptime();
-            self.yield_to_clients().await;
-        }
+        let first_page = self.swarm.list_holds(None, PAGE_LENGTH);
+        let pages = std::iter::successors(Some(first_page), |page| {
+            Some(self.swarm.list_holds(Some(page.last()?), PAGE_LENGTH))
+        });
+        let report = Mutex::new(PassReport::default());
+        stream::iter(pages)
+            .for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, checks_local_copies, &report))
+            .await;
         self.sweep_objects().await;
-        report
+        report.into_inner()
     }
 
-    /// Returns the number of files whose logs could not be read.
+    async fn process_page(&self, page: Vec<Hold>, checks_local_copies: bool, report: &Mutex<PassReport>) {
+        let mut holds: Vec<_> = page.into_iter().map(|hold| self.reviews.load_review(hold)).collect();
+        let unreviewed_count = self.review_page(&mut holds).await;
+        let mut retained = self.release_holds(holds).await;
+        // A pass can take hours, so each page is judged by the servers' current state.
+        let view = &self.build_view();
+        self.replicate_page(&mut retained, view, checks_local_copies).await;
+        for reviewed in &retained {
+            self.reviews.store_review(reviewed);
+            self.count_deficits(reviewed, view, checks_local_copies, &mut report.lock());
+        }
+        report.lock().unreviewed_count += unreviewed_count;
+        self.reviews.store_uptime();
+        self.yield_to_clients().await;
+    }
+
+    /// Returns the number of files whose logs could not be read, and of holds whose intents are unsettled.
     async fn review_page(&self, holds: &mut [ReviewedHold]) -> u64 {
         let files = holds.chunk_by_mut(|left, right| left.hold.file_key == right.hold.file_key);
         let reviews: Vec<_> = files.map(|holds| self.review_holds(holds)).collect();
         let results: Vec<_> = stream::iter(reviews).buffer_unordered(CONCURRENCY).collect().await;
-        results.iter().filter(|result| result.is_err()).count() as u64
+        let is_unsettled = |reviewed: &&ReviewedHold| {
+            reviewed.review.fence.is_some_and(|fence| !fence.is_closed) && self.is_intended(reviewed)
+        };
+        (results.iter().filter(|result| result.is_err()).count() + holds.iter().filter(is_unsettled).count()) as u64
     }
 
     /// Releases the holds that are no longer needed, and returns those of retained versions.
@@ -124,15 +136,15 @@ impl Repair {
         report: &mut PassReport,
     ) {
         let holders = &reviewed.review.holders;
-        if count_replicas(holders, |holder| view.is_confirmed(holder)) < view.target_replica_count {
-            report.under_replicated_count += 1;
-            // A tree that is lost already must not hold up a removal.
-            let is_source = |holder: &Holder| view.is_counted(holder) || view.get_boot_id(holder.peer).is_some();
-            report.draining_count += u64::from(
-                count_replicas(holders, is_source) > 0
-                    && holders.iter().any(|holder| view.draining.contains(&holder.peer)),
-            );
-        }
+        let lacks_replicas =
+            |filter: &dyn Fn(&Holder) -> bool| count_replicas(holders, filter) < view.target_replica_count;
+        report.under_replicated_count += u64::from(lacks_replicas(&|holder| view.is_confirmed(holder)));
+        // Neither a holder that is briefly absent nor a tree that is lost already holds up a removal.
+        let is_source = |holder: &Holder| view.is_counted(holder) || view.get_boot_id(holder.peer).is_some();
+        let needs_draining_server = lacks_replicas(&|holder| view.is_counted(holder))
+            && count_replicas(holders, is_source) > 0
+            && holders.iter().any(|holder| view.draining.contains(&holder.peer));
+        report.draining_count += u64::from(needs_draining_server);
         report.damaged_count += u64::from(is_local_copy_checked && !self.is_local_copy_complete(reviewed));
     }
 }

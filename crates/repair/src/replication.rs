@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot, count_replicas};
-use meshdrive_core::environment::{Method, Request};
+use meshdrive_core::environment::{Method, Request, TransportError};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
 use meshdrive_swarm::{Assignment, Placement};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,10 @@ use crate::{Repair, STEP_TIMEOUT};
 
 /// A longer copy goes on at its target, and a later pass collects the result.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the copies that one server makes at once. A striped tree is large, and takes `LARGE_COPY_PERMITS` of these.
+pub(crate) const COPY_PERMITS: usize = 128;
+const LARGE_COPY_PERMITS: u32 = 32;
 
 /// Asks a server to become a holder.
 #[derive(Serialize, Deserialize)]
@@ -113,20 +117,34 @@ impl Repair {
                 holders: review.holders.clone(),
                 idle_duration: self.reviews.get_idle_duration(review),
             };
-            self.environment.call(peer, &request, COPY_TIMEOUT)
+            self.wait_while_live(peer, self.environment.call(peer, &request, COPY_TIMEOUT))
         });
         let mut refusers = Vec::new();
         for (assignment, reply) in assignments.iter().zip(join_all(replies).await) {
             match reply {
-                Ok(Ok(holder)) => review.set_holder(holder),
-                Ok(Err(error)) => {
+                Some(Ok(holder)) => review.set_holder(holder),
+                Some(Err(error)) => {
                     tracing::debug!(server = %assignment.peer, file_key = %hold.file_key, error, "cannot copy a tree");
                     refusers.push(assignment.peer);
                 }
-                Err(error) => tracing::debug!(server = %assignment.peer, %error, "no reply to a copy request"),
+                None => tracing::debug!(server = %assignment.peer, "no reply to a copy request"),
             }
         }
         refusers
+    }
+
+    /// Waits for `reply`, but not beyond the moment at which `server` is found to be paused or cut off.
+    async fn wait_while_live<T>(
+        &self,
+        server: PeerId,
+        mut reply: BoxFuture<'_, Result<T, TransportError>>,
+    ) -> Option<T> {
+        while self.liveness.is_live(server) {
+            if let Ok(result) = self.environment.run_with_timeout(LIVENESS_CHECK_INTERVAL, &mut reply).await {
+                return result.ok();
+            }
+        }
+        None
     }
 
     pub(crate) async fn handle_copy_request(
@@ -135,6 +153,8 @@ impl Repair {
         request: CopyRequest,
     ) -> Result<Holder, String> {
         let CopyRequest { file_key, root, stripes, version, holders, idle_duration } = request;
+        let is_large = stripes != StripeSet::ALL;
+        let _permits = self.copy_permits.acquire_many(if is_large { LARGE_COPY_PERMITS } else { 1 }).await;
         let acquisition =
             self.swarm.acquire_hold(file_key, root, stripes, Placement::from_holders(&holders), STEP_TIMEOUT);
         acquisition.await.map_err(|error| error.to_string())?;

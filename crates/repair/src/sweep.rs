@@ -23,7 +23,7 @@ impl Repair {
             return;
         }
         let sweep = self.swarm.begin_sweep().await;
-        let marked = self.mark_objects().await;
+        let Some(marked) = self.mark_objects().await else { return };
         let mut cursor = None;
         while let page @ [.., last] = self.store.list_retained(Retention::Replica, cursor, PAGE_LENGTH).as_slice() {
             cursor = Some(*last);
@@ -33,7 +33,8 @@ impl Repair {
         self.environment.database.delete_value(SWEEP_REQUEST, []);
     }
 
-    async fn mark_objects(&self) -> HashSet<ObjectId> {
+    /// Returns `None` if an index page cannot be read now, because its children would look unused.
+    async fn mark_objects(&self) -> Option<HashSet<ObjectId>> {
         let mut marked = HashSet::new();
         let (mut cursor, mut last_marked): (Option<Hold>, Option<Hold>) = (None, None);
         while let page @ [.., last] = self.swarm.list_holds(cursor.as_ref(), PAGE_LENGTH).as_slice() {
@@ -42,14 +43,18 @@ impl Repair {
                 // Versions of one file share most subtrees, which need no second visit.
                 let known =
                     last_marked.filter(|other| (other.file_key, other.stripes) == (hold.file_key, hold.stripes));
-                // A hold that lacks an index page is no replica yet. Acquiring it retains all its objects again.
-                if let Ok(ids) = self.swarm.list_held_objects(hold, known.map(|known| known.root)).await {
-                    marked.extend(ids);
-                    last_marked = Some(*hold);
+                match self.swarm.list_held_objects(hold, known.map(|known| known.root)).await {
+                    Ok(ids) => {
+                        marked.extend(ids);
+                        last_marked = Some(*hold);
+                    }
+                    // A hold without its root is no replica. Acquiring it retains all its objects again.
+                    Err(_) if !self.store.contains(hold.root.id) => {}
+                    Err(_) => return None,
                 }
             }
             self.yield_to_clients().await;
         }
-        marked
+        Some(marked)
     }
 }
