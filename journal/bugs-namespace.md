@@ -9,3 +9,6 @@
 | Outside checker, 30-minute field run | A server's removal took over 300 s once 60,000 versions existed. It needed two clean passes on every live server, while any co-holder that was briefly down made a pass unclean; and a pass waited 60 s for each paused copy target. | Only the leaving servers report; a briefly absent holder counts; waits end with the target's liveness; 8 times the concurrency. | `removal_does_not_wait_for_a_briefly_absent_holder` |
 | Review | A transient read error on an index page made a sweep release a live version's chunks. | The sweep is abandoned. | None: the store cannot inject that error. |
 | Review | A version that only an unsettled intent named was not repaired for an hour. | The second pass that sees the intent settles it, and a removal waits for that. | None: the window needs a crash between two commits. |
+| Review, reproduced | After a key rotation, an append to a large file never finished. Encrypting the file again looked like waiting in the queue, so the writer left its turn, and the batcher sent it back. | The turn counts from the start of the build. | `append_that_encrypts_a_large_file_again_keeps_its_turn` |
+| Review, reproduced | A retry after a directory move applied the write again, at the old path. | A write with a key also looks in the directories that were at its path. | `retry_after_a_directory_move_returns_the_first_result` |
+| Simulator | Without a quorum, N writes into one missing directory took N timeouts. | The wait for the creation lock has a timeout. | The simulator's check that every call ends |

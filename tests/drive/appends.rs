@@ -1,12 +1,12 @@
-//! Appends to a file that is hot enough to be batched.
+//! Appends apply exactly once: in batches, after a key rotation, and across a move.
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use meshdrive_drive::{Drive, WriteMode, WriteOptions};
+use meshdrive_drive::{Administration, Drive, MoveRequest, RemovalRequest, WriteMode, WriteOptions};
 use meshdrive_testbed::FleetSpec;
 
-use crate::support::{LONG_TIMEOUT, launch_drives, parse_path, read_latest};
+use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_latest, save_file};
 
 #[tokio::test]
 async fn burst_of_appends_gives_each_its_own_version_and_replicas() -> Result<()> {
@@ -28,5 +28,45 @@ async fn burst_of_appends_gives_each_its_own_version_and_replicas() -> Result<()
         assert_eq!(lines[info.version as usize - 1].parse::<usize>()?, call_index / 2);
         assert!(info.replicas.len() >= 3 && !info.replicas.contains(&info.peer), "{info:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn append_that_encrypts_a_large_file_again_keeps_its_turn() -> Result<()> {
+    let mut spec = FleetSpec::new(2, 4, 1);
+    // Sending the file again takes 2 s, which is longer than an append waits in a queue.
+    spec.peers[1].upload_limit = Some(1_000_000);
+    let (_fleet, drives) = launch_drives(spec).await?;
+    let content = build_content(1, 2_000_000);
+    let path = save_file(&drives[0], "log", None, &content).await?.path;
+    drives[0]
+        .remove_access(RemovalRequest { members: vec!["user-0".into()], ..Default::default() }, LONG_TIMEOUT)
+        .await?;
+    let options = WriteOptions { timeout: LONG_TIMEOUT, ..WriteOptions::default() };
+    assert_eq!(drives[1].write_file(&path, WriteMode::Append, Bytes::from("!").into(), options).await?.key_version, 2);
+    assert_eq!(read_latest(&drives[2], "log").await?, [&content[..], b"!"].concat());
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_after_a_directory_move_returns_the_first_result() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    let append = async |key: &str| {
+        let options = WriteOptions { idempotency_key: Some(key.into()), ..WriteOptions::default() };
+        drives[0].write_file(&parse_path("old/day/log"), WriteMode::Append, Bytes::from("line").into(), options).await
+    };
+    let first = append("first").await?;
+    let directory = drives[0].get_info(&parse_path("old"), Default::default()).await?;
+    let request = MoveRequest {
+        from: directory.path,
+        to: parse_path("new"),
+        from_etag: Some(directory.etag),
+        ..Default::default()
+    };
+    drives[0].move_entry(request, WriteOptions::default()).await?;
+    assert_eq!(append("first").await?, first);
+    assert_eq!(list_names(&drives[1], "").await?, ["new"]);
+    assert_ne!(append("second").await?.file_id, first.file_id);
+    assert_eq!(append("first").await?, first);
     Ok(())
 }

@@ -94,7 +94,14 @@ impl PendingWrite<'_> {
         if let Some(version) = self.find_local_directory().await? {
             return Ok(version);
         }
-        let _guard = self.namespace.creation_locks.0[usize::from(self.get_file_key().name_hash.0[0])].lock().await;
+        let lock = &self.namespace.creation_locks.0[usize::from(self.get_file_key().name_hash.0[0])];
+        let _guard =
+            self.namespace.environment.run_with_timeout(self.options.timeout, lock.lock()).await.map_err(|error| {
+                DriveError::Unavailable(format!(
+                    "cannot create the directory {:?}: {error}",
+                    self.location.path.as_str()
+                ))
+            })?;
         match self.find_local_directory().await? {
             Some(version) => Ok(version),
             None => self.commit_directory().await,

@@ -10,6 +10,7 @@ mod errors;
 mod events;
 mod file_sets;
 mod leases;
+mod moved_retries;
 mod moves;
 mod orphans;
 mod reads;

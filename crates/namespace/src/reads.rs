@@ -149,7 +149,7 @@ impl Namespace {
         })
     }
 
-    async fn read_past_versions(
+    pub(crate) async fn read_past_versions(
         &self,
         file_key: FileKey,
         versions: RangeInclusive<Version>,

@@ -80,6 +80,11 @@ impl Namespace {
             _ = self.consensus.read_latest(LogId::Roster, options.timeout).await;
         }
         self.check_writer_role()?;
+        if options.idempotency_key.is_some()
+            && let Some(location) = self.find_moved_result(path, &options).await?
+        {
+            return Ok(self.begin_write_at(location, base_rule, options));
+        }
         let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
             (Some(lease_epoch), ..) => DriveError::StaleLease(lease_epoch),
             (None, BaseRule::Required | BaseRule::OptionalButExists, _) => build_not_found(path, None),

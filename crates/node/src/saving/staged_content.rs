@@ -1,6 +1,7 @@
 //! Combines an uploaded body with the base version that the commit finds.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -30,7 +31,8 @@ pub(crate) struct StagedContent {
     body: Arc<UploadedBody>,
     mode: WriteMode,
     /// The key version of the first manifest that held this body's keys. That manifest may have left this peer.
-    first_key_version: Arc<OnceLock<KeyVersion>>,
+    first_key_version: Option<KeyVersion>,
+    is_requested: Arc<AtomicBool>,
     build: Option<Build>,
 }
 
@@ -43,7 +45,7 @@ struct Build {
 
 impl StagedContent {
     pub fn new(body: UploadedBody, mode: WriteMode) -> Self {
-        Self { body: Arc::new(body), mode, first_key_version: Arc::default(), build: None }
+        Self { body: Arc::new(body), mode, first_key_version: None, is_requested: Arc::default(), build: None }
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.
@@ -51,10 +53,10 @@ impl StagedContent {
         self.get_build(base, key_version, head_slot);
     }
 
-    /// Returns a function that tells whether a commit has obtained this content.
+    /// Returns a function that tells whether a commit has asked for this content.
     pub fn watch_first_attempt(&self) -> impl Fn() -> bool + use<> {
-        let first_key_version = self.first_key_version.clone();
-        move || first_key_version.get().is_some()
+        let is_requested = self.is_requested.clone();
+        move || is_requested.load(Ordering::Relaxed)
     }
 
     fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {
@@ -65,10 +67,8 @@ impl StagedContent {
             build.inputs != inputs || build.result.peek().is_some_and(|(_, time)| time.elapsed() > MAX_RECEIPT_AGE)
         });
         self.build.get_or_insert_with(|| {
-            let mut earlier_versions = base
-                .map(|base| base.entry.manifest.key_version)
-                .into_iter()
-                .chain(self.first_key_version.get().copied());
+            let mut earlier_versions =
+                base.map(|base| base.entry.manifest.key_version).into_iter().chain(self.first_key_version);
             let needs_new_keys = earlier_versions.any(|earlier_version| earlier_version < key_version);
             let build = build_content(self.body.clone(), self.mode.clone(), base.cloned(), needs_new_keys);
             let task = AbortOnDropHandle::new(tokio::spawn(build.map(|result| (result, Instant::now()))));
@@ -87,10 +87,11 @@ impl ContentBuilder for StagedContent {
         key_version: KeyVersion,
         head_slot: Slot,
     ) -> DriveResult<PreparedContent> {
+        self.is_requested.store(true, Ordering::Relaxed);
         loop {
             let (result, time) = self.get_build(base, key_version, head_slot).result.clone().await;
             if time.elapsed() <= MAX_RECEIPT_AGE {
-                self.first_key_version.get_or_init(|| key_version);
+                self.first_key_version.get_or_insert(key_version);
                 return result;
             }
         }
