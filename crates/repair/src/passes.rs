@@ -22,7 +22,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Otherwise a pass runs this many times in a retention period, and at least once in `MAX_PASS_INTERVAL`.
 const PASSES_PER_RETENTION_PERIOD: u32 = 4;
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3600);
-/// Unless the servers change, the pause after a pass is at least this many times its duration.
+/// Unless the servers change or this one is draining, the pause after a pass is at least this many times its duration.
 const PAUSE_FACTOR: u32 = 4;
 /// Pages in progress at once, so that one slow reply does not stop the pass.
 const CONCURRENT_PAGES: usize = 4;
@@ -51,8 +51,8 @@ impl Repair {
             delay = FOLLOW_UP_DELAYS.get(repetition_count).map_or(delay, |&follow_up| delay.min(follow_up));
             delay = if report.is_healthy() { delay } else { delay.min(RETRY_DELAY) };
             let end_time = self.environment.get_time();
-            next_pass_time =
-                end_time + delay.max((end_time - start_time) * if repetition_count > 0 { PAUSE_FACTOR } else { 0 });
+            let is_urgent = repetition_count == 0 || view.draining.contains(&self.environment.peer_id);
+            next_pass_time = end_time + delay.max((end_time - start_time) * if is_urgent { 0 } else { PAUSE_FACTOR });
             self.publish_report(&view, report);
             last_view = Some(view);
         }
