@@ -2,6 +2,7 @@
 
 use meshdrive_core::content::{StripeSet, TreeRoot};
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId, compute_rendezvous_weight};
+use meshdrive_core::roster::LinkClass;
 use serde::{Deserialize, Serialize};
 
 use super::placement::Placement;
@@ -37,10 +38,12 @@ pub struct SourceSelector<'a> {
 impl SourceSelector<'_> {
     /// Returns the site servers through which `id` enters this site. The list ends where this peer itself is next.
     ///
-    /// All objects of unstriped content share a gateway, so that one WAN request can fetch them together.
+    /// All objects of unstriped content share a gateway, so that one WAN request can fetch them together. So do all
+    /// objects behind the slowest links, whose queue several connections would overflow.
     pub fn list_gateways(&self, id: ObjectId) -> Vec<PeerId> {
         let Self { topology, origin, get_health } = *self;
-        let mut servers = if origin.placement.is_striped() {
+        let is_fast = topology.get_link_class(topology.local_peer) <= LinkClass::Starlink;
+        let mut servers = if origin.placement.is_striped() && is_fast {
             topology.rank_site_servers(topology.local_site, &id, get_health)
         } else {
             topology.rank_site_servers(topology.local_site, &origin.file_key, get_health)
