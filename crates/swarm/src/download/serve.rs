@@ -39,11 +39,6 @@ impl Swarm {
         let root_count = compute_root_count(scope, pattern, topology.get_site_servers(topology.local_site).len());
         // A server's uplink is taken by its work as a gateway.
         let can_forward = scope == Scope::Wan || !topology.is_server(peer);
-        let (pattern, root_count) = match std::env::var("MESHDRIVE_SWARM_SHAPE").as_deref() {
-            Ok("star") => (pattern, MAX_REQUEST_ITEMS),
-            Ok("tree") => (crate::policy::tracker::Pattern::Tree, 2),
-            _ => (pattern, root_count),
-        };
         let registration = Registration { peer, scope, pattern, root_count, can_forward };
         let now = self.environment.get_time();
         let (sequence_number, ancestors) = self.downloads.tracker.lock().register_downloader(registration, &ids, now);
