@@ -17,11 +17,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use hashlink::LruCache;
 use meshdrive_content::{ContentError, ObjectSource, Tree};
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::environment::Priority;
-use meshdrive_core::ids::FileKey;
+use meshdrive_core::ids::{FileKey, ObjectId};
 use parking_lot::Mutex;
 
 pub use self::fetcher::{Fetcher, SizedObject};
@@ -34,6 +35,8 @@ use crate::service::Swarm;
 
 /// Files for which a gateway remembers the last tree that it fetched.
 const MAX_RECENT_ROOTS: usize = 4096;
+/// Stored chunks that one read verifies at once.
+const CHECK_CONCURRENCY: usize = 4;
 
 /// What all downloads of one peer share.
 pub struct DownloadState {
@@ -108,9 +111,11 @@ impl Download {
     ) -> Result<(), ContentError> {
         let mut fetcher = self.fetcher.clone();
         let (mut indexes, mut missing) = (Vec::new(), Vec::new());
-        for (index, chunk) in chunks.iter().enumerate() {
-            fetcher.protection.add(chunk.root.id);
-            if fetcher.swarm.store.contains(chunk.root.id) {
+        let checks = stream::iter(0..chunks.len()).map(|index| self.protect_and_check(chunks[index].root.id));
+        let mut checks = checks.buffered(CHECK_CONCURRENCY).enumerate();
+        while let Some((index, is_stored)) = checks.next().await {
+            let chunk = &chunks[index];
+            if is_stored {
                 on_progress(index);
             } else {
                 indexes.push(index);
@@ -126,5 +131,13 @@ impl Download {
             (fetcher.pattern, fetcher.priority, fetcher.tolerance) = (Pattern::Chain, Priority::Bulk, Tolerance::High);
         }
         fetcher.fetch_all(&missing, &|index| on_progress(indexes[index])).await
+    }
+
+    /// Returns whether `id` is stored. A reader verifies it now, because it cannot fail cleanly after its first byte.
+    /// A pin does not, or each append would make it hash the whole file.
+    async fn protect_and_check(&self, id: ObjectId) -> bool {
+        let store = &self.fetcher.swarm.store;
+        self.fetcher.protection.add(id);
+        store.contains(id) && (self.fetcher.priority == Priority::Bulk || store.get(id).await.is_some())
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshdrive_content::ContentError;
 use meshdrive_core::content::StripeSet;
+use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::PeerId;
 use meshdrive_simenv::Verdict;
 use meshdrive_swarm::Placement;
@@ -98,6 +99,17 @@ fn corrupt_copies_are_never_served_and_are_fetched_again() {
     }
     // The holder that dropped its copies retains them again before its next receipt.
     cluster.save_file(WRITER, Some(&file), 100);
+}
+
+#[test]
+fn corrupt_local_chunk_fails_the_fetch_and_not_the_later_stream() {
+    let cluster = start_cluster();
+    let file = cluster.save_file(WRITER, None, 1000);
+    corrupt_packs(cluster.get_peer(WRITER));
+    cluster.simulation.isolate_peer(WRITER);
+    let download =
+        cluster.get_peer(WRITER).swarm.begin_download(FILE_KEY, file.content, Priority::Interactive, TIMEOUT);
+    assert!(cluster.run(download.fetch_chunks(&[file.tree], &|_| {})).is_err());
 }
 
 #[test]

@@ -22,10 +22,14 @@ fn concurrent_readers_share_the_load_and_each_chunk_enters_a_site_once() {
     let cluster = start_cluster();
     let file = cluster.save_file(WRITER, None, LARGE_LENGTH);
     let laptops = cluster.peers.chunks(6).flat_map(|site| &site[2..]);
-    cluster.run(try_join_all(laptops.map(|peer| peer.read_file(&file)))).unwrap();
+    cluster.run(try_join_all(laptops.clone().map(|peer| peer.read_file(&file)))).unwrap();
     (0..SITE_COUNT.into())
         .for_each(|site| assert_copies(cluster.count_wan_bytes(site, "received"), LARGE_LENGTH, 1.02));
-    cluster.peers.iter().for_each(|peer| assert_copies(peer.count_bytes("sent", "lan"), LARGE_LENGTH, 1.1));
+    laptops.for_each(|laptop| assert_copies(laptop.count_sent_bytes(), LARGE_LENGTH, 1.03));
+    // The servers send one copy to their laptops, and one more to the supplier of the slow site.
+    let servers = cluster.peers.chunks(6).flat_map(|site| &site[..2]);
+    let server_bytes = servers.map(|server| server.count_bytes("sent", "lan")).sum();
+    assert_copies(server_bytes, LARGE_LENGTH * usize::from(SITE_COUNT + 1), 1.03);
     assert_copies(cluster.get_peer(WRITER).count_sent_bytes(), LARGE_LENGTH, 1.02);
     assert_eq!(cluster.count_wan_bytes(0, "sent"), 0, "a slow site forwards nothing");
 }
@@ -68,6 +72,18 @@ fn readers_finish_although_neighbours_fail_and_messages_are_lost() {
         }
     });
     result.unwrap();
+}
+
+#[test]
+fn cancelled_download_stops_and_its_successor_finishes() {
+    let cluster = start_cluster();
+    let file = cluster.save_file(WRITER, None, LARGE_LENGTH);
+    let (cancelled, successor) = (&cluster.peers[2], &cluster.peers[3]);
+    let cancelled_read = cancelled.environment.run_with_timeout(Duration::from_millis(250), cancelled.read_file(&file));
+    let (cancelled_result, result) = cluster.run(join(cancelled_read, successor.read_file(&file)));
+    assert!(cancelled_result.is_err() && result.is_ok());
+    cluster.run_for(Duration::from_secs(5));
+    assert_copies(cancelled.count_bytes("received", "lan"), LARGE_LENGTH, 0.5);
 }
 
 #[test]
