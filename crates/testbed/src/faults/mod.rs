@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::LocalBoxFuture;
 
+use crate::Fleet;
 use crate::check::Requirements;
 use crate::deployment::{Deployment, DeploymentOptions};
 use crate::load::run_open_loop;
@@ -49,10 +51,22 @@ pub struct FaultOptions {
 
 /// Runs the fault test and prints the checker's report. Fails on any violation.
 pub async fn run_faults(options: &FaultOptions) -> Result<()> {
+    run_faults_within(options, async |_, _, fault_test| fault_test.await).await
+}
+
+/// As [`run_faults`], for a caller with clients of its own. `run` gets the local fleet, the duration of the load, and
+/// the fault test to await. The fleet runs until `run` returns.
+pub async fn run_faults_within(
+    options: &FaultOptions,
+    run: impl AsyncFnOnce(Option<&Fleet>, Duration, LocalBoxFuture<'_, Result<()>>) -> Result<()>,
+) -> Result<()> {
     let mut deployment = options.deployment.clone();
     deployment.fleet.settings.splice(..0, DEFAULT_SETTINGS.map(String::from));
     deployment.spare_count = SPARE_SERVER_COUNT;
-    deployment.run_with_deployment(async |deployment| test_deployment(options, deployment).await).await
+    let run_test = async |deployment: Arc<Deployment>| {
+        run(deployment.fleet.as_ref(), options.duration, Box::pin(test_deployment(options, deployment.clone()))).await
+    };
+    deployment.run_with_deployment(run_test).await
 }
 
 async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) -> Result<()> {
