@@ -46,3 +46,11 @@ That `flush` also releases the lease. It costs one more commit, and lets a colle
 - fsx found nothing, but its 100,000 operations on a file of at most 256 KiB made 20,304 versions and about 25 GB on 6
   servers, and nearly filled the test machine's disk. A small change rewrites its whole chunk, and every version is
   retained. Run it with a short retention.
+
+## Found by review and by the mount's fault test
+
+- A writer whose lease had ended hid a colleague's save from the whole mount for as long as it stayed open. A writer
+  now overrides the peer only while it has a live lease or changes that are not yet kept.
+- An `open` between a failed `close` and the kernel's release could read the refused draft.
+- A temporary file was not kept if the rename failed before the move, or before this peer showed the newer version.
+- `unsaved` needed a running peer even to list the edits.

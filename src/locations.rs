@@ -28,8 +28,8 @@ pub fn get_base_version_database() -> Result<PathBuf> {
     Ok(get_user_directory()?.join("base-versions.sqlite"))
 }
 
-/// The directory of the mount's drafts and unsaved edits for the drive with `drive_id`.
+/// The mount's drafts and unsaved edits, in a subdirectory for each drive ID.
 #[cfg(target_os = "linux")]
-pub fn get_unsaved_directory(drive_id: &str) -> Result<PathBuf> {
-    Ok(get_user_directory()?.join("unsaved").join(drive_id))
+pub fn get_unsaved_directory() -> Result<PathBuf> {
+    Ok(get_user_directory()?.join("unsaved"))
 }

@@ -64,8 +64,18 @@ struct RetryArguments {
 }
 
 async fn open_store(session: &Session) -> Result<UnsavedStore> {
-    let directory = get_unsaved_directory(&session.drive.get_status().await?.drive_id)?;
+    let directory = get_unsaved_directory()?.join(session.drive.get_status().await?.drive_id);
     UnsavedStore::open(directory, session.drive.clone(), session.timeout)
+}
+
+/// Without a running peer the drive is unknown, so the edits of every drive are offered.
+async fn open_stores(session: &Session) -> Result<Vec<UnsavedStore>> {
+    match (open_store(session).await, fs::read_dir(get_unsaved_directory()?)) {
+        (Err(error), Ok(entries)) if error.is::<DriveError>() => {
+            entries.map(|entry| UnsavedStore::open(entry?.path(), session.drive.clone(), session.timeout)).collect()
+        }
+        (store, _) => Ok(vec![store?]),
+    }
 }
 
 pub async fn mount_drive(session: &Session, MountArguments { directory }: MountArguments) -> Result<()> {
@@ -92,22 +102,11 @@ pub async fn mount_drive(session: &Session, MountArguments { directory }: MountA
 }
 
 pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments) -> Result<()> {
-    let store = open_store(session).await?;
-    let edits = store.list_edits()?;
     match arguments.command.unwrap_or(UnsavedCommand::List) {
-        UnsavedCommand::List => {
-            Ok(session.format.print_list(&edits, ["ID", "PATH", "SIZE", "TIME", "REASON"], |edit| {
-                [
-                    edit.id.clone(),
-                    edit.path.to_string(),
-                    format_size(edit.size),
-                    format_time(edit.failed_ns),
-                    edit.reason.clone(),
-                ]
-            })?)
-        }
+        UnsavedCommand::List => list_edits(session).await,
         UnsavedCommand::Export { id, local } => {
-            let mut content = store.open_content(find_edit(&edits, &id)?).await?;
+            let (store, edit) = find_edit(open_stores(session).await?, &id)?;
+            let mut content = store.open_content(&edit).await?;
             if local.as_os_str() == STANDARD_STREAM {
                 return Ok(io::copy(&mut content, &mut io::stdout()).map(drop)?);
             }
@@ -115,25 +114,35 @@ pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments)
             io::copy(&mut content, &mut copy)?;
             Ok(copy.sync_all()?)
         }
-        UnsavedCommand::Retry(arguments) => retry_edits(session, &store, &edits, &arguments).await,
-        UnsavedCommand::Discard { id } => Ok(store.remove_edit(&find_edit(&edits, &id)?.id)?),
+        UnsavedCommand::Retry(arguments) => retry_edits(session, &open_store(session).await?, &arguments).await,
+        UnsavedCommand::Discard { id } => {
+            let (store, edit) = find_edit(open_stores(session).await?, &id)?;
+            Ok(store.remove_edit(&edit.id)?)
+        }
     }
 }
 
-fn find_edit<'a>(edits: &'a [UnsavedEdit], id: &str) -> Result<&'a UnsavedEdit, DriveError> {
-    let edit = edits.iter().find(|edit| edit.id.eq_ignore_ascii_case(id));
-    edit.ok_or_else(|| DriveError::NotFound { detail: format!("no unsaved edit has the ID {id:?}"), version: None })
+async fn list_edits(session: &Session) -> Result<()> {
+    let edits = open_stores(session).await?.iter().map(UnsavedStore::list_edits).collect::<Result<Vec<_>>>()?;
+    let format_row = |UnsavedEdit { id, path, size, failed_ns, reason, .. }: &UnsavedEdit| {
+        [id.clone(), path.to_string(), format_size(*size), format_time(*failed_ns), reason.clone()]
+    };
+    Ok(session.format.print_list(&edits.concat(), ["ID", "PATH", "SIZE", "TIME", "REASON"], format_row)?)
 }
 
-async fn retry_edits(
-    session: &Session,
-    store: &UnsavedStore,
-    edits: &[UnsavedEdit],
-    arguments: &RetryArguments,
-) -> Result<()> {
+fn find_edit(stores: Vec<UnsavedStore>, id: &str) -> Result<(UnsavedStore, UnsavedEdit)> {
+    for store in stores {
+        if let Some(edit) = store.list_edits()?.into_iter().find(|edit| edit.id.eq_ignore_ascii_case(id)) {
+            return Ok((store, edit));
+        }
+    }
+    Err(DriveError::NotFound { detail: format!("no unsaved edit has the ID {id:?}"), version: None }.into())
+}
+
+async fn retry_edits(session: &Session, store: &UnsavedStore, arguments: &RetryArguments) -> Result<()> {
     let edits = match &arguments.id {
-        Some(id) => std::slice::from_ref(find_edit(edits, id)?),
-        None => edits,
+        Some(id) => vec![find_edit(vec![store.clone()], id)?.1],
+        None => store.list_edits()?,
     };
     let mut exit_code = 0;
     // Several offline saves of one file have the same base. The newest is saved, and the others are then refused.

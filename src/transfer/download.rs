@@ -50,13 +50,18 @@ impl Downloader<'_> {
         let directory = local_path.parent().context("the destination is not a file name")?;
         let (temporary_path, content_hash) = self.fetch_into(&*reader, directory).await?;
         // Checked after the transfer, since the user may have edited the file during it.
-        if let Some(local_hash) = hash_existing_copy(local_path).await? {
+        let local_hash = hash_existing_copy(local_path).await?;
+        if let Some(local_hash) = local_hash {
             let is_edited = local_hash != content_hash && base.is_none_or(|base| base.content_hash != local_hash);
             if is_edited && !self.discard_edits {
                 self.back_up_edits(local_path)?;
             }
         }
         temporary_path.persist(local_path).with_context(|| format!("cannot create {}", local_path.display()))?;
+        if local_hash.is_some() {
+            // A power cut must not leave the old content with the new base.
+            tokio::fs::File::open(directory).await?.sync_all().await?;
+        }
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
     }
@@ -141,6 +146,8 @@ fn write_blocks(mut blocks: mpsc::Receiver<Bytes>, mut file: File, modified_ns: 
         file.write_all(&block)?;
     }
     file.set_modified(jiff::Timestamp::from_nanosecond(modified_ns.into())?.try_into()?)?;
+    // After a power cut, a truncated copy with a valid base would be saved as an edit.
+    file.sync_all()?;
     Ok(hasher.finalize())
 }
 

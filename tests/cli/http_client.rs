@@ -68,3 +68,17 @@ async fn lease_holder_is_reported_until_the_release() -> Result<()> {
     assert_eq!(drive.get_lease_holder(&path, DEFAULT_TIMEOUT).await?, None);
     Ok(())
 }
+
+#[tokio::test]
+async fn downloads_that_no_one_reads_do_not_stall_the_peer() -> Result<()> {
+    const WINDOW_BYTES: u64 = 8 << 20;
+    const WINDOW_COUNT: u64 = 12;
+    let (fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&format!("truncate -s {} scan; meshdrive put scan", WINDOW_BYTES * WINDOW_COUNT)).await?;
+    let drive = HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?;
+    let reader = drive.open_file(&"scan".parse()?, ReadOptions::default()).await?;
+    let windows = (0..WINDOW_COUNT).map(|index| reader.read_range(index * WINDOW_BYTES..u64::MAX, DEFAULT_TIMEOUT));
+    let _unread_downloads = futures::future::try_join_all(windows).await?;
+    ana.run_script("meshdrive get scan copy; cmp scan copy; echo text | meshdrive put - other").await?;
+    Ok(())
+}

@@ -139,11 +139,46 @@ async fn pinned_file_is_read_and_edited_offline_after_a_reboot() -> Result<()> {
     let ana = MountedUser::mount(ana).await?;
     assert_eq!(ana.run_script("ls drive/maps; cat drive/maps/north").await?, "north\nmap\n");
     assert_contains(&ana.run_failing_script("echo edit | tee -a drive/maps/north", 1).await?, &["Input/output error"]);
+    assert_eq!(ana.run_script("cat drive/maps/north").await?, "map\n");
 
     fleet.peers[4].kill()?;
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["maps/north"]);
     fleet.start_all().await?;
     fleet.wait_until_ready().await?;
     ana.run_script("meshdrive unsaved retry").await?;
     assert_eq!(ben.run_script("meshdrive cat --consistency latest maps/north").await?, "map\nedit\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn idle_writer_without_a_lease_hides_no_save_and_is_refused_later() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("printf old > drive/plan").await?;
+    let mut plan = File::options().append(true).open(ana.get_path("drive/plan"))?;
+    fleet.peers[4].pause()?;
+    ben.run_script("printf ben | meshdrive lock --wait plan -- meshdrive put -f - plan").await?;
+    fleet.peers[4].resume()?;
+    fleet.peers[4].wait_until_ready().await?;
+
+    plan.sync_all()?;
+    ana.retry_script("grep ben drive/plan").await?;
+    plan.write_all(b"ana")?;
+    assert_eq!(plan.sync_all().map_err(|error| error.kind()), Err(std::io::ErrorKind::StaleNetworkFileHandle));
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "size").await?, [6]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn temporary_file_is_kept_if_the_peer_dies_before_its_rename() -> Result<()> {
+    let (fleet, ana, _) = launch_mounted_drive().await?;
+    ana.run_script("mkdir drive/site; echo old > drive/site/plan; echo new > drive/site/temp").await?;
+    fleet.peers[4].kill()?;
+    // The sleep outlasts the kernel's cache of the names.
+    ana.run_failing_script("sleep 2; mv drive/site/temp drive/site/plan", 1).await?;
+    fleet.peers[4].start()?;
+    fleet.peers[4].wait_until_ready().await?;
+    assert_eq!(ana.run_script("rm drive/site/temp; meshdrive unsaved retry >&2; cat drive/site/plan").await?, "new\n");
     Ok(())
 }

@@ -65,7 +65,9 @@ impl HttpDrive {
         let interval = timeout.max(DEFAULT_TIMEOUT);
         loop {
             tokio::time::sleep(interval).await;
-            if self.build_request(Method::HEAD, "/v1/status").timeout(interval).send().await.is_err() {
+            // In its own task, the probe does not time out merely because the caller has stopped polling the call.
+            let probe = tokio::spawn(self.build_request(Method::HEAD, "/v1/status").timeout(interval).send());
+            if !matches!(probe.await, Ok(Ok(_))) {
                 return;
             }
         }

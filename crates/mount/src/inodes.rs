@@ -38,7 +38,7 @@ pub struct InodeState {
     /// `None` for a new file before its first save.
     pub saved: Option<Arc<VersionInfo>>,
     pub metadata: Metadata,
-    /// Whether `path` no longer leads to this inode. Its changes are then never saved.
+    /// Whether this mount deleted or replaced the file. Its changes are then never saved.
     pub is_detached: bool,
     /// The etag with which a failed rename kept this file as an unsaved edit, so that a repetition keeps no second copy.
     pub kept_etag: Option<String>,
@@ -72,14 +72,14 @@ impl Inode {
 
     /// Returns whether this mount is changing the file, and so knows it better than the peer does.
     pub fn is_being_changed(&self) -> bool {
-        !self.writer.try_read().is_ok_and(|writer| writer.is_none())
+        !self.writer.try_read().is_ok_and(|writer| writer.as_ref().is_none_or(|writer| !writer.is_active()))
     }
 }
 
 pub struct InodeTable {
     /// Each inode with the number of references that the kernel holds.
     by_number: HashMap<INodeNo, (Arc<Inode>, u64)>,
-    /// The inodes that are not detached, by path as it was spelled.
+    /// The inode to which each path, as it was spelled, leads.
     by_path: BTreeMap<String, Arc<Inode>>,
     next_number: u64,
 }
@@ -97,6 +97,11 @@ impl InodeTable {
 
     pub fn find_inode(&self, path: &DrivePath) -> Option<Arc<Inode>> {
         self.by_path.get(path.as_str()).cloned()
+    }
+
+    /// Returns whether the path of `inode` still leads to it.
+    pub fn is_linked(&self, inode: &Inode) -> bool {
+        self.find_inode(&inode.get_path()).is_some_and(|current| current.number == inode.number)
     }
 
     /// Puts the inode of a directory at `path`, and those below it at their new paths.
@@ -149,7 +154,7 @@ impl InodeTable {
         self.find_inode(path).filter(|inode| inode.is_being_changed()).map(|inode| self.add_reference(inode))
     }
 
-    fn add_reference(&mut self, inode: Arc<Inode>) -> Arc<Inode> {
+    pub fn add_reference(&mut self, inode: Arc<Inode>) -> Arc<Inode> {
         self.by_number.entry(inode.number).or_insert((Arc::clone(&inode), 0)).1 += 1;
         inode
     }
@@ -171,21 +176,18 @@ impl InodeTable {
 
     /// Makes the next lookup create a new inode. Unlike after [`Self::detach_inode`], a save is tried and refused.
     pub fn unlink_path(&mut self, inode: &Inode) {
-        let state = inode.state.lock();
-        if self.by_path.get(state.path.as_str()).is_some_and(|current| current.number == inode.number) {
-            self.by_path.remove(state.path.as_str());
+        if self.is_linked(inode) {
+            self.by_path.remove(inode.get_path().as_str());
         }
     }
 
-    /// Puts `inode` at `path`, and detaches the inode that was there.
+    /// Puts `inode` at `path`, and unlinks the inode that was there.
     pub fn move_inode(&mut self, inode: &Arc<Inode>, path: DrivePath) {
         self.detach_inode(inode);
         if !self.by_number.contains_key(&inode.number) {
             return;
         }
-        if let Some(replaced) = self.by_path.insert(path.to_string(), Arc::clone(inode)) {
-            replaced.state.lock().is_detached = true;
-        }
+        self.by_path.insert(path.to_string(), Arc::clone(inode));
         let mut state = inode.state.lock();
         if let Some(saved) = &mut state.saved {
             Arc::make_mut(saved).path = path.clone();

@@ -19,7 +19,8 @@ use fuser::{Errno, FileHandle, INodeNo};
 use hashlink::LruCache;
 use meshdrive_client::{HttpDrive, Lease};
 use meshdrive_drive::{
-    Administration, Consistency, Drive, DrivePath, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
+    Administration, Consistency, Drive, DriveError, DrivePath, DriveResult, FileKind, ReadOptions, VersionInfo,
+    WriteOptions,
 };
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -111,8 +112,16 @@ impl Volume {
             return Ok(inode);
         }
         let prefer_pinned = !self.reopening_threads.lock().contains_key(&thread_id);
-        let version = self.drive.get_info(&path, ReadOptions { prefer_pinned, ..self.create_read_options() }).await?;
-        Ok(self.inodes.lock().resolve_version(path, version))
+        match self.drive.get_info(&path, ReadOptions { prefer_pinned, ..self.create_read_options() }).await {
+            // The kernel looks up both names before a rename. If that failed, the mount would never learn of the save,
+            // and could not keep its temporary file. `open` still asks the peer.
+            Err(error @ (DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::Overloaded(_))) => {
+                let mut inodes = self.inodes.lock();
+                let inode = inodes.find_inode(&path).ok_or(error)?;
+                Ok(inodes.add_reference(inode))
+            }
+            version => Ok(self.inodes.lock().resolve_version(path, version?)),
+        }
     }
 
     pub async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {

@@ -8,6 +8,7 @@ use meshdrive_client::Lease;
 use meshdrive_drive::{Drive, DriveError, DrivePath, FileKind};
 use rustix::fs::OFlags;
 
+use super::saving::is_lease_on_version;
 use super::{Volume, Writer, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState};
@@ -57,11 +58,11 @@ impl Volume {
     }
 
     async fn is_newest_version(&self, inode: &Inode) -> MountResult<bool> {
-        let InodeState { path, is_detached, .. } = inode.get_state();
-        if is_detached || inode.is_being_changed() {
-            return Ok(!is_detached);
+        let is_linked = self.inodes.lock().is_linked(inode);
+        if !is_linked || inode.is_being_changed() {
+            return Ok(is_linked);
         }
-        match self.drive.get_info(&path, self.create_read_options()).await {
+        match self.drive.get_info(&inode.get_path(), self.create_read_options()).await {
             Ok(newest) => Ok(inode.get_saved_version().is_some_and(|saved| saved.etag == newest.etag)),
             Err(DriveError::NotFound { .. }) => Ok(false),
             Err(error) => Err(error.into()),
@@ -70,8 +71,8 @@ impl Volume {
 
     async fn open_for_writing(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
         let mut writer_slot = file.inode.writer.write().await;
-        let InodeState { metadata, is_detached, .. } = file.inode.get_state();
-        if is_detached {
+        let metadata = file.inode.get_state().metadata;
+        if !self.inodes.lock().is_linked(&file.inode) {
             return Err(self.request_reopening(thread_id, None));
         }
         let mut writer = match writer_slot.take() {
@@ -92,7 +93,7 @@ impl Volume {
             let InodeState { path, saved, .. } = file.inode.get_state();
             let is_repetition = self.reopening_threads.lock().contains_key(&thread_id);
             let lease = self.acquire_lease_to_open(thread_id, &path).await?;
-            if lease.as_ref().is_some_and(|lease| lease.grant.etag != saved.map(|saved| saved.etag.clone())) {
+            if lease.as_ref().is_some_and(|lease| !is_lease_on_version(lease, saved.as_deref())) {
                 // An earlier handle that has lost or released the lease must not keep the path on this old version.
                 self.inodes.lock().unlink_path(&file.inode);
                 if !is_repetition {
@@ -174,12 +175,16 @@ impl Volume {
         if is_only_handle && is_still_open {
             return Ok(());
         }
-        self.save_or_keep(file.opener, &file.inode, writer).await?;
-        // The kernel sends the release after `close` has returned, when a colleague may already expect to write.
+        let result = self.save_or_keep(file.opener, &file.inode, writer).await;
+        // The kernel sends the release after `close` has returned. By then a colleague must be able to write, and no
+        // `open` may find a draft that was refused.
         if is_only_handle {
+            if result.is_err() {
+                self.inodes.lock().unlink_path(&file.inode);
+            }
             self.release_lease(writer).await;
         }
-        Ok(())
+        result
     }
 
     pub async fn sync_file(&self, file: &OpenFile) -> MountResult<()> {

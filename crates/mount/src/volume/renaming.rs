@@ -13,7 +13,7 @@ use meshdrive_drive::{Drive, DriveError, DrivePath, FileKind, MoveRequest, Versi
 use super::Volume;
 use super::saving::describe_edit;
 use crate::UnsavedEdit;
-use crate::error::{MountError, MountResult};
+use crate::error::MountResult;
 use crate::inodes::Inode;
 use crate::processes::{Caller, identify_caller};
 
@@ -30,7 +30,7 @@ impl Volume {
         if !is_respelling && to.starts_with(&from) {
             return Err(Errno::EINVAL.into());
         }
-        let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await? } else { None };
+        let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await } else { None };
         let kind = source.state.lock().metadata.kind;
         if kind == FileKind::File {
             let _rename_guard = self.rename_lock.read().await;
@@ -44,15 +44,10 @@ impl Volume {
     }
 
     /// The table alone is not enough: it may still hold the inode of a file that a colleague deleted.
-    async fn find_target(&self, thread_id: u32, path: &DrivePath) -> MountResult<Option<Arc<Inode>>> {
-        match self.look_up_path(thread_id, path.clone()).await {
-            Ok(inode) => {
-                self.inodes.lock().remove_references(inode.number, 1);
-                Ok(Some(inode))
-            }
-            Err(MountError::Drive(DriveError::NotFound { .. })) => Ok(None),
-            Err(error) => Err(error),
-        }
+    async fn find_target(&self, thread_id: u32, path: &DrivePath) -> Option<Arc<Inode>> {
+        let inode = self.look_up_path(thread_id, path.clone()).await.ok()?;
+        self.inodes.lock().remove_references(inode.number, 1);
+        Some(inode)
     }
 
     async fn rename_file(
@@ -85,8 +80,13 @@ impl Volume {
             to_lease_epoch: target_writer.as_ref().and_then(|writer| writer.get_lease_epoch()),
         };
         let version = match (self.commit_move(&request).await, &replaced) {
-            // The kernel repeats a rename after `ESTALE`, and the check above then sees the newer version.
-            (Err(error), Some(replaced)) if !matches!(error, DriveError::StaleVersion(_)) => {
+            // For a caller that never opened the target, the kernel's repetition after `ESTALE` may succeed.
+            (Err(DriveError::StaleVersion(Some(current))), Some(_)) => {
+                let stale_base = self.opened_versions.lock().find_stale_base(caller, &current);
+                self.refuse_if_stale(&current, stale_base.filter(|_| current.file_id != moved.file_id), Some(source))?;
+                return Err(DriveError::StaleVersion(Some(current)).into());
+            }
+            (Err(error), Some(replaced)) => {
                 self.keep_temporary_file(source, replaced, replaced.etag.clone(), &error)?;
                 return Err(error.into());
             }

@@ -54,6 +54,12 @@ impl Writer {
         self.kept_edit.as_ref().is_some_and(|edit| Some(&edit.idempotency_key) == self.change_key.as_ref())
     }
 
+    /// Returns whether the draft is the path's newest content. An idle writer whose lease has ended must not hide a
+    /// colleague's save from other programs.
+    pub fn is_active(&self) -> bool {
+        self.get_lease_epoch().is_some() || self.has_changes() && !self.is_kept()
+    }
+
     /// Applies `edit`, which changes bytes below `end_offset`, and updates the size and times of `inode`.
     pub fn edit_content(
         &mut self,
@@ -71,6 +77,11 @@ impl Writer {
         *metadata = Metadata { size, modified_ns: now, changed_ns: now, ..*metadata };
         Ok(())
     }
+}
+
+/// Returns whether `version`, or the absence of a file, was the path's state when `lease` was acquired.
+pub fn is_lease_on_version(lease: &Lease, version: Option<&VersionInfo>) -> bool {
+    lease.grant.etag.as_ref() == version.map(|version| &version.etag)
 }
 
 fn convert_metadata(metadata: Metadata) -> Attributes {
@@ -115,10 +126,14 @@ impl Volume {
 
     /// Acquires the lease again if it has ended. Without it, the base version still protects the next save.
     pub(super) async fn restore_lease(&self, inode: &Inode, writer: &mut Writer) {
-        let InodeState { path, is_detached, .. } = inode.get_state();
+        let InodeState { path, saved, is_detached, .. } = inode.get_state();
         if writer.get_lease_epoch().is_none() && !is_detached {
             let lease = self.acquire_lease(&path).await.ok();
+            let is_outdated = lease.as_ref().is_some_and(|lease| !is_lease_on_version(lease, saved.as_deref()));
             self.hold_lease(writer, lease);
+            if is_outdated {
+                self.release_lease(writer).await;
+            }
         }
     }
 
