@@ -27,13 +27,26 @@ are save-to-read p99 in seconds, for saves up to 1 MiB. Failures count every siz
 | Bulk pushes are dropped behind 250 ms of queue | 223 | 2.4 | 2.6 | 5.6 | 3 / 1 |
 | The data path makes no duplicates at slow sites (a32b69b) | 182 | 1.4 | 1.8 | 4.8 | 1 / 1 |
 
+## Result
+
+Three runs of c7a3ff8 on an otherwise idle 32-core machine, with 60 peers and not the full 2,400. No save up to 1 MiB
+failed, and the checker found no violation. A version was visible after 437 to 471 ms at p99.
+
+| Link | Save-to-read p99, s | Estimated floor, s | Median over floor |
+| --- | --- | --- | --- |
+| fibre | 0.35, 0.21, 0.30 | 0.12 | 2.6 |
+| starlink | 1.28, 1.19, 1.29 | 0.55 | 2.3 |
+| lte | 1.54, 1.51, 1.51 | 0.8 | 1.9 |
+| geo | 5.5, 4.7, 5.5 | 3.6 | 1.5 |
+
+The floor is 2.5 round trips to a fibre site plus the upload of the p99 save, which has about 720 KB. The goal is twice
+the floor, so fibre and Starlink miss it.
+
 ## What remains
 
-The p99 save has about 720 KB. Its time on the uplink plus 2.5 round trips gives floors of about 0.55, 0.8 and 3.6 s. So
-geo is within twice its floor, and Starlink and LTE are at 2.5 and 2.3 times.
-
-The tail is now writes that overlap another write to the same file. Small overwrites from Starlink take 367 ms at p99
+In the last run on the shared machine, the tail was writes that overlap another write to the same file. Small overwrites from Starlink take 367 ms at p99
 alone and 1,101 ms when contended; small appends take 938 and 2,903 ms.
 
-The failed write was an 11 MB save from the geo site that waited 10 s behind another commit of its own peer. The failed
-read got no content for 10 s.
+Each of the three runs had 1 failed write and 4 to 6 failed reads. Their causes were not recorded. On the shared machine
+the write was an 11 MB save from the geo site that waited 10 s behind another commit of its own peer, and the read got
+no content for 10 s.

@@ -33,7 +33,7 @@ the second rule. File system clients get the third, because a false refusal lose
 save overrides it. The 10 s and 5 s in that rule are estimates: no macOS or Windows client was available.
 
 Bases are in the peer's database, since a restart would otherwise turn each open file's next save into a blind
-overwrite. That costs a disk sync at a client's first read of a version: 2.6 ms instead of 0.3 on a loaded machine.
+overwrite. That costs a disk sync at a client's first read of a version: 0.7 ms instead of 0.4.
 
 ## Lease lifetime
 
