@@ -12,3 +12,6 @@
 | Review, reproduced | After a key rotation, an append to a large file never finished. Encrypting the file again looked like waiting in the queue, so the writer left its turn, and the batcher sent it back. | The turn counts from the start of the build. | `append_that_encrypts_a_large_file_again_keeps_its_turn` |
 | Review, reproduced | A retry after a directory move applied the write again, at the old path. | A write with a key also looks in the directories that were at its path. | `retry_after_a_directory_move_returns_the_first_result` |
 | Simulator | Without a quorum, N writes into one missing directory took N timeouts. | The wait for the creation lock has a timeout. | The simulator's check that every call ends |
+| Outside checker, seed 18 | A valid body that arrived more slowly than `timeout_ms` got `invalid_request`. | It gets `unavailable`, which clients retry. | `stalled_body_is_a_retryable_error` |
+| Review | A forwarded append was plaintext to its relays, one of which could be a removed server. | It is encrypted under the newest drive key. | None |
+| Review | A pinned file that was saved more often than it took to download was never complete. | A superseded download with at most 4 MiB to go finishes. | None |

@@ -26,6 +26,8 @@ const PEEK: ReadPolicy =
 const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 /// How often failed downloads are retried and a move of a directory above the pin is detected.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The download of a superseded version goes on if at most this much of it is missing.
+const MAX_SUPERSEDED_BYTES: u64 = 4 << 20;
 const LISTING_PAGE_LENGTH: usize = 1000;
 
 type DownloadResult = (FileKey, DriveResult<(FileVersion, SweepGuard)>);
@@ -152,12 +154,19 @@ impl PinFollower {
         if !version.is_file() {
             return self.untrack_file(file_key);
         }
-        self.cancel_download(file_key);
+        // Only a download with far to go is abandoned, or else a file that is saved often would never be complete.
+        let is_long = |file: &PendingFile| file.size.saturating_sub(file.local_bytes) > MAX_SUPERSEDED_BYTES;
+        if self.progress.lock().pending.get(&file_key).is_some_and(is_long) {
+            self.cancel_download(file_key);
+        }
         let replaced_size = self.pins.trees.get_file(self.pin, file_key).map_or(0, |file| file.size);
         let file =
             PendingFile { version: version.entry.version, size: version.manifest.size, local_bytes: 0, replaced_size };
         self.progress.lock().pending.insert(file_key, file);
-        self.queued.insert(file_key);
+        self.failed.remove(&file_key);
+        if !self.running.contains_key(&file_key) {
+            self.queued.insert(file_key);
+        }
     }
 
     fn untrack_file(&mut self, file_key: FileKey) {
@@ -207,7 +216,12 @@ impl PinFollower {
         self.pins.trees.put_file(self.pin, &file, guard);
         let synced = self.pins.environment.database.sync().await;
         let mut progress = self.progress.lock();
-        let replaced_size = progress.pending.remove(&file_key).map_or(0, |pending| pending.replaced_size);
+        let pending = progress.pending.remove(&file_key);
+        let replaced_size = pending.as_ref().map_or(0, |pending| pending.replaced_size);
+        if let Some(newer) = pending.filter(|pending| pending.version > file.version) {
+            progress.pending.insert(file_key, PendingFile { replaced_size: file.size, local_bytes: 0, ..newer });
+            self.queued.insert(file_key);
+        }
         progress.complete_bytes = progress.complete_bytes - replaced_size + file.size;
         Ok(synced?)
     }

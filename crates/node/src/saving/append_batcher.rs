@@ -8,11 +8,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use meshdrive_content::{Edit, apply_edits};
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Method, Priority, Request};
-use meshdrive_core::ids::{FileKey, PeerId, RequestId};
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId};
 use meshdrive_drive::{DEFAULT_TIMEOUT, DriveResult, WriteMode};
-use meshdrive_namespace::{AppendBuilder, AppendOrigin, FileVersion, Namespace, PreparedContent, SavedAppends};
+use meshdrive_namespace::{
+    AppendBuilder, AppendOrigin, FileVersion, Namespace, PendingWrite, PreparedContent, SavedAppends,
+};
 use meshdrive_swarm::UploadOptions;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,9 +34,39 @@ const MIN_QUEUE_COST: usize = 8 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ForwardedAppend {
-    pub file_key: FileKey,
-    pub request_id: RequestId,
-    pub body: Bytes,
+    file_key: FileKey,
+    request_id: RequestId,
+    key_version: KeyVersion,
+    salt: [u8; 16],
+    /// A relay can read the messages that it passes on, and may be a server that has just been removed.
+    encrypted_body: Bytes,
+}
+
+impl ForwardedAppend {
+    /// Encrypts `body` under the drive key with `key_version`.
+    pub fn seal(
+        namespace: &Namespace,
+        write: &PendingWrite<'_>,
+        key_version: KeyVersion,
+        body: &[u8],
+    ) -> DriveResult<Self> {
+        let (file_key, request_id) = (write.get_file_key(), write.get_request_id());
+        let request = Self { file_key, request_id, key_version, salt: rand::random(), encrypted_body: Bytes::new() };
+        let mut buffer = body.to_vec();
+        request.derive_body_key(namespace)?.encrypt_once(&[], &mut buffer);
+        Ok(Self { encrypted_body: buffer.into(), ..request })
+    }
+
+    fn open_body(&self, namespace: &Namespace) -> Option<Bytes> {
+        let mut buffer = self.encrypted_body.to_vec();
+        self.derive_body_key(namespace).ok()?.decrypt(&[], &mut buffer).ok()?;
+        Some(buffer.into())
+    }
+
+    fn derive_body_key(&self, namespace: &Namespace) -> DriveResult<SecretKey> {
+        let context = (self.file_key, self.request_id, self.salt);
+        Ok(namespace.get_drive_key(self.key_version)?.derive_key("forwarded append", &context))
+    }
 }
 
 impl Request for ForwardedAppend {
@@ -74,7 +107,8 @@ impl AppendBatcher {
         author: PeerId,
         request: ForwardedAppend,
     ) -> Option<(Entry, Arc<CertifiedRecord>)> {
-        let ForwardedAppend { file_key, request_id, body } = request;
+        let body = request.open_body(&self.namespace)?;
+        let ForwardedAppend { file_key, request_id, .. } = request;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
         let saved = self.enqueue_append(file_key, AppendOrigin { author, request_id }, body).recv().await.ok()?;
         Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))

@@ -58,8 +58,10 @@ impl FileSaver {
                 let is_unleased = write.prepare_forwarding().await?;
                 let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
                 if let Some(batcher) = batcher {
+                    let request =
+                        ForwardedAppend::seal(&self.namespace, write, self.roster.get_roster().key_version, &body)?;
                     is_forwarded = true;
-                    match self.forward_append(write, batcher, &body, timeout).await {
+                    match self.forward_append(write, batcher, &request, timeout).await {
                         Forwarding::Saved(info) => return Ok(*info),
                         Forwarding::Unanswered => continue,
                         Forwarding::Declined => {}
@@ -107,12 +109,10 @@ impl FileSaver {
         &self,
         write: &PendingWrite<'_>,
         batcher: PeerId,
-        body: &Bytes,
+        request: &ForwardedAppend,
         timeout: Duration,
     ) -> Forwarding {
-        let request =
-            ForwardedAppend { file_key: write.get_file_key(), request_id: write.get_request_id(), body: body.clone() };
-        let mut reply = self.environment.call(batcher, &request, timeout);
+        let mut reply = self.environment.call(batcher, request, timeout);
         while self.liveness.is_live(batcher) {
             match tokio::time::timeout(LIVENESS_CHECK_INTERVAL, &mut reply).await {
                 Ok(Ok(Some((entry, head)))) => {

@@ -17,8 +17,7 @@ pub(crate) async fn wait_for_client<T>(
     timeout: Duration,
     input: impl Future<Output = DriveResult<T>>,
 ) -> DriveResult<T> {
-    let build_error =
-        |_| DriveError::InvalidRequest(format!("the body made no progress for {} ms", timeout.as_millis()));
+    let build_error = |_| DriveError::Unavailable(format!("the body made no progress for {} ms", timeout.as_millis()));
     tokio::time::timeout(timeout, input).await.map_err(build_error)?
 }
 
@@ -157,5 +156,12 @@ mod tests {
         assert!(matches!(collect_chunks(&["abcd"], Some(5)).await, Err(DriveError::InvalidRequest(_))));
         assert!(matches!(collect_chunks(&["abcd"], Some(3)).await, Err(DriveError::InvalidRequest(_))));
         assert!(matches!(collect_chunks(&[], Some(u64::MAX)).await, Err(DriveError::TooLarge(_))));
+    }
+
+    #[tokio::test]
+    async fn stalled_body_is_a_retryable_error() {
+        let body = Body { stream: stream::pending().boxed(), length: None };
+        let result = Chunker::open(body, &WriteMode::Replace, 4, Duration::from_millis(1)).await;
+        assert!(matches!(result, Err(DriveError::Unavailable(_))));
     }
 }
