@@ -52,3 +52,7 @@ Single runs on a shared machine unless stated.
    to 146-147 ms (3 runs each).
 4. **MTU discovery up to 6,500 bytes** instead of 1,452: loopback went from 322, 593 and 491 to 1,224, 1,053 and
    1,504 MB/s (alternating). Ten packets must fit in one 64 KiB system call, which rules out 9,000.
+5. **Three downloads into a geo site** reached 14.4 and 14.7 of 20 Mbit/s, because 2.5 times its target delay exceeds the
+   queue. Scaling only the 12 ms minimum gave 15.8 and 14.9, which is close to noise. Each connection still starts at the
+   whole link's window, and rounds take 670 ms. A 100 MB fan-out into a geo site reached only 40% of the link before
+   this change, and was not repeated.

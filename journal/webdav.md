@@ -32,6 +32,9 @@ An indexer's read and a user's reopening are the same request, so no rule is rig
 the second rule. File system clients get the third, because a false refusal loses nothing. A long-held lock or a repeated
 save overrides it. The 10 s and 5 s in that rule are estimates: no macOS or Windows client was available.
 
+At first a 404 deleted the base. A review found that a lookup between the two renames of a colleague's save then allowed
+a blind overwrite. A 404 now permits only the creation of a file that is still missing.
+
 Bases are in the peer's database, since a restart would otherwise turn each open file's next save into a blind
 overwrite. That costs a disk sync at a client's first read of a version: 0.7 ms instead of 0.4.
 

@@ -59,6 +59,17 @@ async fn save_with_a_backup_continues_the_history_and_stays_protected() {
 }
 
 #[tokio::test]
+async fn lookup_between_the_renames_of_another_save_keeps_the_base() {
+    let drive = TestDrive::start_fleet().await;
+    let (editor, other) = (drive.create_client("editor"), drive.create_client("other"));
+    editor.expect_status(201, "PUT plan", &[], "first").await;
+    other.expect_status(201, "MOVE plan", &[("destination", "/dav/plan.bak")], "").await;
+    editor.expect_status(404, "PROPFIND plan", &[], "").await;
+    other.expect_status(201, "PUT plan", &[], "second").await;
+    editor.expect_status(412, "PUT plan", &[], "stale").await;
+}
+
+#[tokio::test]
 async fn indexer_behind_the_same_file_system_client_does_not_hide_a_conflict() {
     let drive = TestDrive::start_fleet().await;
     let system = drive.create_client("WebDAVFS/3.0.0 (03008000) Darwin/24.0.0");

@@ -187,6 +187,7 @@ async fn measure_contention(arguments: &Arguments) {
     let workloads = [
         ("1 upload", vec![(4, 0)]),
         ("16 uploads", (0..16).map(|index| (4 + index / 4, index % 4)).collect()),
+        ("3 downloads", vec![(0, 4), (1, 5), (2, 6)]),
         ("both directions", vec![(4, 0), (0, 4)]),
         ("upload and download", vec![(4, 0), (1, 5)]),
         (TCP_WORKLOAD, vec![(4, 0)]),

@@ -19,7 +19,7 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// The target for queueing delay is a sixteenth of the base round trip, and at least this.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(12);
 /// A connection that uses little of the nominal bandwidth is unlikely to be the cause of a queue, so it tolerates up to
-/// this multiple of the target. Otherwise an upload, which delays a download's acknowledgements, would starve it.
+/// this multiple of `MIN_TARGET_DELAY`. The same multiple of a long path's target would exceed its queue.
 const MAX_TARGET_SCALE: f64 = 2.5;
 /// The queue that a slow site's uploads may cause. A download does not back off for it.
 const RETURN_PATH_DELAY: Duration = Duration::from_millis(25);
@@ -194,8 +194,8 @@ impl DelayController {
         let round_seconds = self.get_round_seconds();
         let unqueued_bytes = round.acked_bytes * round_seconds / (round_seconds + queue_delay.as_secs_f64());
         let target_scale = (self.get_nominal_window() / unqueued_bytes).clamp(1.0, MAX_TARGET_SCALE);
-        let max_delay =
-            target_delay.mul_f64(target_scale) + RETURN_PATH_DELAY * self.get_path().has_slow_return_path.into();
+        let max_delay = target_delay.max(MIN_TARGET_DELAY.mul_f64(target_scale))
+            + RETURN_PATH_DELAY * self.get_path().has_slow_return_path.into();
         let is_loss_heavy = round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu);
         self.urgent_gain = (self.urgent_gain * if is_loss_heavy { LOSS_FACTOR } else { URGENT_RECOVERY_FACTOR })
             .clamp(self.gain.min(MAX_URGENT_GAIN), MAX_URGENT_GAIN);

@@ -114,7 +114,9 @@ impl WebDav {
         let lock_age = lock.as_ref().map(|lock| lock.start_time.elapsed());
         let opened_etag = match resource.is_etag_asserted || resource.is_directory() {
             true => None,
-            false => self.opened_versions.choose_base(&request.client, &resource.path, lock_age),
+            false => {
+                self.opened_versions.choose_base(&request.client, &resource.path, resource.info.is_some(), lock_age)
+            }
         };
         WriteOptions {
             // A client that has never read the file replaces it as a whole, as `cp` does.

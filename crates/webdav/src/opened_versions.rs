@@ -40,11 +40,13 @@ struct OpenedVersion {
     later_etag: Option<String>,
     /// When a save was first refused because of that uncertainty.
     refusal_time: Option<SystemTime>,
+    /// Whether the client was told since then that the file does not exist.
+    is_reported_missing: bool,
 }
 
 impl OpenedVersion {
     fn new(etag: &str) -> Self {
-        Self { etag: etag.to_owned(), later_etag: None, refusal_time: None }
+        Self { etag: etag.to_owned(), later_etag: None, refusal_time: None, is_reported_missing: false }
     }
 }
 
@@ -80,9 +82,13 @@ impl OpenedVersions {
         }
     }
 
-    /// Records that `client` was told that `path` does not exist.
+    /// Records that `client` was told that `path` does not exist. The base stays, because the file may be missing only
+    /// between two renames of a colleague's save.
     pub(crate) fn record_absence(&self, client: &Client, path: &DrivePath) {
-        self.table.delete_row(path, &client.id);
+        let _guard = self.update_lock.lock();
+        if let Some(opened @ OpenedVersion { is_reported_missing: false, .. }) = self.table.get_row(path, &client.id) {
+            self.table.put_row(path, &client.id, &OpenedVersion { is_reported_missing: true, ..opened });
+        }
     }
 
     /// Records that `client` has moved `source`, or deleted it if `destination` is `None`.
@@ -90,10 +96,20 @@ impl OpenedVersions {
         self.table.move_subtree(source, destination, &client.id);
     }
 
-    /// Returns the etag on which a write of `client` is based, or `None` if it has not opened the file.
-    pub(crate) fn choose_base(&self, client: &Client, path: &DrivePath, lock_age: Option<Duration>) -> Option<String> {
+    /// Returns the etag on which a write of `client` is based, or `None` if it has not opened the file or knows that it
+    /// is gone.
+    pub(crate) fn choose_base(
+        &self,
+        client: &Client,
+        path: &DrivePath,
+        file_exists: bool,
+        lock_age: Option<Duration>,
+    ) -> Option<String> {
         let _guard = self.update_lock.lock();
         let mut opened: OpenedVersion = self.table.get_row(path, &client.id)?;
+        if opened.is_reported_missing && !file_exists {
+            return None;
+        }
         if opened.later_etag.is_none() {
             return Some(opened.etag);
         }

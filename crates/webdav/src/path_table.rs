@@ -41,7 +41,7 @@ impl PathTable {
 
     pub(crate) fn delete_row(&self, path: &DrivePath, suffix: &[u8]) {
         let key = build_key(path, suffix);
-        // Clients look up many missing files, and those lookups should cause no disk write.
+        // Most paths have no row, and then need no disk write.
         if self.database.get(self.table, &key).is_some() {
             self.database.delete_value(self.table, key);
         }
