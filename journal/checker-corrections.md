@@ -1,11 +1,12 @@
 # Corrections of the fault test
 
 The checker was written from the promises before any peer ran. These are all the changes made to it, or to the load,
-because of a failed run. None changed a limit, a timing, a seed or the mix of operations.
+because of a failed run. None changed a limit, a timing, a seed or the mix of operations. 7a50c7f also added the fault
+`throttle-all`, so a seed gives a different plan of faults before and after that commit.
 
 | Commit | Reported | What the record showed | Replacement |
 | --- | --- | --- | --- |
 | 3c3e08d | Replication: a reply through `server-0` named `server-0` as a replica. | The load had sent the same idempotency key through `server-2` at the same time. That peer was the writer, and both calls returned its result. | A success needs 3 replicas besides one of the peers that had sent the write by then. The rule now covers retries too; before, only first attempts. A write that is sent once is checked as before. |
 | 3c3e08d | ExactlyOnce and Durability for version 1 of 26 paths. | All 26 were parent directories, announced by events with `kind: directory`. No write names them. | The load records only the events of files. |
 | e1f4ec8 | Revocation: a removed server wrote a version under the new key. | Its attempt was interrupted. The retry through `server-4` saved the write; the rule had blamed the first attempt's peer. | It is a violation if every attempt that can have applied the write went through a removed peer. This also catches a write that a remaining peer refused first, which the old rule missed. |
-| "Add a throttling fault" | JustifiedRefusal in an overloaded benchmark. | The rival was an `outcome_unknown` write whose version nobody read, since the benchmark has no audit. | In a record without an audit, an indeterminate rival justifies the refusal. Fault runs always have an audit, so their rule is unchanged. |
+| 7a50c7f | JustifiedRefusal in an overloaded benchmark. | The rival was an `outcome_unknown` write whose version nobody read, since the benchmark has no audit. | In a record without an audit, an indeterminate rival justifies the refusal. Fault runs always have an audit, so their rule is unchanged. |

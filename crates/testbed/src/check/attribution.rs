@@ -61,10 +61,7 @@ fn replay_writes(path: &str, file: &mut FileLog<'_>, violations: &mut Violations
             version.candidates = indeterminate.iter().copied().filter(|(_, part)| fits(part)).collect();
         }
         if version.candidates.is_empty() {
-            let message = format!(
-                "{path}: no saved or indeterminate write explains version {number}; a write was refused but applied, or \
-                 applied twice"
-            );
+            let message = format!("{path}: version {number} comes from a refused write, or one applied twice");
             let evidence = find_whole_read(version).or(version.observations.first().map(|seen| seen.call));
             violations.add(Rule::ExactlyOnce, message, evidence);
         }
