@@ -9,6 +9,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT};
 use meshdrive_gossip::ReadPolicy;
+use meshdrive_simenv::World;
 
 use crate::checker::{CheckResult, Rule, Violation};
 use crate::cluster::Cluster;
@@ -20,11 +21,6 @@ use crate::workload::{Client, Target, Write};
 /// and several handovers in a row on the slowest links.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// An acceptor that restarted from an old disk may look ready until the periodic exchange of incarnations makes it
-/// catch up again. This covers that exchange on the slowest clock.
-const SETTLING_DELAY: Duration = Duration::from_secs(15);
-/// Low, because [`SETTLING_DELAY`] doubles the cost of a schedule.
-const FINAL_CRASH_PROBABILITY: f64 = 0.1;
 
 /// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
 pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
@@ -40,13 +36,16 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
     wait_until(cluster, async || check_history(cluster, &roster).await).await?;
     // The catch-up of a new generation needs all of its acceptors, so no handover may begin after these crashes.
     let has_fixed_acceptors = roster.version == 1 && roster.repair_delay_seconds > STEP_TIMEOUT.as_secs();
-    if has_fixed_acceptors && cluster.world.draw_bool(FINAL_CRASH_PROBABILITY) {
-        crash_spare_servers(cluster).await?;
-    }
+    let victims = if has_fixed_acceptors { crash_spare_servers(cluster) } else { Vec::new() };
     let client = create_client(cluster, draw_writer(cluster, &roster));
-    let describe_error = |error| format!("peer {} cannot save: {error}", client.peer);
-    wait_until(cluster, async || client.submit_write(Write::Append(Target::new("a"))).await.map_err(describe_error))
-        .await
+    wait_until(cluster, async || {
+        let result = client.submit_write(Write::Append(Target::new("a"))).await;
+        if result.is_err() {
+            end_catch_up_stall(cluster, &victims);
+        }
+        result.map_err(|error| format!("peer {} cannot save: {error}", client.peer))
+    })
+    .await
 }
 
 /// Polls `condition`, whose error says what is still missing.
@@ -111,18 +110,31 @@ async fn check_history(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), St
 }
 
 /// Crashes up to 2 servers, so that saving needs every other acceptor to have recovered.
-async fn crash_spare_servers(cluster: &Cluster) -> CheckResult {
-    cluster.world.sleep(SETTLING_DELAY).await;
-    wait_until(cluster, async || check_readiness(cluster)).await?;
+fn crash_spare_servers(cluster: &Cluster) -> Vec<PeerId> {
     let servers = cluster.plan.topology.list_servers();
     let victims = cluster.world.draw_sample(&servers, (servers.len() - MIN_SERVER_COUNT).min(2));
     tracing::info!(?victims, "final crash");
-    victims.into_iter().for_each(|server| cluster.decommission_peer(server));
-    Ok(())
+    victims.iter().for_each(|&server| cluster.stop_peer(server, World::crash_peer));
+    victims
+}
+
+/// A known limit: an acceptor that was ready at the final crash may still learn of a higher incarnation from its lost
+/// disk, and then cannot catch up again until a victim returns. This case alone is counted, and gets one restart.
+fn end_catch_up_stall(cluster: &Cluster, victims: &[PeerId]) {
+    let mut survivors =
+        cluster.plan.topology.list_servers().into_iter().filter_map(|server| cluster.get_services(server));
+    let is_stalled = survivors.any(|services| {
+        let has_lost_disk = cluster.checker.lock_model().has_lost_disk(services.environment.peer_id);
+        has_lost_disk && !services.consensus.list_catching_up_shards().is_empty()
+    });
+    if let Some(&victim) = victims.first().filter(|&&victim| is_stalled && !cluster.world.is_running(victim)) {
+        cluster.checker.add_count("stalls of a second catch-up", 1);
+        cluster.start_peer(victim);
+    }
 }
 
 fn draw_writer(cluster: &Cluster, roster: &Roster) -> PeerId {
-    let peers = roster.iterate_peers().map(|peer| peer.id).filter(|&peer| cluster.is_provisioned(peer));
+    let peers = roster.iterate_peers().map(|peer| peer.id).filter(|&peer| cluster.world.is_running(peer));
     let writers: Vec<PeerId> =
         peers.filter(|&peer| roster.get_role_at(peer, roster.version) >= Some(Role::Writer)).collect();
     cluster.world.draw_choice(&writers)

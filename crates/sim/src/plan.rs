@@ -101,24 +101,18 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(world: &World) -> Self {
+        let profile = world.draw_choice(&PROFILES);
         let topology = Topology {
-            server_count: world.draw_choice(&[4, 4, 5, 5, 5, 6, 6, 7, 8]),
+            server_count: world.draw_choice(profile.server_counts),
             laptop_count: world.draw_choice(&[0, 1, 1, 2]),
             site_count: world.draw_choice(&[1, 3, 10]),
             shard_count: world.draw_choice(&[1, 1, 1, 2, 3]),
             repair_delay_seconds: world.draw_choice(&[1, 3600]),
         };
         let latency = world.draw_milliseconds(if world.draw_bool(0.03) { 100.0..=400.0 } else { 0.5..=30.0 });
-        let pace = latency.min(Duration::from_millis(50)) * 2 + world.draw_milliseconds(5.0..=300.0);
+        let pace = latency.min(Duration::from_millis(50)) * 2 + world.draw_milliseconds(profile.min_pace_ms..=300.0);
         let has_spare_server = topology.server_count as usize > MIN_SERVER_COUNT && world.draw_bool(0.1);
         let expendable_server = has_spare_server.then(|| PeerId(world.draw_range(1..topology.server_count - 1)));
-        Self {
-            profile: world.draw_choice(&PROFILES),
-            topology,
-            latency,
-            pace,
-            workload_deadline: (pace + latency * 2) * 16,
-            expendable_server,
-        }
+        Self { profile, topology, latency, pace, workload_deadline: (pace + latency * 2) * 16, expendable_server }
     }
 }

@@ -7,6 +7,9 @@ use crate::workload::Operation::{self, *};
 
 pub struct Profile {
     name: &'static str,
+    pub server_counts: &'static [u32],
+    /// Without announcements a Prepare waits about 300 ms for its predecessor, so a faster pace would decide little.
+    pub min_pace_ms: f64,
     pub operations: &'static [Operation],
     pub changes: &'static [Change],
     pub change_counts: &'static [usize],
@@ -28,6 +31,8 @@ impl std::fmt::Debug for Profile {
 
 const MIXED: Profile = Profile {
     name: "mixed",
+    server_counts: &[4, 4, 5, 5, 5, 6, 6, 7, 8],
+    min_pace_ms: 5.0,
     operations: &[
         Append,
         Overwrite,
@@ -65,10 +70,12 @@ const MIXED: Profile = Profile {
 
 const DISK_LOSS: Profile = Profile {
     name: "disk loss",
+    server_counts: &[4, 5, 5, 5, 6],
+    min_pace_ms: 40.0,
     operations: &[Append],
     change_counts: &[0],
     timed_faults: &[Crash, PowerLossEverywhere, OldDisk, ClockSkew],
-    triggered_faults: &[OldDisk, EmptyDisk, EmptyDisk, PowerLossEverywhere],
+    triggered_faults: &[OldDisk, EmptyDisk, EmptyDisksOfVoters, EmptyDisksOfVoters, PowerLossEverywhere],
     trigger_probabilities: &[0.0, 0.1, 0.3],
     announcement_loss_probability: 0.8,
     ..MIXED
@@ -76,10 +83,11 @@ const DISK_LOSS: Profile = Profile {
 
 const REPLACEMENT: Profile = Profile {
     name: "replacement",
+    server_counts: &[5, 6, 7, 8, 8],
     changes: &[ReplaceAcceptors, ReplaceAcceptors, ReplaceAcceptors, DemoteMember],
     change_counts: &[1, 3],
-    timed_faults: &[EmptyDisk, Partition, ClockSkew],
-    triggered_faults: &[OldDisk, EmptyDisk],
+    timed_faults: &[EmptyDisk, EmptyDisksOfVoters, Partition, ClockSkew],
+    triggered_faults: &[OldDisk, EmptyDisk, EmptyDisksOfVoters],
     trigger_probabilities: &[0.0, 0.0, 0.1],
     roster_outage_probability: 0.6,
     ..DISK_LOSS
@@ -87,6 +95,8 @@ const REPLACEMENT: Profile = Profile {
 
 const ROTATION: Profile = Profile {
     name: "rotation",
+    server_counts: &[4, 5, 5, 6],
+    min_pace_ms: 80.0,
     operations: &[Append, Append, SaveFileSet],
     changes: &[DemoteMember],
     change_counts: &[2, 4],

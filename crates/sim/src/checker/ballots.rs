@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use meshdrive_core::certificate::{Ballot, IncarnationVector};
-use meshdrive_core::ids::{PeerId, Signature, Slot};
+use meshdrive_core::ids::{Generation, PeerId, Signature, Slot};
 use meshdrive_core::record::{LogId, Record, SignedRecord};
 
 use super::{CheckResult, Model, ensure};
@@ -47,22 +47,32 @@ pub struct Log {
     decisions: BTreeMap<Slot, Decision>,
 }
 
-/// Returns whether some majority of `responders` has no answer from an incarnation that another shows to be superseded.
-fn contains_quorum(responders: &[&Responder]) -> bool {
-    fn extend_quorum(candidates: &[&Responder], missing_count: usize) -> bool {
-        let supersedes =
-            |newer: &Responder, older: &Responder| newer.incarnations[older.index] > older.incarnations[older.index];
-        missing_count == 0
-            || candidates.iter().enumerate().any(|(position, member)| {
-                let mut others = candidates[position + 1..].to_vec();
-                others.retain(|other| {
-                    other.index != member.index && !supersedes(other, member) && !supersedes(member, other)
-                });
-                extend_quorum(&others, missing_count - 1)
-            })
+impl Responder {
+    /// Returns whether both are distinct acceptors, and neither shows the other's incarnation to be superseded.
+    fn is_compatible(&self, other: &Self) -> bool {
+        let supersedes = |newer: &Self, older: &Self| newer.incarnations[older.index] > older.incarnations[older.index];
+        self.index != other.index && !supersedes(self, other) && !supersedes(other, self)
     }
-    let quorum_size = responders.first().map_or(1, |responder| responder.incarnations.len() / 2 + 1);
-    responders.len() >= quorum_size && extend_quorum(responders, quorum_size)
+
+    /// Returns whether this and some of `candidates` are `size` pairwise compatible responders.
+    fn forms_group(&self, candidates: &[&Self], size: usize) -> bool {
+        let others: Vec<&Self> = candidates.iter().copied().filter(|other| self.is_compatible(other)).collect();
+        size == 1 || (0..others.len()).any(|index| others[index].forms_group(&others[index + 1..], size - 1))
+    }
+
+    fn forms_quorum(&self, candidates: &[&Self]) -> bool {
+        self.forms_group(candidates, self.incarnations.len() / 2 + 1)
+    }
+}
+
+fn contains_quorum(responders: &[&Responder]) -> bool {
+    responders.iter().any(|responder| responder.forms_quorum(responders))
+}
+
+impl Promise {
+    fn misses_record(&self, record: &SignedRecord) -> bool {
+        self.head_slot < record.slot && !self.votes.contains(&(record.slot, record.signature))
+    }
 }
 
 impl Round {
@@ -74,9 +84,12 @@ impl Round {
             "{ballot:?} proposes another record for slot {slot} of {log:?}, which {decided_ballot:?} decided"
         );
         if is_later || self.known_slot >= *slot {
-            let is_unaware =
-                |promise: &&Promise| promise.head_slot < *slot && !promise.votes.contains(&(*slot, record.signature));
-            let unaware: Vec<_> = self.promises.iter().filter(is_unaware).map(|promise| &promise.responder).collect();
+            let unaware: Vec<_> = self
+                .promises
+                .iter()
+                .filter(|promise| promise.misses_record(record))
+                .map(|promise| &promise.responder)
+                .collect();
             ensure!(
                 !contains_quorum(&unaware),
                 PromisesShowDecisions,
@@ -94,6 +107,28 @@ impl Log {
 
     pub fn iterate_records(&self) -> impl DoubleEndedIterator<Item = &SignedRecord> {
         self.decisions.values().map(|decision| &decision.record)
+    }
+
+    /// Checks the step on which quorum intersection rests, since its failure only rarely reaches a whole quorum.
+    fn check_recovered_state(&self, generation: Generation, promise: &Promise) -> CheckResult {
+        let Responder { index, incarnations } = &promise.responder;
+        for Decision { record, ballot } in
+            self.decisions.values().filter(|decision| promise.misses_record(&decision.record))
+        {
+            let Record { log, slot, .. } = **record;
+            let voters: Vec<&Responder> = self.rounds[ballot].voters[&slot].iter().collect();
+            let is_predecessor =
+                |voter: &Responder| voter.index == *index && voter.incarnations[*index] < incarnations[*index];
+            let must_know = ballot.generation < generation
+                || ballot.generation == generation
+                    && voters.iter().any(|voter| is_predecessor(voter) && voter.forms_quorum(&voters));
+            ensure!(
+                !must_know,
+                CatchUpIsComplete,
+                "acceptor {index} of generation {generation} is ready without slot {slot} of {log:?}"
+            );
+        }
+        Ok(())
     }
 
     fn check_round(&self, ballot: Ballot) -> CheckResult {
@@ -119,6 +154,7 @@ impl Model {
     pub fn add_promise(&mut self, log: LogId, ballot: Ballot, promise: Promise) -> CheckResult {
         tracing::debug!(?log, ?ballot, ?promise);
         let log = self.logs.entry(log).or_default();
+        log.check_recovered_state(ballot.generation, &promise)?;
         let promises = &mut log.rounds.entry(ballot).or_default().promises;
         if !promises.contains(&promise) {
             promises.push(promise);

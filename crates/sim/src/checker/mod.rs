@@ -27,6 +27,8 @@ pub enum Rule {
     OneRecordPerSlot,
     /// Invariant 6: a quorum of promises shows each slot that was decided before the Prepare or at a lower ballot.
     PromisesShowDecisions,
+    /// A ready acceptor knows each decision of earlier generations, and each that its earlier incarnations took part in.
+    CatchUpIsComplete,
     /// Invariant 1: whatever is stored as a head, reported as saved or shown to a reader is decided.
     OnlyDecidedRecordsAreUsed,
     /// Invariant 2: a write that was reported as refused is never decided.

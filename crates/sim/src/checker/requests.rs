@@ -88,6 +88,10 @@ impl Model {
         })
     }
 
+    pub fn has_lost_disk(&self, peer: PeerId) -> bool {
+        self.requests.disk_loss_times.contains_key(&peer)
+    }
+
     pub fn add_disk_loss(&mut self, peer: PeerId) {
         self.requests.disk_loss_times.insert(peer, self.world.get_time());
     }
@@ -118,9 +122,11 @@ impl Model {
             self.requests.disk_loss_times.get(peer).is_some_and(|time| *time >= start_time)
                 || has_synced(**peer, &salts) && has_synced(**peer, rotation.as_slice())
         };
-        let count = self.peers.iter().filter(|peer| **peer != writer).filter(is_replica).take(REPLICA_COUNT).count();
+        let holders: Vec<&PeerId> = self.peers.iter().filter(is_replica).take(REPLICA_COUNT + 1).collect();
+        // After a retry through another peer of the member, either peer may be regarded as the writer.
+        let count = holders.len() - usize::from(holders.contains(&&writer) && holders.contains(&&entry.author));
         ensure!(
-            count == REPLICA_COUNT,
+            count >= REPLICA_COUNT,
             SavesAreReplicated,
             "{request_id:?} succeeds with {count} copies of {file_key:?}"
         );

@@ -36,7 +36,7 @@ impl DiskLosses {
     }
 
     /// Returns whether, without the state of `peer` too, less than a quorum of each generation has lost its state.
-    fn is_within_bound(&self, peer: PeerId) -> bool {
+    pub fn is_within_bound(&self, peer: PeerId) -> bool {
         let (roster, unrecovered_peers) = (self.cluster.find_newest_roster(), self.unrecovered_peers.lock());
         let is_lost = |set: &AcceptorSet| {
             set.has_quorum(|acceptor| acceptor == peer || unrecovered_peers.contains_key(&acceptor))
@@ -74,6 +74,7 @@ impl DiskLosses {
             }
             if services.environment.database.sync().await.is_ok() {
                 losses.unrecovered_peers.lock().remove(&peer);
+                losses.cluster.sleep_paces(0.1).await;
                 losses.cluster.world.release_held_messages();
             }
         });

@@ -12,6 +12,7 @@ use meshdrive_core::ids::{PeerId, RosterVersion, ShardId};
 use meshdrive_lease::messages::{Decided, Envelope, Prepare};
 use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
 
+use super::SHARD_QUERY;
 use crate::observer::{ACCEPT, PREPARE};
 use crate::plan::Plan;
 use crate::random::Distributions;
@@ -90,7 +91,7 @@ impl FlowFaults {
         let (probability, scope) = *self.fault_probabilities.entry((method, is_reply)).or_insert_with(|| {
             let choices: &[f64] = match method {
                 ACCEPT if !is_reply => &[0.1, 0.3, 0.5],
-                ACCEPT | PREPARE => &[0.0, 0.0, 0.15, 0.3],
+                ACCEPT | PREPARE | SHARD_QUERY => &[0.0, 0.0, 0.15, 0.3],
                 _ => &[0.0, 0.0, 0.0, 0.0, 0.1, 0.3],
             };
             let scope =

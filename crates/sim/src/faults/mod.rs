@@ -11,6 +11,7 @@ use std::time::Duration;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::PeerId;
 use meshdrive_lease::messages::{EnvelopeBatch, ShardQuery};
+use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
 use parking_lot::Mutex;
 
@@ -25,7 +26,9 @@ use crate::workload::Client;
 /// No monotonic clock runs this many times faster than virtual time.
 pub const MAX_CLOCK_RATE: f64 = 1.5;
 /// The replies on which their sender relies afterwards: promises, votes, and the state given to a catch-up.
-const TRIGGER_METHODS: [Method; 3] = [PREPARE, ACCEPT, EnvelopeBatch::<ShardQuery>::METHOD];
+const TRIGGER_METHODS: [Method; 3] = [PREPARE, ACCEPT, SHARD_QUERY];
+const SHARD_QUERY: Method = EnvelopeBatch::<ShardQuery>::METHOD;
+const QUORUM_SIZE: usize = ACCEPTOR_COUNT / 2 + 1;
 const FAST_SYNC_LATENCY: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +37,8 @@ pub enum Fault {
     PowerLossEverywhere,
     OldDisk,
     EmptyDisk,
+    /// Each of the latest voters loses its disk, as soon as the fault bound allows.
+    EmptyDisksOfVoters,
     Pause,
     Suspend,
     Isolation,
@@ -57,6 +62,8 @@ pub struct FaultInjector {
     remaining_trigger_count: AtomicI64,
     /// The mean duration of a fault, in paces.
     fault_duration: f64,
+    /// The latest one comes last.
+    voters: Mutex<Vec<PeerId>>,
     trace_hasher: Mutex<DefaultHasher>,
 }
 
@@ -73,6 +80,7 @@ impl FaultInjector {
             triggered_faults: world.draw_mix(plan.profile.triggered_faults),
             remaining_trigger_count: AtomicI64::new(world.draw_choice(&[3, 10, 40])),
             fault_duration: world.draw_choice(&[0.01, 0.1, 1.0, 4.0]),
+            voters: Mutex::default(),
             trace_hasher: Mutex::default(),
         });
         let filter = injector.clone();
@@ -90,6 +98,11 @@ impl FaultInjector {
         let Message { source, destination, method, is_reply, ref payload } = *message;
         let (world, now) = (&self.cluster.world, self.cluster.world.get_time());
         (now, source, destination, method, payload.len()).hash(&mut *self.trace_hasher.lock());
+        if method == ACCEPT && is_reply {
+            let mut voters = self.voters.lock();
+            voters.retain(|&voter| voter != source);
+            voters.push(source);
+        }
         let mut verdict = Verdict::Deliver;
         if let Some(flow_faults) = self.flow_faults.lock().as_mut().filter(|_| now >= self.start_time) {
             verdict = flow_faults.judge_message(world, message);
@@ -146,7 +159,18 @@ impl FaultInjector {
         }
     }
 
-    fn begin_fault(&self, fault: Fault, peer: PeerId) -> bool {
+    async fn wipe_latest_voters(self: Arc<Self>) {
+        let voters = std::mem::take(&mut *self.voters.lock());
+        for &voter in voters.iter().rev().take(QUORUM_SIZE) {
+            while self.cluster.is_workload_running() && !self.disk_losses.is_within_bound(voter) {
+                self.cluster.sleep_paces(0.02).await;
+            }
+            self.inject_fault(Fault::EmptyDisk, voter);
+            self.restart_peer(voter);
+        }
+    }
+
+    fn begin_fault(self: &Arc<Self>, fault: Fault, peer: PeerId) -> bool {
         let (cluster, world) = (&self.cluster, &self.cluster.world);
         let peers = cluster.plan.topology.list_peers();
         // The two sides need not cover all peers, which gives partial partitions.
@@ -155,6 +179,7 @@ impl FaultInjector {
         match fault {
             Fault::OldDisk => return self.disk_losses.replace_disk(peer, true),
             Fault::EmptyDisk => return self.disk_losses.replace_disk(peer, false),
+            Fault::EmptyDisksOfVoters => world.spawn(self.clone().wipe_latest_voters()),
             Fault::Crash => {
                 cluster.stop_peer(peer, World::crash_peer);
                 self.disk_losses.create_backup(peer);
@@ -191,6 +216,7 @@ impl FaultInjector {
             Fault::Isolation | Fault::Partition | Fault::OneWayPartition => world.heal_network(),
             // Nothing may depend on right clocks, so they stay wrong.
             Fault::ClockSkew => {}
+            Fault::EmptyDisksOfVoters => {}
             Fault::FullDisk => world.set_disk_full(peer, false),
             Fault::SlowDisk => world.set_sync_latency(peer, Duration::ZERO..=FAST_SYNC_LATENCY),
         }

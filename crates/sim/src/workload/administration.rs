@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, join_all};
 use meshdrive_core::ids::{PeerId, RequestId};
 use meshdrive_core::record::LogId;
-use meshdrive_core::roster::{AcceptorSet, PeerKind, Role, Roster};
+use meshdrive_core::roster::{AcceptorSet, PeerKind, Role, Roster, Shard};
 use meshdrive_drive::{DriveError, DriveResult, InvitationRequest, RemovalRequest};
 use meshdrive_lease::{CommitRequest, Draft, LeaseClaim};
 use meshdrive_membership::Ticket;
@@ -57,7 +57,7 @@ impl Administrator {
         let begin_task = |change: Option<Change>| -> RemoteHandle<()> {
             let administrator = administrator.clone();
             let (task, handle) = async move {
-                administrator.cluster.sleep_paces(7.0).await;
+                administrator.cluster.sleep_paces(administrator.cluster.world.draw_choice(&[1.5, 7.0])).await;
                 match change {
                     Some(change) => administrator.apply_change(change).await,
                     None => administrator.remove_destroyed_server().await,
@@ -205,7 +205,8 @@ impl Administrator {
                 let idle_shards =
                     context.roster.iterate_shards().filter(|(_, shard)| shard.get_active_sets().len() == 1);
                 let shards = idle_shards.filter(|_| cluster.world.draw_bool(0.7));
-                let sets: Vec<_> = shards.map(|(id, _)| (id, draw_acceptor_set(&cluster, &context.roster))).collect();
+                let sets: Vec<_> =
+                    shards.map(|(id, shard)| (id, draw_acceptor_set(&cluster, &context.roster, shard))).collect();
                 (!sets.is_empty()).then(|| Draft::Control(RosterChange::BeginGenerations(sets).encode())).ok_or(())
             });
             cluster.checker.add_count("random replacements of acceptors", result.await.is_ok().into());
@@ -214,10 +215,15 @@ impl Administrator {
     }
 }
 
-fn draw_acceptor_set(cluster: &Cluster, roster: &Roster) -> AcceptorSet {
+fn draw_acceptor_set(cluster: &Cluster, roster: &Roster, shard: &Shard) -> AcceptorSet {
     let servers = roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.id);
     let servers: Vec<PeerId> = servers.filter(|&server| Some(server) != cluster.plan.expendable_server).collect();
-    let mut acceptors = cluster.world.draw_sample(&servers, cluster.world.draw_choice(&[1, 2, 3, 3, 3, 3, 4, 5, 5]));
+    let mut acceptors = cluster.world.draw_sample(&servers, servers.len());
+    if cluster.world.draw_bool(0.7) {
+        // An acceptor of both generations carries state from one to the other, which hides a broken handover.
+        acceptors.sort_by_key(|server| shard.get_acceptor_set().acceptors.contains(server));
+    }
+    acceptors.truncate(cluster.world.draw_choice(&[1, 2, 3, 3, 3, 3, 4, 5, 5]));
     acceptors.sort();
     let get_boot_id = |&acceptor: &PeerId| Some((acceptor, cluster.get_services(acceptor)?.environment.boot_id));
     let boot_ids = acceptors.iter().filter(|_| cluster.world.draw_bool(0.8)).filter_map(get_boot_id).collect();
