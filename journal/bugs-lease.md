@@ -8,3 +8,4 @@ Regression tests are in `crates/lease/src/tests`.
 | 4 removals on 24 servers | The roster shard's acceptors drove a cutover too. No peer stores its record, so they repeated it for ever. | The roster shard has no cutover, and acceptors refuse one. | `removal_certifies_one_roster_record_and_one_cutover_for_each_file_shard` |
 | 64 peers on a CPU-starved machine | Congestion collapse: nearly every admitted save timed out. | A congestion window for saves, and adaptive timeouts. See lease-protocol.md. | `window_grows_when_used_shrinks_under_queueing_and_recovers` in `admission.rs` |
 | Simulator | A replaced acceptor deleted its votes when the handover completed. A writer that got the replies late counted them as replicas, and reported success with 2 copies besides its own. | It keeps each vote until it has the head. | `replaced_acceptor_keeps_its_vote_until_it_has_the_head` |
+| Simulator | An acceptor announced its incarnation before syncing it. After a power loss it could repeat the counter, and later need a second catch-up when too few acceptors were up. | It syncs first. | `announced_incarnation_survives_a_power_loss` |

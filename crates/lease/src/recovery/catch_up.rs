@@ -69,6 +69,8 @@ impl Consensus {
         // A round that waits for an acceptor begins again as soon as that acceptor announces its start.
         let changes = self.acceptor.get_shard(shard).generation_changes.listen();
         let incarnation = self.update_generation(shard, generation, |state| state.get_incarnation())?;
+        // Otherwise a start after a power loss could repeat the counter, and later be superseded by this incarnation.
+        self.environment.database.sync().await?;
         let sources = match select(pin!(self.find_sources(group, incarnation)), changes).await {
             Either::Left((sources, _)) => sources?,
             Either::Right(_) => return Err(Rejection::Outdated),

@@ -154,6 +154,24 @@ fn promise_outlasts_a_power_loss_of_all_acceptors() {
 }
 
 #[test]
+fn announced_incarnation_survives_a_power_loss() {
+    let mut cluster = Cluster::launch(5, 0);
+    let acceptors = cluster.list_acceptors();
+    cluster.set_sync_latency(acceptors[0], ROUND_TRIP * 4..=ROUND_TRIP * 4);
+    cluster.start_peers(&acceptors[..1]);
+    cluster.run_for(ROUND_TRIP * 3 / 4);
+    cluster.cut_power(acceptors[0]);
+    cluster.start_peers(&acceptors[..1]);
+    let [own_counter, known_counter] = [0, 1].map(|index| {
+        cluster
+            .get_peer(acceptors[index])
+            .update_generation(SHARD, 0, |state| state.get_incarnations()[0].counter)
+            .unwrap()
+    });
+    assert!(own_counter > known_counter);
+}
+
+#[test]
 fn acceptor_with_a_restored_backup_votes_again() {
     let mut cluster = Cluster::launch(5, 1);
     let (servers, writer) = (cluster.servers.clone(), cluster.laptops[0]);
