@@ -1,0 +1,73 @@
+# Independent review
+
+A model that wrote none of the product reviewed it once it was feature-complete. The simulator and the testbed had both
+passed. The review therefore went where neither reaches: the mount, the code above the protocol, and other fleets.
+
+## Changes to fault tests
+
+| Change | Was the test wrong? | Is the replacement as strict? |
+| --- | --- | --- |
+| Replication: any peer that had sent the write may be its writer | Yes. A duplicate returns the first result, whose writer is another peer. | Equal for a write that is sent once, and retries are now checked. With several senders the API does not say which one wrote. |
+| The load ignores the events of directories | Yes. No write names a parent directory. | Equal for files. No rule checks the events of directories. |
+| Revocation: every attempt that can have applied the write | Yes. It blamed an interrupted attempt. | Stricter after a refusal. It cannot judge a write with open attempts on both a removed and a remaining peer. |
+| JustifiedRefusal without an audit | Yes. An unseen version can exist. | Equal in fault runs; weaker only in benchmarks. |
+| The setup of `removal_finishes_after_the_admin_peer_dies` | Unknown: the first setup was never committed. | Sound by itself: it asserts `removal_pending` before the kill, and that the call failed. A second peer of the admin stays up, so it does not show that no admin is needed. |
+| Simulator: wait 15 s before the final crashes, and only in 10% of schedules | **No.** A server with an old disk reports `ready`, can be sent into a second catch-up for about 8 s, and with 2 crashes its shards then stall. | Weaker, so it was reverted. The simulator now exempts and counts exactly that stall. The limit is real and not fixed; it loses nothing. |
+
+The first four verdicts come from the diffs and their unit tests. The failing records were not kept.
+
+## Promises and their checks
+
+P1 to P5 had checker rules for HTTP (docs/testing.md). The other pages promise more:
+
+| Promise | Under random faults | Otherwise |
+| --- | --- | --- |
+| Moves and file sets are atomic; a retry applies once; a refused write never applies | Testbed, simulator | `tests/drive` |
+| Mount: a confirmed edit is saved, a stale one is refused, a failed one is kept, an open file stays on one version | None before; now `tests/audit` | `tests/cli/mount_rules.rs` |
+| Repair restores 3 replicas | The testbed's final audit | `tests/drive/repair.rs` |
+| Collection spares what is needed | **None**: the default retention outlasts a run | `tests/drive/repair.rs` |
+| Pinned files can be read offline | **None**; `tests/audit` has pins, but accepts `EIO` | `tests/drive/pins.rs` |
+| WebDAV and `put` refuse stale saves; locks exclude other writers | **None** | `tests/webdav`, `tests/cli` |
+| Stored state has no plaintext; a removed member decrypts nothing new | Revocation, by key version only | `tests/membership/secrecy.rs`, which does not see the wire |
+| Saving goes on through two crashes of 6 servers | Simulator, with the exemption above | |
+
+## The mount's fault test
+
+`tests/audit` mounts the drive on every peer of the testbed's fault test, so that each fault also hits a mount's own
+peer. Each edit adds one line with its ID, and a rewrite refills the older lines. So one comparison with the history
+finds a lost update, a duplicate and a mixture of versions.
+
+The programs are processes, not threads of the test. The mount remembers bases by process, and a restart of a peer forks
+the test, which would flush every open file.
+
+The test needed one correction. It first read the unsaved edits from their files, and so missed an edit whose bytes
+are fetched at the export, as docs/mount.md allows. It now runs `meshdrive unsaved export` after two servers are
+destroyed. So some of the 11 missing edits that the first two runs reported may have been false alarms.
+
+## Findings
+
+| Found by | Fault | Outcome |
+| --- | --- | --- |
+| Mount test | `rename` failed with `EIO` in the kernel's lookup, so the temporary file was not kept. | Fixed |
+| Mount test | An `open` right after a failed `close` read the refused draft. After the first fix a second `open` still did: a failed lookup had left the thread marked as repeating its `open`. | Fixed |
+| Other fleets | After a removal, an append to a large file never succeeded. Its re-encryption counted as waiting for a turn, and was dropped and restarted for ever. The first append to a new file behind a busy uplink failed alike. | Fixed |
+| Other fleets | A retry after a move of the directory applied the write a second time. | Fixed |
+| Other fleets | The retry of a deletion names other `replicas` than the first reply. | Open; both lists are true |
+| Reading | A transient read error during a sweep released a live version's replicas. | Fixed |
+| Reading | Repair ignored, for an hour, a file whose writer had left its intent unsettled. | Fixed |
+| Reading | Servers with the reader role could not recover an orphaned file. | Fixed |
+| Reading | A forwarded append was plaintext to a relay, which could be a removed server. | Fixed |
+| Reading | A pin cancelled its download at each new version, so a busy file never became complete. | Fixed |
+| Reading | A descriptor whose lease had ended hid a colleague's saves from the whole mount. | Fixed |
+| Reading | `meshdrive unsaved` needed a running peer; `get` recorded a base without syncing the copy. | Fixed |
+| Reading | A 404 between a colleague's two renames erased a WebDAV client's base. | Fixed |
+| Caveats | A WebDAV file system client that read two versions and repeats a refused save after 5 s replaces the colleague's version. | Open: an exception to P2. Without it such a client could not save the file again. |
+
+The other fleets, driven by a plain HTTP client, were: 12 servers of 12 members at one site with chunks of 4 KiB and a
+file of 128 MiB; 5 servers; 6 servers at one site and 1 at another; 9 servers with one member for each site; and a
+laptop limited to 2 MB/s. Members with live, dead and paused servers were removed.
+
+No mismatch with a library was found. SQLite's source syncs the log before a checkpoint and the database after it also
+with `synchronous = NORMAL`, so the store's own sync of the log suffices. fuser never drops a request's future on an
+interrupt, on which the mount's drafts depend. quinn sends at most 10 packets at once, as the MTU bound assumes. Of
+`crates/net`, only the endpoint, TLS and inbound code were read.
