@@ -129,6 +129,7 @@ pub enum FetchMode {
 /// Registers the sender at a tracker as a downloader of `ids`.
 #[derive(Serialize, Deserialize)]
 pub struct LocateRequest {
+    pub file_key: FileKey,
     pub scope: Scope,
     pub pattern: Pattern,
     pub ids: Vec<ObjectId>,

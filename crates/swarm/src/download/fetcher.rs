@@ -198,7 +198,8 @@ impl Fetcher {
         }
         for tracker in self.select_sources(&self.origin, |selector| selector.list_trackers(self.scope)) {
             let ids = objects.iter().map(|object| object.id).collect();
-            let request = LocateRequest { scope: self.scope, pattern: self.pattern, ids };
+            let request =
+                LocateRequest { file_key: self.origin.file_key, scope: self.scope, pattern: self.pattern, ids };
             let reply = pin!(self.swarm.call_peer(tracker, request, self.timeout / 2));
             let failure = pin!(self.swarm.wait_until_unresponsive(tracker, self.tolerance));
             if let Either::Left((Ok(reply), _)) = select(reply, failure).await {

@@ -5,6 +5,7 @@
 
 mod fetcher;
 mod in_flight;
+mod locate;
 mod pipeline;
 mod prefetch;
 mod reply_limiter;
@@ -42,6 +43,7 @@ const CHECK_CONCURRENCY: usize = 4;
 pub struct DownloadState {
     pub in_flight: in_flight::InFlightTable,
     tracker: Mutex<Tracker>,
+    chain_members: locate::ChainMembers,
     reply_limiter: reply_limiter::ReplyLimiter,
     /// A holder omits the objects of this tree when it sends the file's next one.
     pub recent_roots: Mutex<LruCache<FileKey, TreeRoot>>,
@@ -54,6 +56,7 @@ impl Default for DownloadState {
         Self {
             in_flight: in_flight::InFlightTable::default(),
             tracker: Mutex::default(),
+            chain_members: locate::ChainMembers::default(),
             reply_limiter: reply_limiter::ReplyLimiter::default(),
             recent_roots: Mutex::new(LruCache::new(MAX_RECENT_ROOTS)),
             subscriptions: subscriptions::Subscriptions::default(),

@@ -1,4 +1,4 @@
-//! Answers other peers' requests for objects and for neighbours.
+//! Answers other peers' requests for objects.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +12,8 @@ use meshdrive_core::ids::{ObjectId, PeerId};
 use super::fetcher::Fetcher;
 use super::in_flight::Route;
 use super::requests::MAX_FETCH_TIME;
-use crate::messages::{FetchMode, FetchRequest, LocateReply, LocateRequest, MAX_REQUEST_ITEMS};
+use crate::messages::{FetchMode, FetchRequest, MAX_REQUEST_ITEMS};
 use crate::policy::MAX_MESSAGE_BYTES;
-use crate::policy::tracker::{Registration, Scope, compute_root_count};
 use crate::service::Swarm;
 use crate::tree_walk::TreeWalk;
 
@@ -30,19 +29,6 @@ impl Swarm {
             async move { Ok(swarm.handle_fetch(sender, decode(&payload)?).await) }.boxed()
         };
         self.environment.transport.register_handler(FetchRequest::METHOD, Arc::new(handler));
-    }
-
-    pub(crate) async fn handle_locate(self: Arc<Self>, peer: PeerId, request: LocateRequest) -> LocateReply {
-        let LocateRequest { scope, pattern, mut ids } = request;
-        ids.truncate(MAX_REQUEST_ITEMS);
-        let topology = self.get_topology();
-        let root_count = compute_root_count(scope, pattern, topology.get_site_servers(topology.local_site).len());
-        // A server's uplink is taken by its work as a gateway.
-        let can_forward = scope == Scope::Wan || !topology.is_server(peer);
-        let registration = Registration { peer, scope, pattern, root_count, can_forward };
-        let now = self.environment.get_time();
-        let (sequence_number, ancestors) = self.downloads.tracker.lock().register_downloader(registration, &ids, now);
-        LocateReply { sequence_number, ancestors }
     }
 
     async fn handle_fetch(self: Arc<Self>, sender: PeerId, mut request: FetchRequest) -> Bytes {

@@ -86,6 +86,11 @@ impl Tracker {
         (self.sequence_number, ids.iter().map(|&id| self.register_object(registration, id, now)).collect())
     }
 
+    /// Returns the forwarding downloaders of `id` in a long transfer.
+    pub fn get_chain(&self, scope: Scope, id: ObjectId) -> &[PeerId] {
+        self.objects.peek(&(scope, Pattern::Chain, id)).map_or(&[], |downloaders| &downloaders.peers)
+    }
+
     fn register_object(&mut self, registration: Registration, id: ObjectId, now: MonotonicTime) -> Vec<PeerId> {
         let Registration { peer, scope, pattern, root_count, can_forward } = registration;
         let downloaders = self.objects.entry((scope, pattern, id)).or_insert_with(Downloaders::default);
