@@ -13,7 +13,7 @@ use crate::policy::window::Window;
 use crate::service::Swarm;
 
 /// The most requested bytes of one download. Most of them are waiting upstream, not in this peer's memory.
-const MAX_WINDOW_BYTES: u64 = 96 << 20;
+const MAX_WINDOW_BYTES: u64 = 256 << 20;
 /// A group shares one request to the tracker. Several groups are in flight, so that the window drains smoothly.
 const GROUPS_PER_WINDOW: u64 = 4;
 /// The most full chunks in a group.

@@ -12,8 +12,9 @@ use super::topology::Topology;
 const BASE_HORIZON: Duration = Duration::from_secs(2);
 /// The window grows only if a request takes less than the horizon, so this many round trips are added to it.
 const HORIZON_ROUND_TRIPS: u32 = 4;
-/// Chunks in flight before a rate is known, at a well-connected site.
-const INITIAL_FAST_CHUNKS: u64 = 16;
+/// Chunks in flight before a rate is known, at a well-connected site. At the end of a chain through 30 sites a
+/// request takes seconds, and time lost while the window grows is never regained.
+const INITIAL_FAST_CHUNKS: u64 = 128;
 /// Chunks in flight before a rate is known, at any other site.
 const INITIAL_SLOW_CHUNKS: u64 = 6;
 /// Bounds the concurrent requests of one transfer when chunks are small.
