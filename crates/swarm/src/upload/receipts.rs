@@ -247,6 +247,7 @@ impl<'a> ReceiptCollector<'a> {
             self.delivery.build_requests(&assignments, pushes_to_sites).into_iter().zip(assignments)
         {
             self.requested.add_stripes(assignment.peer, assignment.stripes);
+            self.swarm.record_sent(assignment.peer, &request.objects);
             self.send_request(assignment, request);
         }
     }

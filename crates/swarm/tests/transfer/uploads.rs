@@ -16,6 +16,13 @@ pub fn make_first_site_slow(spec: &mut DriveSpec) {
     spec.peers.iter_mut().filter(|peer| peer.site.name == "site-0").for_each(|peer| peer.site.link = LinkClass::Lte);
 }
 
+#[track_caller]
+fn assert_exported_once(cluster: &Cluster, length: usize) {
+    let byte_count = cluster.count_wan_bytes(0, "sent");
+    assert!(byte_count >= length, "only {byte_count} bytes were counted");
+    assert_copies(byte_count, length, 1.02);
+}
+
 #[test]
 fn small_save_takes_one_round_trip_with_any_two_servers_paused() {
     let (cluster, writer) = (Cluster::start(3, 2, 1), PeerId(2));
@@ -68,7 +75,7 @@ fn large_save_is_striped_and_leaves_the_writer_once() {
     let file = cluster.save_file(writer, None, LARGE_LENGTH);
     assert_eq!(file.content.holders.len(), 12);
     assert_copies(cluster.get_peer(writer).count_sent_bytes(), LARGE_LENGTH, 1.02);
-    assert_copies(cluster.count_wan_bytes(0, "sent"), LARGE_LENGTH, 1.02);
+    assert_exported_once(&cluster, LARGE_LENGTH);
 }
 
 #[test]
@@ -87,7 +94,7 @@ fn append_to_a_large_file_moves_only_the_new_bytes() {
 fn small_save_leaves_a_slow_site_once() {
     let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
     cluster.save_file(PeerId(2), None, SMALL_LENGTH);
-    assert_copies(cluster.count_wan_bytes(0, "sent"), SMALL_LENGTH, 1.02);
+    assert_exported_once(&cluster, SMALL_LENGTH);
 }
 
 #[test]
@@ -99,7 +106,7 @@ fn congested_slow_uplink_still_carries_one_copy() {
         false => Verdict::Deliver,
     });
     cluster.save_file(PeerId(2), None, SMALL_LENGTH);
-    assert_copies(cluster.count_wan_bytes(0, "sent"), SMALL_LENGTH, 1.02);
+    assert_exported_once(&cluster, SMALL_LENGTH);
 }
 
 #[test]
@@ -116,7 +123,7 @@ fn large_append_does_not_pass_through_a_slow_holders_uplink() {
     let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
     let base = cluster.save_file(PeerId(2), None, LARGE_LENGTH);
     cluster.save_file(PeerId(5), Some(&base), LARGE_LENGTH);
-    assert_copies(cluster.count_wan_bytes(0, "sent"), LARGE_LENGTH, 1.02);
+    assert_exported_once(&cluster, LARGE_LENGTH);
 }
 
 #[test]
