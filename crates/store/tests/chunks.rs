@@ -115,7 +115,8 @@ fn bulk_retention_writes_each_byte_once_and_release_frees_it() {
 fn corrupt_copy_is_neither_served_nor_retained_and_can_be_replaced() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path(), MIB);
-    let (retained_ids, cached_ids) = (retain_new_objects(&store, 0..1, KIB), put_objects(&store, 1..3, KIB));
+    // Enough cache entries that their pack is never compacted, which would find further corrupt copies.
+    let (retained_ids, cached_ids) = (retain_new_objects(&store, 0..1, KIB), put_objects(&store, 1..10, KIB));
     drop(store);
     for path in list_packs(directory.path()) {
         std::fs::write(&path, vec![0xee; path.metadata().unwrap().len() as usize]).unwrap();

@@ -1,0 +1,39 @@
+# Storage
+
+A save needs a durable receipt within one round trip, also while the same server takes in a 2 GB upload. A peer must be
+small enough that 2,400 fit on one machine. Only the chosen designs were built: the others were rejected from earlier
+microbenchmarks or by reasoning, as each row says. Current figures are in docs/storage.md.
+
+## Database
+
+| Option | Evidence | Verdict |
+| --- | --- | --- |
+| Commit in the caller | A sync takes 0.4 ms or more, and would block a protocol task. | No |
+| Overlay and one writer thread | On a loaded machine with 100,000 rows: 1,265 syncs/s for 1 caller, 13,447/s for 256. | Chosen |
+| `synchronous = FULL` | Every head that a laptop merely caches would cost a sync. | No: `NORMAL`, and the writer syncs the log itself when someone waits |
+| `WITHOUT ROWID` | Reasoned, not measured: a certified record of about 1 KB is at SQLite's limit for an index cell, and would take an overflow page. | No |
+| A log of our own in front of SQLite | It would keep checkpoints out of the sync latency, at the cost of a second format and its recovery. | Not built: a quorum already hides one slow acceptor |
+
+A failed `fdatasync` stops the peer. The kernel may drop the dirty pages, so a second sync can succeed without the data.
+
+## Chunks
+
+| Option | Evidence | Verdict |
+| --- | --- | --- |
+| One file an object | 473 to 830 objects/s at 8 KiB, against 31,900 to 45,400 for packs with a shared sync. | No |
+| One sequence of packs | A small receipt's sync would write all unsynced cache and bulk data of its pack. | No |
+| Small objects in SQLite | One sync instead of two, but content would share the acceptors' writer thread. | Not built |
+| Separate packs for cache, small receipts and bulk | Loaded machine: a 4 KiB receipt took 1.6 ms alone and 6.0 ms beside 645 MiB/s of cache writes (p50). Small objects are written twice. | Chosen |
+| Hole punching instead of compaction | It frees only whole blocks, and differs between platforms. | No |
+
+**A wrong design.** A semaphore bounded the I/O threads, with the permit held in the caller's future. A download whose
+client stops reading is not polled, so two of them kept all 6 permits and froze the peer. Moving the permit into the
+thread is not enough, because a fair semaphore also hands permits to waiters that nobody polls. Threads now take jobs from
+a queue.
+
+## Content trees
+
+Pages have up to 64 children, so an append rewrites under 5 KB a level. Full pages split evenly and sparse ones never
+merge, which needs no reads of siblings: after 50,000 appends and 50,000 patches the height is 3. A patch encrypts the
+rest of a partly overwritten chunk again. Referring to a slice of the old chunk would send less, but would keep
+overwritten bytes in the new version, and one live byte could cost a reader 1 MiB.
