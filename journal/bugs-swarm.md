@@ -1,0 +1,13 @@
+# Bugs found in content transfer
+
+| Found by | Symptom | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- |
+| Fan-out to 1,500 laptops | Reads and small saves failed with no fault, and pins stalled. | Busy gateways answered pings late. Every laptop then hedged to the holders and searched all 120 servers, through those gateways. | A laptop bypasses its gateways only after they fail, and leaves searches to them. At most 3 sources are hedged, and late replies raise the ping timeout. | `laptops_do_not_bypass_gateways_that_are_merely_busy` |
+| Benchmark on `field` | With uplinks half full, 2% of saves and 178 reads failed. | A queued ping replaced the carrier, and a timeout or a rebuilt append sent the objects again. Each copy delayed more pings. | The other holders watch the carrier over the backbone. A running export counts as progress, and is remembered across attempts. | `congested_slow_uplink_still_carries_one_copy` |
+| Review after that run | A large append could pass through another slow site's uplink. | The replication chain kept the order of the base's holders. | Slow holders come last. | `large_append_does_not_pass_through_a_slow_holders_uplink` |
+| Benchmark on `field` | 3 reads at the geostationary site still timed out. | Probably chunks that took over 10 s, since progress shows only for whole chunks. | A slow site waits longer while a holder confirms the content. | `read_at_a_slow_site_outlasts_a_slow_chunk_but_not_a_partition` |
+| Review | A corrupt local chunk could cut a 200 reply short. | Chunks that were already stored were verified only while the body was streamed. | They are verified before the status line. | `corrupt_local_chunk_fails_the_fetch_and_not_the_later_stream` |
+| Cluster test of the metrics | Small saves did not count as sent bytes. | A refactoring dropped the call, and the crate's tests had only upper bounds. | Restored, with lower bounds. | `small_save_leaves_a_slow_site_once` |
+
+Unexplained: one early run of this crate's tests aborted on an allocation of 436 GB, with an unfinished chunk store whose
+threads raced with virtual time. It did not recur in several hundred later runs.
