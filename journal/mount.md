@@ -54,3 +54,10 @@ That `flush` also releases the lease. It costs one more commit, and lets a colle
 - An `open` between a failed `close` and the kernel's release could read the refused draft.
 - A temporary file was not kept if the rename failed before the move, or before this peer showed the newer version.
 - `unsaved` needed a running peer even to list the edits.
+
+## Speed
+
+docs/mount.md has the table. The draft is uploaded only at `close`. Streaming it during the writes was not built, since
+a large save already takes less time than `curl -T`. It has only 67% of the throughput of `put`, though, which uses the
+same HTTP route. Large reads took 0.6, 0.7 and 2.4 s, and 2.1 s in an earlier run; the cause of the slow runs was not
+found. Listing 100,000 entries took 3.7 s on a loaded machine, and raised the mount's peak memory from 130 to 133 MB.

@@ -177,8 +177,15 @@ async fn temporary_file_is_kept_if_the_peer_dies_before_its_rename() -> Result<(
     fleet.peers[4].kill()?;
     // The sleep outlasts the kernel's cache of the names.
     ana.run_failing_script("sleep 2; mv drive/site/temp drive/site/plan", 1).await?;
+    let ids = ana.collect_field("meshdrive unsaved --json", "id").await?;
+    assert_eq!(ana.run_script(&format!("meshdrive unsaved export {} -", ids[0])).await?, "new\n");
+    ana.run_failing_script("echo refused | tee -a drive/site/plan", 1).await?;
+    for _ in 0..3 {
+        assert!(File::open(ana.get_path("drive/site/plan")).is_err(), "the refused draft was opened");
+    }
     fleet.peers[4].start()?;
     fleet.peers[4].wait_until_ready().await?;
-    assert_eq!(ana.run_script("rm drive/site/temp; meshdrive unsaved retry >&2; cat drive/site/plan").await?, "new\n");
+    ana.run_script(&format!("rm drive/site/temp; meshdrive unsaved retry {}", ids[0])).await?;
+    assert_eq!(ana.run_script("cat drive/site/plan").await?, "new\n");
     Ok(())
 }

@@ -16,6 +16,8 @@ const BLOCK_BYTES: u64 = 1 << 20;
 /// How many blocks are read ahead of the connection.
 const READ_AHEAD_BLOCKS: usize = 2;
 
+/// Clones share the local file.
+#[derive(Clone)]
 pub struct Draft {
     file: Arc<File>,
     size: u64,

@@ -8,11 +8,15 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
+use hashlink::LruCache;
 use meshdrive_drive::{DrivePath, FileKind, VersionInfo};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 
 use crate::volume::Writer;
+
+/// An entry is needed only between two consecutive lookups.
+const MAX_FORGOTTEN_VERSIONS: usize = 256;
 
 /// What `stat` shows: the saved version with this mount's changes to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,12 +85,19 @@ pub struct InodeTable {
     by_number: HashMap<INodeNo, (Arc<Inode>, u64)>,
     /// The inode to which each path, as it was spelled, leads.
     by_path: BTreeMap<String, Arc<Inode>>,
+    /// The kernel forgets the inode of a new version at once and looks it up again, when the peer may have died.
+    forgotten_versions: LruCache<DrivePath, Arc<VersionInfo>>,
     next_number: u64,
 }
 
 impl InodeTable {
     pub fn new(root_metadata: Metadata) -> Self {
-        let mut table = Self { by_number: HashMap::new(), by_path: BTreeMap::new(), next_number: INodeNo::ROOT.0 };
+        let mut table = Self {
+            by_number: HashMap::new(),
+            by_path: BTreeMap::new(),
+            forgotten_versions: LruCache::new(MAX_FORGOTTEN_VERSIONS),
+            next_number: INodeNo::ROOT.0,
+        };
         table.insert_inode(DrivePath::ROOT, root_metadata);
         table
     }
@@ -154,7 +165,26 @@ impl InodeTable {
         self.find_inode(path).filter(|inode| inode.is_being_changed()).map(|inode| self.add_reference(inode))
     }
 
-    pub fn add_reference(&mut self, inode: Arc<Inode>) -> Arc<Inode> {
+    /// Returns the inode of the last version that `path` is known to have had, with one more reference.
+    pub fn resolve_last_known(&mut self, path: DrivePath) -> Option<Arc<Inode>> {
+        if let Some(inode) = self.find_inode(&path) {
+            return Some(self.add_reference(inode));
+        }
+        let version = self.forgotten_versions.remove(&path)?;
+        Some(self.resolve_version(path, Arc::unwrap_or_clone(version)))
+    }
+
+    /// Records the peer's answer that `path` does not exist. An inode newer than `deletion_version` raced with it.
+    pub fn record_absence(&mut self, path: &DrivePath, deletion_version: Option<u64>) {
+        self.forgotten_versions.remove(path);
+        if let Some(inode) = self.find_inode(path).filter(|inode| !inode.is_being_changed())
+            && inode.get_saved_version().is_some_and(|saved| Some(saved.version) < deletion_version)
+        {
+            self.unlink_path(&inode);
+        }
+    }
+
+    fn add_reference(&mut self, inode: Arc<Inode>) -> Arc<Inode> {
         self.by_number.entry(inode.number).or_insert((Arc::clone(&inode), 0)).1 += 1;
         inode
     }
@@ -165,6 +195,9 @@ impl InodeTable {
         if *reference_count == 0
             && let Some((inode, _)) = self.by_number.remove(&number)
         {
+            if let Some(version) = inode.get_saved_version().filter(|_| self.is_linked(&inode)) {
+                self.forgotten_versions.insert(inode.get_path(), version);
+            }
             self.detach_inode(&inode);
         }
     }
@@ -187,6 +220,7 @@ impl InodeTable {
         if !self.by_number.contains_key(&inode.number) {
             return;
         }
+        self.forgotten_versions.remove(&path);
         self.by_path.insert(path.to_string(), Arc::clone(inode));
         let mut state = inode.state.lock();
         if let Some(saved) = &mut state.saved {

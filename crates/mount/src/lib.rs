@@ -12,6 +12,7 @@ mod fuse;
 mod inodes;
 mod opened_versions;
 mod processes;
+mod recent_drafts;
 mod unsaved;
 mod volume;
 
@@ -40,6 +41,9 @@ impl Mount {
         // Mounting would hide the directory's files, which may include the peer's own.
         let is_empty = mount_point.read_dir().with_context(describe_failure)?.next().is_none();
         ensure!(is_empty, "{}: the directory is not empty", describe_failure());
+        for edit in unsaved.list_edits()? {
+            unsaved.complete_in_background(edit);
+        }
         let volume = volume::Volume::connect(drive, mount_point.clone(), unsaved, timeout).await?;
         let adapter = AsyncAdapter::with_runtime(fuse::FuseAdapter(volume), tokio::runtime::Handle::current());
         let mut config = Config::default();

@@ -20,6 +20,7 @@ use crate::draft::{Draft, create_body};
 
 const CONTENT_FILE: &str = "content";
 const RECORD_FILE: &str = "edit-v1.json";
+const COMPLETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A version of a file that exists only on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,10 +71,18 @@ impl UnsavedStore {
         let content = File::create_new(self.get_content_path(&edit))?;
         edit.missing_ranges = tokio::task::block_in_place(|| draft.copy_to(&content))?;
         self.write_record(&edit, &content)?;
-        let store = self.clone();
-        // After a failure, such as while offline, an export or a retry fetches them.
-        tokio::spawn(async move { store.open_content(&edit).await });
+        self.complete_in_background(edit);
         Ok(())
+    }
+
+    /// Fetches the missing parts of `edit`, and tries again until that succeeds or the edit is removed.
+    pub(crate) fn complete_in_background(&self, edit: UnsavedEdit) {
+        let store = self.clone();
+        tokio::spawn(async move {
+            while store.open_content(&edit).await.is_err() && store.get_content_path(&edit).exists() {
+                tokio::time::sleep(COMPLETION_RETRY_INTERVAL).await;
+            }
+        });
     }
 
     fn get_content_path(&self, edit: &UnsavedEdit) -> PathBuf {

@@ -69,7 +69,7 @@ impl Volume {
         let caller = identify_caller(thread_id).await;
         if let Some(size) = changes.size {
             self.check_opened_version(caller, inode)?;
-            writer.edit_content(inode, size, |draft| draft.set_size(size))?;
+            self.edit_content(inode, writer, size, |draft| draft.set_size(size))?;
         }
         changes.apply_mode_and_time(inode);
         writer.mark_changed();

@@ -60,6 +60,7 @@ impl Volume {
             self.check_opened_version(file.opener, &file.inode)?;
         }
         let end = offset.saturating_add(bytes.len() as u64);
-        writer_slot.as_mut().ok_or(Errno::EBADF)?.edit_content(&file.inode, end, |draft| draft.write_at(bytes, offset))
+        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+        self.edit_content(&file.inode, writer, end, |draft| draft.write_at(bytes, offset))
     }
 }

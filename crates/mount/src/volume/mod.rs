@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use hashlink::LruCache;
-use meshdrive_client::{HttpDrive, Lease};
+use meshdrive_client::HttpDrive;
 use meshdrive_drive::{
     Administration, Consistency, Drive, DriveError, DrivePath, DriveResult, FileKind, ReadOptions, VersionInfo,
     WriteOptions,
@@ -28,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::attributes::AttributeChanges;
 use self::listing::DirectoryListing;
 pub use self::listing::select_file_type;
-use self::opening::OpenFile;
+use self::opening::{OpenFile, Reopening};
 pub use self::saving::Writer;
 use crate::UnsavedStore;
 use crate::block_cache::BlockCache;
@@ -36,6 +36,7 @@ use crate::error::MountResult;
 use crate::inodes::{Inode, InodeTable, Metadata};
 use crate::opened_versions::OpenedVersions;
 use crate::processes::ProcessKey;
+use crate::recent_drafts::RecentDrafts;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The bound of each table that has an entry for a recent thread or process.
@@ -47,6 +48,7 @@ pub struct Volume {
     timeout: Duration,
     pub unsaved: UnsavedStore,
     blocks: BlockCache,
+    recent_drafts: RecentDrafts,
     pub inodes: Mutex<InodeTable>,
     opened_versions: Mutex<OpenedVersions>,
     open_files: Mutex<HashMap<FileHandle, Arc<OpenFile>>>,
@@ -54,8 +56,8 @@ pub struct Volume {
     next_handle: AtomicU64,
     /// Renames alone lock several inodes. That of a directory excludes all others, which rules out a deadlock.
     rename_lock: tokio::sync::RwLock<()>,
-    /// The threads whose `open` the kernel is repeating, each with the lease that its first attempt acquired.
-    reopening_threads: Mutex<LruCache<u32, Option<Lease>>>,
+    /// The threads whose `open` the kernel is repeating.
+    reopening_threads: Mutex<LruCache<u32, Reopening>>,
     /// The file that each process created last, which may be the temporary file of a save.
     last_created_files: Mutex<LruCache<ProcessKey, Weak<Inode>>>,
     /// Runs from the start of a mount without a ready peer until the peer is ready for the first time.
@@ -74,6 +76,7 @@ impl Volume {
             offline_start: (!is_ready).then(|| AbortOnDropHandle::new(tokio::spawn(wait_until_ready(drive.clone())))),
             blocks: BlockCache::new(drive.clone(), timeout),
             inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755))),
+            recent_drafts: RecentDrafts::new(),
             opened_versions: Mutex::default(),
             open_files: Mutex::default(),
             open_directories: Mutex::default(),
@@ -108,20 +111,29 @@ impl Volume {
 
     /// Returns the inode at `path`, with one more reference.
     pub async fn look_up_path(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
-        if let Some(inode) = self.inodes.lock().resolve_local_change(&path) {
-            return Ok(inode);
-        }
         let prefer_pinned = !self.reopening_threads.lock().contains_key(&thread_id);
-        match self.drive.get_info(&path, ReadOptions { prefer_pinned, ..self.create_read_options() }).await {
+        let result = self.resolve_path(&path, prefer_pinned).await;
+        self.record_lookup(thread_id, result.as_deref().ok());
+        match result {
             // The kernel looks up both names before a rename. If that failed, the mount would never learn of the save,
             // and could not keep its temporary file. `open` still asks the peer.
             Err(error @ (DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::Overloaded(_))) => {
-                let mut inodes = self.inodes.lock();
-                let inode = inodes.find_inode(&path).ok_or(error)?;
-                Ok(inodes.add_reference(inode))
+                Ok(self.inodes.lock().resolve_last_known(path).ok_or(error)?)
             }
-            version => Ok(self.inodes.lock().resolve_version(path, version?)),
+            result => Ok(result?),
         }
+    }
+
+    async fn resolve_path(&self, path: &DrivePath, prefer_pinned: bool) -> DriveResult<Arc<Inode>> {
+        if let Some(inode) = self.inodes.lock().resolve_local_change(path) {
+            return Ok(inode);
+        }
+        let result = self.drive.get_info(path, ReadOptions { prefer_pinned, ..self.create_read_options() }).await;
+        let mut inodes = self.inodes.lock();
+        if let Err(DriveError::NotFound { version, .. }) = &result {
+            inodes.record_absence(path, *version);
+        }
+        Ok(inodes.resolve_version(path.clone(), result?))
     }
 
     pub async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, INodeNo};
 use meshdrive_client::Lease;
 use meshdrive_drive::{Drive, DriveError, DrivePath, FileKind};
 use rustix::fs::OFlags;
@@ -24,6 +25,17 @@ pub struct OpenFile {
     pub has_been_read: AtomicBool,
 }
 
+/// The repeated `open` follows its lookup at once. A later one is a new call, and checks the version itself.
+const MAX_REOPENING_DELAY: Duration = Duration::from_secs(1);
+
+/// An `open` that the kernel is repeating.
+pub struct Reopening {
+    /// Acquired by the first attempt.
+    lease: Option<Lease>,
+    /// The inode that the lookup between the attempts found to be current, and when.
+    current_inode: Option<(INodeNo, Instant)>,
+}
+
 impl Volume {
     pub fn get_open_file(&self, handle: FileHandle) -> Result<Arc<OpenFile>, Errno> {
         self.open_files.lock().get(&handle).cloned().ok_or(Errno::EBADF)
@@ -38,8 +50,18 @@ impl Volume {
     /// After `ESTALE` the kernel looks the path up again and repeats the `open` once. The repetition accepts the version
     /// that it finds, or keeps `lease`, so that even a file that changes constantly can be opened.
     fn request_reopening(&self, thread_id: u32, lease: Option<Lease>) -> MountError {
-        self.reopening_threads.lock().insert(thread_id, lease);
+        self.reopening_threads.lock().insert(thread_id, Reopening { lease, current_inode: None });
         Errno::ESTALE.into()
+    }
+
+    /// Records the result of a lookup. After a failure only a creation can follow, and it needs only the lease.
+    pub(super) fn record_lookup(&self, thread_id: u32, inode: Option<&Inode>) {
+        let mut threads = self.reopening_threads.lock();
+        let Some(reopening) = threads.get_mut(&thread_id) else { return };
+        reopening.current_inode = inode.map(|inode| (inode.number, Instant::now()));
+        if inode.is_none() && reopening.lease.is_none() {
+            threads.remove(&thread_id);
+        }
     }
 
     pub async fn open_file(&self, thread_id: u32, inode: Arc<Inode>, flags: OFlags) -> MountResult<FileHandle> {
@@ -48,8 +70,10 @@ impl Volume {
         if file.is_writer {
             self.open_for_writing(thread_id, &file).await?;
         } else {
-            let is_repetition = self.reopening_threads.lock().remove(&thread_id).is_some();
-            if !is_repetition && !self.is_newest_version(&file.inode).await? {
+            let lookup = self.reopening_threads.lock().remove(&thread_id).and_then(|reopening| reopening.current_inode);
+            let is_current = lookup
+                .is_some_and(|(number, time)| number == file.inode.number && time.elapsed() < MAX_REOPENING_DELAY);
+            if !is_current && !self.is_newest_version(&file.inode).await? {
                 return Err(self.request_reopening(thread_id, None));
             }
             self.record_first_read(&file);
@@ -108,7 +132,7 @@ impl Volume {
         self.reopening_threads.lock().remove(&thread_id);
         if file.flags.contains(OFlags::TRUNC) {
             self.check_opened_version(file.opener, &file.inode)?;
-            writer.edit_content(&file.inode, 0, |draft| draft.set_size(0))?;
+            self.edit_content(&file.inode, writer, 0, |draft| draft.set_size(0))?;
         }
         writer.handle_count += 1;
         Ok(())
@@ -116,7 +140,7 @@ impl Volume {
 
     /// Returns `None` if the drive is unreachable. The file opens anyway, so that offline edits can be kept.
     async fn acquire_lease_to_open(&self, thread_id: u32, path: &DrivePath) -> MountResult<Option<Lease>> {
-        let earlier_lease = self.reopening_threads.lock().remove(&thread_id).flatten();
+        let earlier_lease = self.reopening_threads.lock().remove(&thread_id).and_then(|reopening| reopening.lease);
         if let Some(lease) = earlier_lease.filter(|lease| lease.path == *path) {
             return Ok(Some(lease));
         }

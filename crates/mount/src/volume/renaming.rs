@@ -176,7 +176,8 @@ impl Volume {
         let reason = format!("{error} (written as {})", state.path);
         let edit = describe_edit(state, generate_idempotency_key(), reason);
         let edit = UnsavedEdit { path: original.path.clone(), base_etag: Some(base_etag), size: content.size, ..edit };
-        self.keep_edit(&edit, &self.create_draft(content.size)?)?;
+        let recent_draft = self.recent_drafts.remove_draft(temporary_file.number);
+        self.keep_edit(&edit, &recent_draft.map_or_else(|| self.create_draft(content.size), Ok)?)?;
         temporary_file.state.lock().kept_etag = Some(content.etag.clone());
         Ok(())
     }

@@ -59,24 +59,6 @@ impl Writer {
     pub fn is_active(&self) -> bool {
         self.get_lease_epoch().is_some() || self.has_changes() && !self.is_kept()
     }
-
-    /// Applies `edit`, which changes bytes below `end_offset`, and updates the size and times of `inode`.
-    pub fn edit_content(
-        &mut self,
-        inode: &Inode,
-        end_offset: u64,
-        edit: impl FnOnce(&mut Draft) -> io::Result<()>,
-    ) -> MountResult<()> {
-        if end_offset > MAX_FILE_BYTES {
-            return Err(Errno::EFBIG.into());
-        }
-        edit(&mut self.draft)?;
-        self.mark_changed();
-        let (size, now) = (self.draft.get_size(), get_current_time());
-        let metadata = &mut inode.state.lock().metadata;
-        *metadata = Metadata { size, modified_ns: now, changed_ns: now, ..*metadata };
-        Ok(())
-    }
 }
 
 /// Returns whether `version`, or the absence of a file, was the path's state when `lease` was acquired.
@@ -111,6 +93,26 @@ pub fn describe_edit(state: InodeState, idempotency_key: String, reason: String)
 impl Volume {
     pub(super) fn create_draft(&self, saved_size: u64) -> io::Result<Draft> {
         Ok(Draft::new(tempfile::tempfile_in(self.unsaved.get_directory())?, saved_size))
+    }
+
+    /// Applies `edit`, which changes bytes below `end_offset`, and updates the size and times of `inode`.
+    pub(super) fn edit_content(
+        &self,
+        inode: &Inode,
+        writer: &mut Writer,
+        end_offset: u64,
+        edit: impl FnOnce(&mut Draft) -> io::Result<()>,
+    ) -> MountResult<()> {
+        if end_offset > MAX_FILE_BYTES {
+            return Err(Errno::EFBIG.into());
+        }
+        self.recent_drafts.remove_draft(inode.number);
+        edit(&mut writer.draft)?;
+        writer.mark_changed();
+        let (size, now) = (writer.draft.get_size(), get_current_time());
+        let metadata = &mut inode.state.lock().metadata;
+        *metadata = Metadata { size, modified_ns: now, changed_ns: now, ..*metadata };
+        Ok(())
     }
 
     pub(super) async fn acquire_lease(&self, path: &DrivePath) -> DriveResult<Lease> {
@@ -153,6 +155,7 @@ impl Volume {
             Ok(version) => {
                 writer.draft.mark_saved();
                 writer.change_key = None;
+                self.recent_drafts.insert_draft(inode.number, writer.draft.clone());
                 self.advance_inode(inode, version.clone());
                 self.opened_versions.lock().record_write(caller, &version);
                 (writer.kept_edit.take(), Ok(()))
