@@ -16,7 +16,7 @@ The plan was dav-server. Reading the source of version 0.11 showed these conflic
 Nearly every method would have needed a wrapper. The handlers are written on axum and roxmltree instead, and share the
 HTTP API's upload, range and error code. litmus passed 103 of 104 tests at the first run: roxmltree accepts a prefix
 bound to an empty namespace, which is now checked. One warning remains, because the HTTP library drops a URL's fragment
-before a handler can refuse it.
+before a handler can refuse it (hyper builds an `http::Uri`, which truncates it). URLs in headers are checked.
 
 ## The base of a save
 
@@ -28,15 +28,27 @@ Most clients send no etag, and WebDAV has neither process IDs nor a close event.
 | The client's last read | Behind a file system client, an indexer's read hides the conflict. |
 | The client's oldest read since its last save | Reopening a changed file never helps. |
 
-An indexer's read and a user's reopening are the same request, so no rule is right in both cases. Single programs get
-the second rule. File system clients get the third, because a false refusal loses nothing. A long-held lock or a repeated
-save overrides it. The 10 s and 5 s in that rule are estimates: no macOS or Windows client was available.
+An indexer's read and a user's reopening are the same request, so no rule is right in both cases. The first design gave
+single programs the second rule and known file system clients the third, overridden by a lock held for 10 s or by a save
+repeated 5 s after its refusal. A review found four silent overwrites in it:
+
+| Case | Cause |
+| --- | --- |
+| A program opens a file, locks it later and saves after 10 s. | The lock's age does not show which version the program holds. |
+| An autosave follows a refusal, or a 423 or 503 that was counted as one. | Elapsed time does not show a decision by the user. |
+| An indexer reads through `rclone mount`. | No list of file system clients is complete. |
+| A colleague creates the file between the two renames of a save. | The first rename deleted the base. |
+
+Now every client gets the third rule, because a false refusal loses nothing. The base advances only when the client reads
+the version that a 412 named, and a removal keeps it. The cost is one refusal whenever people take turns on a file without
+etags. A known file system client's read within 5 s of the refusal is ignored, since it may be a cache refresh. That time
+is an estimate: no macOS or Windows client was available.
 
 At first a 404 deleted the base. A review found that a lookup between the two renames of a colleague's save then allowed
 a blind overwrite. A 404 now permits only the creation of a file that is still missing.
 
 Bases are in the peer's database, since a restart would otherwise turn each open file's next save into a blind
-overwrite. That costs a disk sync at a client's first read of a version: 0.7 ms instead of 0.4.
+overwrite. That costs a disk sync at a client's first read of a file: 0.7 ms instead of 0.4.
 
 ## Lease lifetime
 

@@ -5,7 +5,11 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::drive::TestDrive;
+use crate::drive::{LOCK_BODY, TestDrive};
+
+const FILE_SYSTEM_USER_AGENT: &str = "WebDAVFS/3.0.0 (03008000) Darwin/24.0.0";
+/// Longer than the time after a refusal in which a file system client's read counts as automatic.
+const RELOAD_DELAY: Duration = Duration::from_millis(5100);
 
 #[tokio::test]
 async fn every_kind_of_stale_save_is_refused_also_after_a_restart() {
@@ -70,16 +74,54 @@ async fn lookup_between_the_renames_of_another_save_keeps_the_base() {
 }
 
 #[tokio::test]
-async fn indexer_behind_the_same_file_system_client_does_not_hide_a_conflict() {
+async fn file_created_between_the_renames_of_a_save_is_not_replaced() {
     let drive = TestDrive::start_fleet().await;
-    let system = drive.create_client("WebDAVFS/3.0.0 (03008000) Darwin/24.0.0");
+    let editor = drive.create_client("editor");
+    editor.expect_status(201, "PUT plan", &[], "first").await;
+    editor.expect_status(201, "PUT plan.tmp", &[], "second").await;
+    editor.expect_status(201, "MOVE plan", &[("destination", "/dav/plan.bak")], "").await;
+    drive.append_as_colleague("plan", "colleague").await;
+    editor.expect_status(412, "MOVE plan.tmp", &[("destination", "/dav/plan")], "").await;
+    assert_eq!(drive.read_latest("plan").await, Some((3, "colleague".into())));
+}
+
+#[tokio::test]
+async fn indexer_behind_the_same_client_does_not_hide_a_conflict_even_under_an_old_lock() {
+    let drive = TestDrive::start_fleet().await;
+    let (system, rclone) = (drive.create_client(FILE_SYSTEM_USER_AGENT), drive.create_client("rclone/v1.60"));
     for text in ["1", "2"] {
         drive.append_as_colleague("plan", text).await;
         system.expect_status(200, "GET plan", &[], "").await;
+        rclone.expect_status(200, "GET plan", &[], "").await;
     }
-    system.expect_status(412, "PUT plan", &[], "edited").await;
-    tokio::time::sleep(Duration::from_millis(5100)).await;
-    system.expect_status(204, "PUT plan", &[], "edited").await;
+    rclone.expect_status(412, "PUT plan", &[], "edited").await;
+    let token = system.expect_status(200, "LOCK plan", &[], LOCK_BODY).await.lock_token;
+    tokio::time::sleep(2 * RELOAD_DELAY).await;
+    system.expect_status(200, "GET plan", &[], "").await;
+    system.expect_status(412, "PUT plan", &[("if", &format!("({token})"))], "edited").await;
+    assert_eq!(drive.read_latest("plan").await, Some((2, "12".into())));
+}
+
+#[tokio::test]
+async fn refused_save_succeeds_only_after_a_reload_of_the_refused_version() {
+    let drive = TestDrive::start_fleet().await;
+    let system = drive.create_client(FILE_SYSTEM_USER_AGENT);
+    for path in ["retried", "changed", "reloaded"] {
+        for text in ["1", "2"] {
+            drive.append_as_colleague(path, text).await;
+            system.expect_status(200, &format!("GET {path}"), &[], "").await;
+        }
+        system.expect_status(412, &format!("PUT {path}"), &[], "edited").await;
+    }
+    // The file system client refreshes its cache at once, and an autosave follows later.
+    system.expect_status(200, "GET retried", &[], "").await;
+    drive.append_as_colleague("changed", "3").await;
+    tokio::time::sleep(RELOAD_DELAY).await;
+    system.expect_status(412, "PUT retried", &[], "edited").await;
+    for (path, expected_status) in [("changed", 412), ("reloaded", 204)] {
+        system.expect_status(200, &format!("GET {path}"), &[], "").await;
+        system.expect_status(expected_status, &format!("PUT {path}"), &[], "edited").await;
+    }
 }
 
 #[tokio::test]

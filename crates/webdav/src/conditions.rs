@@ -111,12 +111,9 @@ impl WebDav {
     /// Returns the base version and the lease for a write to the file `resource`, whose locks the caller has checked.
     pub(crate) fn build_write_options(&self, request: &DavRequest, resource: &Resource) -> WriteOptions {
         let lock = self.locks.find_file_lock(&resource.path);
-        let lock_age = lock.as_ref().map(|lock| lock.start_time.elapsed());
         let opened_etag = match resource.is_etag_asserted || resource.is_directory() {
             true => None,
-            false => {
-                self.opened_versions.choose_base(&request.client, &resource.path, resource.info.is_some(), lock_age)
-            }
+            false => self.opened_versions.get_base(&request.client, &resource.path, resource.info.is_some()),
         };
         WriteOptions {
             // A client that has never read the file replaces it as a whole, as `cp` does.

@@ -29,7 +29,6 @@ pub(crate) struct LockScope {
 pub(crate) struct Lock {
     pub(crate) scope: LockScope,
     pub(crate) token: String,
-    pub(crate) start_time: Instant,
     /// `None` for a directory. The shared locks of one file have the same lease.
     pub(crate) lease: Option<Arc<LockLease>>,
     key: PathKey,
@@ -96,9 +95,9 @@ impl LockTable {
         };
         let mut locks = self.locks.lock();
         check_compatibility(&locks, &scope, &key)?;
-        let (token, start_time) = (uuid::Uuid::new_v4().urn().to_string(), Instant::now());
-        let (expiry_time, expiry_changed) = (Mutex::new(start_time + timeout), Notify::new());
-        let lock = Arc::new(Lock { scope, token, start_time, lease, key, expiry_time, expiry_changed });
+        let token = uuid::Uuid::new_v4().urn().to_string();
+        let (expiry_time, expiry_changed) = (Mutex::new(Instant::now() + timeout), Notify::new());
+        let lock = Arc::new(Lock { scope, token, lease, key, expiry_time, expiry_changed });
         locks.push(lock.clone());
         tokio::spawn(remove_at_expiry(Arc::downgrade(self), lock.clone()));
         Ok(lock)

@@ -1,52 +1,66 @@
 //! Remembers which version of a file each client has opened, since most WebDAV clients send no etag with a save.
+//!
+//! An indexer's read and an editor's reload are the same request. So a colleague's version becomes the base only when
+//! the client reads it after a write was refused because of it.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::environment::{Database, Table};
-use meshdrive_drive::{DrivePath, DriveResult, VersionInfo};
+use meshdrive_drive::{DriveError, DrivePath, DriveResult, VersionInfo};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::path_table::PathTable;
 
 const OPENED_VERSIONS: Table = Table(110);
-/// File system clients. Each serves every program on its machine, so a read may come from an indexer.
-const SHARED_CLIENT_NAMES: [&str; 4] = ["Microsoft-WebDAV-MiniRedir", "WebDAVFS", "davfs2", "gvfs"];
-/// A lock of this age was taken to edit the file. A younger one may have been taken only to save it.
-const EDITING_LOCK_AGE: Duration = Duration::from_secs(10);
-/// A save that is repeated this long after its refusal is the user's decision, and not an automatic retry.
-const CONFIRMATION_DELAY: Duration = Duration::from_secs(5);
+/// File system clients, which may download a file again by themselves when its upload fails.
+const FILE_SYSTEM_CLIENT_NAMES: [&str; 4] = ["Microsoft-WebDAV-MiniRedir", "WebDAVFS", "davfs2", "gvfs"];
+/// A file system client's read within this time of a refusal is automatic, and not the user's reload.
+const FILE_SYSTEM_RELOAD_DELAY: Duration = Duration::from_secs(5);
 
 /// A program, identified by the product name in its `User-Agent`, which survives upgrades.
 pub(crate) struct Client {
     id: [u8; 8],
-    is_shared: bool,
+    /// The minimum time from a refusal to a read that changes the base.
+    reload_delay: Duration,
 }
 
 impl Client {
     pub(crate) fn from_user_agent(user_agent: &[u8]) -> Self {
         let name = user_agent.split(|byte| *byte == b'/').next().unwrap_or_default();
-        let is_shared = SHARED_CLIENT_NAMES.iter().any(|shared_name| shared_name.as_bytes() == name);
-        Self { id: truncate_hash(hash_value("webdav client", name)), is_shared }
+        let is_file_system = FILE_SYSTEM_CLIENT_NAMES.iter().any(|known_name| known_name.as_bytes() == name);
+        let reload_delay = if is_file_system { FILE_SYSTEM_RELOAD_DELAY } else { Duration::ZERO };
+        Self { id: truncate_hash(hash_value("webdav client", name)), reload_delay }
     }
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Refusal {
+    /// The version that the refused write would have replaced.
+    etag: String,
+    time: SystemTime,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct OpenedVersion {
     etag: String,
-    /// A later version that a shared client has read. Whether the editor has it is unknown.
-    later_etag: Option<String>,
-    /// When a save was first refused because of that uncertainty.
-    refusal_time: Option<SystemTime>,
+    last_refusal: Option<Refusal>,
     /// Whether the client was told since then that the file does not exist.
     is_reported_missing: bool,
 }
 
 impl OpenedVersion {
     fn new(etag: &str) -> Self {
-        Self { etag: etag.to_owned(), later_etag: None, refusal_time: None, is_reported_missing: false }
+        Self { etag: etag.to_owned(), last_refusal: None, is_reported_missing: false }
+    }
+
+    /// Returns whether a read of `etag` by `client` is a reload in response to the last refusal.
+    fn is_reload(&self, client: &Client, etag: &str) -> bool {
+        self.last_refusal.as_ref().is_some_and(|refusal| {
+            refusal.etag == etag && refusal.time.elapsed().unwrap_or_default() >= client.reload_delay
+        })
     }
 }
 
@@ -62,10 +76,9 @@ impl OpenedVersions {
 
     /// Durably records that `client` is about to receive the version `info`.
     pub(crate) async fn record_read(&self, client: &Client, path: &DrivePath, info: &VersionInfo) -> DriveResult<()> {
-        self.update_row(client, path, |opened| match opened.filter(|_| client.is_shared) {
-            Some(opened) if opened.etag == info.etag || opened.later_etag.as_ref() == Some(&info.etag) => opened,
-            Some(opened) => OpenedVersion { later_etag: Some(info.etag.clone()), refusal_time: None, ..opened },
-            None => OpenedVersion::new(&info.etag),
+        self.update_row(client, path, |opened| match opened {
+            Some(opened) if !opened.is_reload(client, &info.etag) => opened,
+            _ => OpenedVersion::new(&info.etag),
         })
         .await
     }
@@ -80,6 +93,24 @@ impl OpenedVersions {
         if let Err(error) = self.update_row(client, path, |_| OpenedVersion::new(&info.etag)).await {
             tracing::warn!(%error, "cannot store the version that a WebDAV client saved");
         }
+    }
+
+    /// Records that `client` is told of a colleague's version, if `error` names one.
+    pub(crate) fn record_refusal(&self, client: &Client, error: &DriveError) {
+        let DriveError::StaleVersion(Some(current)) = error else { return };
+        let _guard = self.update_lock.lock();
+        if let Some(opened) = self.table.get_row(&current.path, &client.id) {
+            let last_refusal = Some(Refusal { etag: current.etag.clone(), time: SystemTime::now() });
+            self.table.put_row(&current.path, &client.id, &OpenedVersion { last_refusal, ..opened });
+        }
+    }
+
+    /// Records that `client` has moved or deleted the file `info`, perhaps as the first step of a save. It may create
+    /// the file again, but not replace one that a colleague creates first.
+    pub(crate) fn record_removal(&self, client: &Client, path: &DrivePath, info: &VersionInfo) {
+        let _guard = self.update_lock.lock();
+        let opened = OpenedVersion { is_reported_missing: true, ..OpenedVersion::new(&info.etag) };
+        self.table.put_row(path, &client.id, &opened);
     }
 
     /// Records that `client` was told that `path` does not exist. The base stays, because the file may be missing only
@@ -98,30 +129,9 @@ impl OpenedVersions {
 
     /// Returns the etag on which a write of `client` is based, or `None` if it has not opened the file or knows that it
     /// is gone.
-    pub(crate) fn choose_base(
-        &self,
-        client: &Client,
-        path: &DrivePath,
-        file_exists: bool,
-        lock_age: Option<Duration>,
-    ) -> Option<String> {
-        let _guard = self.update_lock.lock();
-        let mut opened: OpenedVersion = self.table.get_row(path, &client.id)?;
-        if opened.is_reported_missing && !file_exists {
-            return None;
-        }
-        if opened.later_etag.is_none() {
-            return Some(opened.etag);
-        }
-        let refusal_age = opened.refusal_time.and_then(|time| time.elapsed().ok());
-        if lock_age >= Some(EDITING_LOCK_AGE) || refusal_age >= Some(CONFIRMATION_DELAY) {
-            return opened.later_etag;
-        }
-        if refusal_age.is_none() {
-            opened.refusal_time = Some(SystemTime::now());
-            self.table.put_row(path, &client.id, &opened);
-        }
-        Some(opened.etag)
+    pub(crate) fn get_base(&self, client: &Client, path: &DrivePath, file_exists: bool) -> Option<String> {
+        let opened: OpenedVersion = self.table.get_row(path, &client.id)?;
+        (file_exists || !opened.is_reported_missing).then_some(opened.etag)
     }
 
     async fn update_row(

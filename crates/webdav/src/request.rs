@@ -100,6 +100,10 @@ impl DavRequest {
 
 /// Converts an absolute URL or URL path from a header.
 pub(crate) fn decode_url(url: &str) -> DriveResult<DrivePath> {
+    // `Uri` drops a fragment, and the remainder would name another file or the parent directory.
+    if url.contains('#') {
+        return Err(DriveError::InvalidRequest(format!("the URL {url:?} contains '#', which must be sent as %23")));
+    }
     let uri: Uri = url.parse().map_err(|error| DriveError::InvalidRequest(format!("invalid URL {url:?}: {error}")))?;
     decode_url_path(uri.path())
 }
@@ -126,7 +130,7 @@ mod tests {
         for (url, expected) in [("/dav", ""), ("/dav/", ""), ("http://localhost:1/dav/a%20b/c/?x", "a b/c")] {
             assert_eq!(decode_url(url).unwrap().as_str(), expected);
         }
-        for url in ["/", "/david", "/v1/files/a", "/dav/../v1", "/dav/a%2Fb", "/dav/a b"] {
+        for url in ["/", "/david", "/v1/files/a", "/dav/../v1", "/dav/a%2Fb", "/dav/a b", "/dav/a/#b"] {
             assert!(matches!(decode_url(url), Err(DriveError::InvalidRequest(_))), "{url}");
         }
     }

@@ -61,7 +61,11 @@ impl WebDav {
         body: Body,
     ) -> DavResult<VersionInfo> {
         let options = self.build_write_options(request, target);
-        let saved = self.drive.write_file(&target.path, WriteMode::Replace, body, options).await?;
+        let saved = self
+            .drive
+            .write_file(&target.path, WriteMode::Replace, body, options)
+            .await
+            .inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))?;
         self.opened_versions.record_write(&request.client, &target.path, &saved).await;
         Ok(saved)
     }
@@ -98,9 +102,10 @@ impl WebDav {
         if resource.is_directory() {
             self.delete_tree(&resource.path).await?;
         } else {
-            self.drive.delete_file(&resource.path, self.build_write_options(request, resource)).await?;
+            let result = self.drive.delete_file(&resource.path, self.build_write_options(request, resource)).await;
+            result.inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))?;
         }
-        self.move_local_state(request, &resource.path, None).await;
+        self.move_local_state(request, resource, None).await;
         Ok(())
     }
 
@@ -108,11 +113,14 @@ impl WebDav {
     pub(super) async fn move_local_state(
         &self,
         request: &DavRequest,
-        source: &DrivePath,
+        source: &Resource,
         destination: Option<&DrivePath>,
     ) {
-        self.opened_versions.record_move(&request.client, source, destination);
-        self.dead_properties.move_subtree(source, destination, &[]);
-        self.locks.remove_subtree(source).await;
+        self.opened_versions.record_move(&request.client, &source.path, destination);
+        if let Some(info) = source.info.as_ref().filter(|_| !source.is_directory()) {
+            self.opened_versions.record_removal(&request.client, &source.path, info);
+        }
+        self.dead_properties.move_subtree(&source.path, destination, &[]);
+        self.locks.remove_subtree(&source.path).await;
     }
 }

@@ -20,11 +20,10 @@ impl WebDav {
         let is_recursive = request.is_recursive()?;
         let Transfer { source, destination, success_status } = self.prepare_transfer(request, false).await?;
         if source.is_directory() {
-            self.copy_tree(&source.path, &destination.path, is_recursive).await?;
+            self.copy_tree(request, &source.path, &destination.path, is_recursive).await?;
         } else {
             let options = self.build_write_options(request, &destination);
-            let saved = self.copy_file(&source.path, &destination.path, options).await?;
-            self.opened_versions.record_write(&request.client, &destination.path, &saved).await;
+            self.copy_file(request, &source.path, &destination.path, options).await?;
         }
         Ok(success_status.into_response())
     }
@@ -41,11 +40,15 @@ impl WebDav {
             from_lease_epoch: from_options.lease_epoch,
             to_lease_epoch: to_options.lease_epoch,
         };
-        let saved = self.drive.move_entry(move_request, WriteOptions::default()).await?;
+        let saved = self
+            .drive
+            .move_entry(move_request, WriteOptions::default())
+            .await
+            .inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))?;
         if destination.info.is_some() {
             self.dead_properties.delete_row(&destination.path, &[]);
         }
-        self.move_local_state(request, &source.path, Some(&destination.path)).await;
+        self.move_local_state(request, &source, Some(&destination.path)).await;
         if !source.is_directory() {
             self.opened_versions.record_write(&request.client, &destination.path, &saved).await;
         }

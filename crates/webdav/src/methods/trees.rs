@@ -9,6 +9,7 @@ use meshdrive_drive::{
 };
 
 use crate::WebDav;
+use crate::request::DavRequest;
 
 /// Each write takes two round trips, so several run at once.
 const MAX_CONCURRENT_WRITES: usize = 16;
@@ -72,6 +73,7 @@ impl WebDav {
 
     pub(super) async fn copy_tree(
         &self,
+        request: &DavRequest,
         source: &DrivePath,
         destination: &DrivePath,
         is_recursive: bool,
@@ -84,8 +86,8 @@ impl WebDav {
                 break;
             }
             let copy_file = |entry: DirectoryEntry| async move {
-                self.copy_file(&source.join(&entry.name)?, &destination.join(&entry.name)?, WriteOptions::default())
-                    .await
+                let (source, destination) = (source.join(&entry.name)?, destination.join(&entry.name)?);
+                self.copy_file(request, &source, &destination, WriteOptions::default()).await
             };
             for name in self.visit_directory(source, copy_file).await? {
                 pending_directories.push((source.join(&name)?, destination.join(&name)?));
@@ -96,6 +98,7 @@ impl WebDav {
 
     pub(super) async fn copy_file(
         &self,
+        request: &DavRequest,
         source: &DrivePath,
         destination: &DrivePath,
         options: WriteOptions,
@@ -105,7 +108,12 @@ impl WebDav {
         let body = Body { stream: reader.read_range(0..info.size, DEFAULT_TIMEOUT).await?, length: Some(info.size) };
         let attributes = Attributes { modified_ns: None, mode: Some(info.mode), symlink: Some(info.symlink) };
         let options = WriteOptions { attributes, ..options };
-        let saved = self.drive.write_file(destination, WriteMode::Replace, body, options).await?;
+        let saved = self
+            .drive
+            .write_file(destination, WriteMode::Replace, body, options)
+            .await
+            .inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))?;
+        self.opened_versions.record_write(&request.client, destination, &saved).await;
         self.copy_dead_properties(source, destination);
         Ok(saved)
     }
