@@ -49,7 +49,7 @@ Not built:
   site started at 30 chunks a second instead of 50, and no uplink has the slack to catch up. The large window was not
   measured without the stable order.
 - Cost: p99 of small saves at the writer's site rose from 1.9 to 3.7 times the quiet value, and from 6.7 to 14 with unpinned
-  readers. The cause is not established. That site's servers also push each small save to 30 sites, which is costly at
+  readers, though on differently laid-out machines. The cause is not established. That site's servers also push each small save to 30 sites, which is costly at
   scaled rates. At real size the ratio was 1.17, before these changes.
 - A scaled chunk costs about 0.9 ms of CPU with a flat profile, so 1,500 peers do not fit on one 32-core machine.
 
