@@ -50,7 +50,22 @@ The owners' `bugs-*.md` files have the fixes.
 
 **Not fixed.** A server that restarts from an old or empty disk can report ready, and learn up to about 8 s later of a
 higher incarnation that one other acceptor knows. It then catches up again. If 2 other acceptors have crashed meanwhile,
-the shard stalls until one returns. Nothing is lost.
+the shard stalls. Nothing is lost. The first guess was that one of them returning ends the stall. It takes both: the one
+that returns must catch up too, only 2 acceptors are ready, and a cold start needs all.
+
+## Failures of the long run
+
+These seeds replay at d51a0b2. No check was changed for them, so runs of this length will meet their kinds again.
+
+| Seeds | Diagnosis |
+| --- | --- |
+| 2420392, 2748312, 2919064, 3012130 | The stall above, with only one of two crashed servers restarted. |
+| 2554226, 3063557, 3079748 | The admin's random replacement was decided after its call had ended and after the healing phase had read the roster. Two crashes then took the quorum of 3 or 4 acceptors. The workload should decide that slot first. |
+| 2368654 | A file stayed without a path. |
+
+The mutation runs also showed 4 `LinearHistory` reports for a move of `x/z` to `y/z`, two of which fail without the patch
+too. `x` had become `y` between the two path resolutions, so the move rewrote its own source, on the base that its client
+had named. The checker expects a new destination.
 
 ## Changes to the checks after a failing run
 

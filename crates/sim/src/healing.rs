@@ -119,7 +119,7 @@ fn crash_spare_servers(cluster: &Cluster) -> Vec<PeerId> {
 }
 
 /// A known limit: an acceptor that was ready at the final crash may still learn of a higher incarnation from its lost
-/// disk, and then cannot catch up again until a victim returns. This case alone is counted, and gets one restart.
+/// disk, and then cannot catch up again until the victims return. This case alone is counted, and gets one restart.
 fn end_catch_up_stall(cluster: &Cluster, victims: &[PeerId]) {
     let mut survivors =
         cluster.plan.topology.list_servers().into_iter().filter_map(|server| cluster.get_services(server));
