@@ -10,10 +10,11 @@ use event_listener::Event;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::environment::{Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
-use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
+use meshdrive_heads::HeadChange;
 
 use crate::reads::MAX_PAGE_LENGTH;
 use crate::resolution::Directory;
@@ -36,16 +37,16 @@ impl OrphanRecovery {
     pub fn start(namespace: Arc<Namespace>) {
         let recovery = Arc::new(Self { namespace, suspicions: Event::new() });
         let observer = Arc::downgrade(&recovery);
-        recovery.namespace.heads.add_observer(Box::new(move |record| {
+        recovery.namespace.heads.add_change_observer(Box::new(move |change| {
             if let Some(recovery) = observer.upgrade() {
-                recovery.inspect_record(record);
+                recovery.inspect_change(change);
             }
         }));
         recovery.namespace.environment.clone().spawn(recovery.run_checks());
     }
 
-    fn inspect_record(&self, record: &Record) {
-        let (Some(file_key), Some(entry)) = (record.get_file_key(), &record.entry) else { return };
+    fn inspect_change(&self, change: &HeadChange<'_>) {
+        let (Some(file_key), Some(entry)) = (change.head.get_file_key(), &change.head.entry) else { return };
         let Namespace { environment, roster, .. } = &*self.namespace;
         let roster = roster.get_roster();
         let is_server = roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server);
@@ -54,7 +55,9 @@ impl OrphanRecovery {
         }
         let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
         let removed = entry.directory_id.filter(|_| entry.kind != EntryKind::Directory);
-        for directory_id in parent.into_iter().chain(removed).filter(|&directory_id| !self.is_linked(directory_id)) {
+        // The source of an unsettled move still looks like a link, so its end can reveal an orphan too.
+        let previous_id = change.previous_head.and_then(|head| head.entry.as_ref()?.directory_id);
+        for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(|&directory_id| !self.is_linked(directory_id)) {
             environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
             self.suspicions.notify(1);
         }
