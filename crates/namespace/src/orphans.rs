@@ -57,7 +57,9 @@ impl OrphanRecovery {
         let removed = entry.directory_id.filter(|_| entry.kind != EntryKind::Directory);
         // The source of an unsettled move still looks like a link, so its end can reveal an orphan too.
         let previous_id = change.previous_head.and_then(|head| head.entry.as_ref()?.directory_id);
-        for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(|&directory_id| !self.is_linked(directory_id)) {
+        for directory_id in
+            parent.into_iter().chain(removed).chain(previous_id).filter(|&directory_id| !self.is_linked(directory_id))
+        {
             environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
             self.suspicions.notify(1);
         }

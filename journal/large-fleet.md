@@ -1,0 +1,56 @@
+# Save-to-read with 2,400 and 10,000 peers
+
+120 virtual machines of 4 cores, each with one server and its share of the laptops, and one 8-core load generator that
+calls every peer over TCP. The network could delay only between 7 groups of machines, so the 30 sites were in 7 groups
+60 ms apart, and 11% of the pairs of sites had no delay. Every packet passed a user-space tunnel: a LAN round trip, or a
+call from the load generator, took 3 to 5 ms. Peers were limited to 50 MB/s; sites had no shared limit.
+
+Each row is one run of `meshdrive-testbed bench --inventory`. Times are in ms.
+
+| Commit | Peers | Run | Up to 1 MiB, p50 / p99 | Up to 64 KiB, p99 | Failed saves |
+| --- | --- | --- | --- | --- | --- |
+| `a624899` | 2,400 | 40 s, 10,000 files, 100 watchers | 189 / 468 | 277 | 0 |
+| `a624899` | 2,400 | 60 s; 2 machines of one site lose power after 10 s | 189 / 316 | 256 | 0 |
+| `a624899` | 2,360 | 45 s, 3,000 files, 2 removals (1.8 and 1.6 s) | 188 / 363; 506 around them | 340 | 0 |
+| `358f5e3` | 2,400 | 50 s, 10,000 files | 185 / 295 | 249 | 0 |
+| `358f5e3` | 2,400 | The same; 2 machines of one site pause after 29 s | 186 / 296 | 264 | 0 |
+| `358f5e3` | 2,360 | 20 s, 1,000 files, every peer watches events | 348 / 1,144 | 914 | 0 |
+| after `dcfe5c3` | 10,000 | 30 s, 5,000 files | 192 / 341 | 271 | 0 |
+| after `dcfe5c3` | 10,000 | The same at 500 writes/s | infinite | | 1,170 of 17,394 |
+
+The failing machines' own peers got no client requests. The checker found no violation in the first seven runs.
+
+## Where the tail is
+
+In the first run, saves up to 64 KiB that overlapped no other write to their file took 142 / 172 ms (p50 / p99 of
+overwrites). Appends that did overlap took 452 ms at the median. A laptop that had measured no round trip assumed 20 ms,
+left the log's queue after 120 ms and forwarded its append. It now assumes 100 ms. That change was not measured alone,
+and the second run, on the same binary, was already much better.
+
+What is left is the 3% of saves that wait for another save of the same file, and about 35 ms of tunnel in each result.
+
+| Change | Gain by itself | Entry |
+| --- | --- | --- |
+| Push content to all sites during the commit | p99 408-434 to 309-326 ms, 240 peers | [small-save-push.md](small-save-push.md) |
+| A waiting writer assembles its predecessor's certificate | p99 up to 64 KiB 282-371 to 233-317 ms, 18 peers | [lease-protocol.md](lease-protocol.md) |
+| Batch a hot file's appends | 108 to all 1,012 appends saved | [hot-file-appends.md](hot-file-appends.md) |
+
+Sending votes straight to the readers' sites was not tried. It would save half a round trip, for 3 to 5 times the gossip.
+
+## What gives way
+
+- **Events on every peer.** A subscription watches the whole tree, so each laptop verifies every record. With 100
+  watchers the last had a version after 80 ms (p99); with 2,360 after 875 ms, and saves slowed too. CPU was not
+  sampled, so the load generator's 2,360 streams may be part of it. Anchoring a subscription at its prefix, as pins do, is the next step.
+- **500 writes/s.** Latency grew throughout: the median save from 0.23 to 3.6 s, and reads of whole files to over 100 s at
+  p99. The run was stopped at its time limit before its own check. The partial record shows 696 of 12,110 versions visible only after more
+  than 5 s, and no wrong answer. The one load generator had received 65 GB through its tunnel over all runs, and pushing
+  every small save to 30 sites is up to 3 GB/s at this rate. Which of the two saturated first was not isolated.
+
+## The paused writer
+
+Run once with curl on the 2,360-peer fleet: the holder was stopped for 20 s, a server at another site took the lease
+after 12 s, and both late appends got `stale_lease`. The file held only the two legitimate appends.
+
+After these runs a server had 172 MB resident, and four laptops 31 to 34 MB, of which 11 to 13 MB were not pages of the
+program file. One idle laptop used 0.14% of a core.
