@@ -54,3 +54,13 @@ overwrite. That costs a disk sync at a client's first read of a file: 0.7 ms ins
 
 A lease as long as the lock needs no renewal task, but a laptop that sleeps would block the file for 10 minutes. So the
 lease lasts 10 s, and the peer renews it or acquires it again.
+
+## Overhead over the HTTP API
+
+Timed with curl against `meshdrive cluster up`, reading at another site. Each figure is the median of 3 alternating
+runs, on loopback on an otherwise idle 32-core AMD EPYC virtual machine.
+
+| | Save 4 KiB | First read | Save 256 MiB | First read |
+| --- | --- | --- | --- | --- |
+| HTTP API | 6.0 ms | 0.4 ms | 0.91 s | 0.50 s |
+| WebDAV | 5.9 ms | 0.7 ms | 0.87 s | 0.54 s |
