@@ -13,8 +13,13 @@ passed. The review therefore went where neither reaches: the mount, the code abo
 | JustifiedRefusal without an audit | Yes. An unseen version can exist. | Equal in fault runs; weaker only in benchmarks. |
 | The setup of `removal_finishes_after_the_admin_peer_dies` | Unknown: the first setup was never committed. | Sound by itself: it asserts `removal_pending` before the kill, and that the call failed. A second peer of the admin stays up, so it does not show that no admin is needed. |
 | Simulator: wait 15 s before the final crashes, and only in 10% of schedules | **No.** A server with an old disk reports `ready`, can be sent into a second catch-up for about 8 s, and with 2 crashes its shards then stall. | Weaker, so it was reverted. The simulator now exempts and counts exactly that stall. The limit is real and not fixed; it loses nothing. |
+| Simulator: after a retry, either peer may be the writer | Yes, as in the first row. | Equal without a retry. |
+| Simulator: an intent counted twice; the base of a move onto itself | Yes, by their descriptions. | Equal. |
+| Simulator: an event may skip a denied version or any part of a transaction; its confirmation may precede the stream | Yes for denied versions. Not shown for transactions. | **Weaker**: a lost event of a move or file set would pass. |
+| Simulator: removed peers stop before the readiness check | Yes: the real transport disconnects them. The bug that it exposed was fixed too. | Equal for the remaining peers. |
 
-The first four verdicts come from the diffs and their unit tests. The failing records were not kept.
+The verdicts come from the diffs and their unit tests, and from journal/simulation.md for changes that predate the
+simulator's first commit. No failing run was repeated.
 
 ## Promises and their checks
 
@@ -61,7 +66,8 @@ destroyed. So some of the 11 missing edits that the first two runs reported may 
 | Reading | A descriptor whose lease had ended hid a colleague's saves from the whole mount. | Fixed |
 | Reading | `meshdrive unsaved` needed a running peer; `get` recorded a base without syncing the copy. | Fixed |
 | Reading | A 404 between a colleague's two renames erased a WebDAV client's base. | Fixed |
-| Caveats | A WebDAV file system client that read two versions and repeats a refused save after 5 s replaces the colleague's version. | Open: an exception to P2. Without it such a client could not save the file again. |
+| Caveats | A WebDAV file system client that repeated a refused save after 5 s replaced the colleague's version. | Narrowed: the file must be read after the refusal. An indexer's read counts, which remains an exception to P2. |
+| Caveats | An unescaped `#` ends a request's path, so `DELETE /dav/a/#x` deletes `a`. | Open; the request is invalid HTTP, and the history remains |
 
 The other fleets, driven by a plain HTTP client, were: 12 servers of 12 members at one site with chunks of 4 KiB and a
 file of 128 MiB; 5 servers; 6 servers at one site and 1 at another; 9 servers with one member for each site; and a
