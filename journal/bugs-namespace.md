@@ -16,3 +16,4 @@
 | Review | A forwarded append was plaintext to its relays, one of which could be a removed server. | It is encrypted under the newest drive key. | None |
 | Review | A pinned file that was saved more often than it took to download was never complete. | A superseded download with at most 4 MiB to go finishes. | None |
 | Simulator, seed 2368654 at `d51a0b2` | An orphan stayed unreachable: the unsettled source of its directory's move still looked like a link, and settling it raised no suspicion. | A head's previous directory ID is checked too. | That seed only |
+| Simulator, seed 5139258 | The same, with a source that was never settled. | An intent whose transaction has ended is no link, and the check settles it. | That seed only |

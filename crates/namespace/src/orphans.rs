@@ -10,7 +10,7 @@ use event_listener::Event;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::environment::{Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
@@ -68,12 +68,31 @@ impl OrphanRecovery {
     /// Returns whether the local heads show a directory with this ID.
     fn is_linked(&self, directory_id: DirectoryId) -> bool {
         let is_link = |file_key| {
-            let head = self.namespace.heads.get_head(LogId::File(file_key));
+            let head =
+                self.namespace.heads.get_head(LogId::File(file_key)).filter(|head| !self.is_decided_intent(head));
             let entry = head.as_ref().and_then(|head| head.entry.as_ref());
             entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
         };
         directory_id == DirectoryId::ROOT
             || self.namespace.heads.find_directory_logs(directory_id).into_iter().any(is_link)
+    }
+
+    /// Returns whether `head` is an intent whose transaction has ended, so that its entry may be out of date.
+    fn is_decided_intent(&self, head: &Record) -> bool {
+        head.get_intent()
+            .is_some_and(|intent| self.namespace.heads.get_slot(LogId::File(intent.primary)) >= intent.primary_slot)
+    }
+
+    /// Records the outcome of each move of `directory_id` that its writer left unsettled.
+    async fn settle_moves(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        let Namespace { heads, consensus, .. } = &*self.namespace;
+        for log in heads.find_directory_logs(directory_id).into_iter().map(LogId::File) {
+            if let Some(head) = heads.get_head(log).filter(|head| self.is_decided_intent(head)) {
+                let result = consensus.fill_slot(log, head.slot + 1, DEFAULT_TIMEOUT).await;
+                result.map_err(|error| self.namespace.convert_consensus_error(error))?;
+            }
+        }
+        Ok(())
     }
 
     async fn run_checks(self: Arc<Self>) {
@@ -98,6 +117,7 @@ impl OrphanRecovery {
 
     async fn check_directory(&self, directory_id: DirectoryId) -> DriveResult<()> {
         if self.has_local_orphans(directory_id) {
+            self.settle_moves(directory_id).await?;
             return self.recover_entries(directory_id).await;
         }
         let database = &self.namespace.environment.database;
