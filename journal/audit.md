@@ -49,6 +49,18 @@ The test needed one correction. It first read the unsaved edits from their files
 are fetched at the export, as docs/mount.md allows. It now runs `meshdrive unsaved export` after two servers are
 destroyed. So some of the 11 missing edits that the first two runs reported may have been false alarms.
 
+Results at 3b12324, with a development build and an emulated network on one loaded machine. Each row is
+`cargo run --example mount-faults -- run` with these options.
+
+| Options | Mounts | Operations | Saved edits | Violations |
+| --- | --- | --- | --- | --- |
+| `--profile fibre --rate 10 --duration 30s --max-fault-duration 5s` | 12 | 4,828 | 450 | 0 |
+| `--profile fibre --seed 2 --rate 5 --duration 120s` | 12 | 16,866 | 1,654 | 0 |
+| `--profile field --sites 10 --servers 10 --laptops 10 --seed 2 --rate 3 --duration 150s --max-fault-duration 15s` | 20 | 30,742 | 2,294 | 0 |
+
+The test does not kill or pause the mount processes, its files are smaller than the mount's block of 1 MiB, and it
+neither deletes shared files nor moves directories.
+
 ## Findings
 
 | Found by | Fault | Outcome |
