@@ -28,7 +28,7 @@ found these:
 | e1f4ec8 | Both 30-minute runs, at minute 5 | Other jobs took the machine's CPU (load average 230). Saves fell from 2,400 a minute to almost none, half of all requests were hedges, and 50,000 writes got no reply within 40 s. |
 | 7a50c7f | 30 minutes on `field`, at minute 26 | A server's removal took over 300 s. Successive ones took 10, 7, 22, 71 and 246 s, as the history grew. |
 | 7a50c7f, dd8b357 | 30 minutes on `fibre`, in the audit; 1 of 6 runs of 7 minutes | After a key rotation, an append to a file of 1 to 2 MB never completed. |
-| dd8b357 | 1 of those 6 | A body that paused for `timeout_ms` got `invalid_request`, which no client retries. |
+| dd8b357, 93f3130 | 1 of those 6; 30 minutes on `fibre` | A body that paused for `timeout_ms` got `invalid_request`, which no client retries. |
 
 No run lost a saved version or returned a wrong byte. The checker itself was wrong four times
 ([corrections](checker-corrections.md)).
@@ -36,10 +36,23 @@ No run lost a saved version or returned a wrong byte. The checker itself was wro
 With the overload fixes (3d6e0af), 64 peers confined to one core for 60 s saved 0 to 17% of their writes, and were back
 to normal about 10 s after getting their cores back. `throttle-all` now covers this.
 
+## Every 30-minute run
+
+| Commit | `fibre` | `field` |
+| --- | --- | --- |
+| e1f4ec8 | Seed 11 failed: overload | Seed 12 failed: overload |
+| 7a50c7f | Seed 11 failed: the append | Seed 12 failed: the removal |
+| 93f3130 | Seed 11 failed: one `invalid_request`, whose fix was not in that build | Seed 12 passed |
+| 358f5e3 | Seed 31 passed | Seed 32 passed |
+
+The last pair was started while the third still ran, hence the other seeds. Seed 11 was not repeated after the last
+fix. Replacing a server took 4 to 73 s in the last four runs. Later commits had only shorter runs, all clean: three of
+7 minutes on d92b875, and two of 150 s on 7839d87.
+
 ## Wrong guesses
 
 - `nice` was expected to protect the long runs from other jobs. It has no effect between
   scheduler autogroups.
 - The power-loss test ended by cutting all machines and restarting all but two, and expected the rest to recover by
   themselves. By design they wait for the missing acceptors. The audit ran after `peer remove --lost`.
-- Short runs found none of the bugs above. They needed hundreds of faults, or a long history.
+- The first runs, of 90 s, found none of the bugs above.
