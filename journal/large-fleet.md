@@ -54,3 +54,8 @@ after 12 s, and both late appends got `stale_lease`. The file held only the two 
 
 After these runs a server had 172 MB resident, and four laptops 31 to 34 MB, of which 11 to 13 MB were not pages of the
 program file. One idle laptop used 0.14% of a core.
+
+## A comparison that failed
+
+The first comparison with `baseline` used 240 peers and 10,000 files on one machine. All six runs reached their 135 s limit
+without a result, at 19 to 23 busy cores. The one in docs/performance.md uses 60 peers instead.
