@@ -1,5 +1,6 @@
 //! The save-to-read benchmark: from the scheduled start of a save until a reader at another site holds verified bytes.
 
+mod floor;
 mod injection;
 mod report;
 mod resources;

@@ -29,6 +29,8 @@ pub(super) struct Latencies {
     visible_ms: Percentiles,
     fetch_ms: Percentiles,
     save_to_read_ms: Percentiles,
+    /// The floors of the trials in `save_to_read_ms`.
+    floor_ms: Percentiles,
     other_read_ms: Percentiles,
 }
 
@@ -51,6 +53,7 @@ impl Latencies {
             visible_ms: reads().map(|(_, reads)| reads.visible_ms).collect(),
             fetch_ms: reads().map(|(_, reads)| reads.fetch_ms).collect(),
             save_to_read_ms: reads().map(|(saved_ms, reads)| saved_ms + reads.visible_ms + reads.fetch_ms).collect(),
+            floor_ms: trials.iter().filter(|trial| trial.reads.is_some()).map(|trial| trial.floor_ms).collect(),
             other_read_ms: reads().map(|(_, reads)| reads.other_read_ms).collect(),
         }
     }
@@ -119,15 +122,15 @@ impl fmt::Display for BenchReport {
         }
 
         writeln!(formatter, "\nmeasured from {}; p50 / p99 in ms", self.start)?;
-        let mut write_row = |name: &str, counts: [&str; 3], times: [&str; 4]| {
+        let mut write_row = |name: &str, counts: [&str; 3], times: [&str; 5]| {
             let counts = counts.map(|count| format!("{count:>10}")).concat();
             writeln!(formatter, "{name:<14}{counts}{}", times.map(|time| format!("{time:>18}")).concat())
         };
-        write_row("", ["saves", "failed", "conflicts"], ["saved", "visible", "bytes read", "save-to-read"])?;
+        write_row("", ["saves", "failed", "conflicts"], ["saved", "visible", "bytes read", "save-to-read", "floor"])?;
         for group in [by_interval, by_link, by_fault_window, by_size].into_iter().flatten().chain([headline]) {
             let counts =
                 [group.saved_ms.count, group.failed_save_count, group.conflict_count].map(|count| count.to_string());
-            let times = [group.saved_ms, group.visible_ms, group.fetch_ms, group.save_to_read_ms]
+            let times = [group.saved_ms, group.visible_ms, group.fetch_ms, group.save_to_read_ms, group.floor_ms]
                 .map(|times| format!("{:.1} / {:.1}", times.p50, times.p99));
             write_row(&group.name, counts.each_ref().map(String::as_str), times.each_ref().map(String::as_str))?;
         }
@@ -152,6 +155,7 @@ mod tests {
             scheduled_start: Timestamp(0),
             size,
             link: LinkClass::Fibre,
+            floor_ms: 0.0,
             save_end: Timestamp(100_000),
             outcome: code.map_or(Ok(Version::default()), |code| Err(problem(code))),
             reads: Some(ReadTimes { visible_ms: 20.0, fetch_ms: 3.0, other_read_ms: 1.0 }),

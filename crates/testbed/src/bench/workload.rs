@@ -11,13 +11,14 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
 use super::BenchOptions;
+use super::floor::FloorModel;
 use super::injection::list_affected_peers;
 use super::site_shares::SiteShares;
 use crate::client::Version;
 use crate::deployment::{Deployment, Endpoint};
 use crate::fleet::PeerKind;
 use crate::load::{Recorder, WriteKind, sample_size, sample_weighted, sample_zipf_index};
-use crate::record::{ReadMode, ReadPart, Reply, Request, Timestamp, Write};
+use crate::record::{Change, ReadMode, ReadPart, Reply, Request, Timestamp, Write};
 
 const MEDIAN_SIZE: f64 = 10e3;
 const MEAN_SIZE: f64 = 200e3;
@@ -46,6 +47,8 @@ pub(super) struct Trial {
     pub size: u64,
     /// The slower of the writer's and the reader's links.
     pub link: LinkClass,
+    /// The least save-to-read time that the links allow, or 0 if they are not emulated.
+    pub floor_ms: f64,
     /// When the save's reply arrived.
     pub save_end: Timestamp,
     /// The saved version, or the reply that reported a failure or conflict.
@@ -72,6 +75,7 @@ pub(super) struct Workload {
     /// Indexes of the endpoints that no fault will hit.
     healthy: Vec<usize>,
     shares: SiteShares,
+    floors: Option<FloorModel>,
     /// The initial files, most popular first.
     paths: Vec<String>,
 }
@@ -94,7 +98,8 @@ impl Workload {
 
         let recorder = Recorder::open(&deployment.output_directory, CLIENT_TIMEOUT)?;
         let mut rng = SmallRng::seed_from_u64(options.deployment.seed);
-        let mut workload = Self { recorder, options, deployment, healthy, shares, paths: Vec::new() };
+        let floors = FloorModel::from_deployment(&deployment);
+        let mut workload = Self { recorder, options, deployment, healthy, shares, floors, paths: Vec::new() };
         workload.paths = (0..workload.options.files.get()).map(|_| workload.sample_new_path(&mut rng)).collect();
         Ok(workload)
     }
@@ -138,11 +143,14 @@ impl Workload {
     }
 
     pub async fn run_trial(self: Arc<Self>, scheduled_start: Timestamp, mut rng: SmallRng) -> Trial {
-        let [writer, reader, other_reader] =
-            self.shares.sample_clients(&mut rng).map(|index| &self.deployment.endpoints[index]);
+        let clients = self.shares.sample_clients(&mut rng);
+        let [writer, reader, other_reader] = clients.map(|index| &self.deployment.endpoints[index]);
         let random_size = sample_size(&mut rng, MEDIAN_SIZE, MEAN_SIZE).min(self.options.max_size.0);
         let size = self.options.size.map_or(random_size, |size| size.0);
         let write = self.sample_write(&mut rng, size);
+        let payload_bytes = if matches!(write.parts[0].change, Change::Delete) { 0 } else { size };
+        let floor_ms =
+            self.floors.as_ref().map_or(0.0, |floors| floors.compute_floor_ms(clients[0], clients[1], payload_bytes));
         let outcome = match self.recorder.send_call(writer, Request::Write(write)).await {
             Reply::Versions(mut versions) => Ok(versions.remove(0)),
             reply => Err(reply),
@@ -161,7 +169,7 @@ impl Workload {
             reads = Some(ReadTimes { visible_ms, fetch_ms, other_read_ms });
         }
         let size = outcome.as_ref().map_or(size, |saved| saved.size);
-        Trial { scheduled_start, size, link: writer.link.max(reader.link), save_end, outcome, reads }
+        Trial { scheduled_start, size, link: writer.link.max(reader.link), floor_ms, save_end, outcome, reads }
     }
 
     async fn read_saved_version(&self, reader: &Endpoint, saved: &Version, mut clock: Timestamp) -> (f64, f64) {
