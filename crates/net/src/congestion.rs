@@ -99,13 +99,15 @@ struct Round {
     start: Instant,
     acked_bytes: f64,
     lost_bytes: f64,
+    /// Whether a router marked a packet with ECN instead of dropping it. Unlike a loss, a mark is never random.
+    is_marked: bool,
     /// Jitter and short bursts do not raise the minimum; a standing queue does.
     min_round_trip: Duration,
 }
 
 impl Round {
     fn new(start: Instant) -> Self {
-        Self { start, acked_bytes: 0.0, lost_bytes: 0.0, min_round_trip: Duration::MAX }
+        Self { start, acked_bytes: 0.0, lost_bytes: 0.0, is_marked: false, min_round_trip: Duration::MAX }
     }
 }
 
@@ -196,7 +198,7 @@ impl DelayController {
         let target_scale = (self.get_nominal_window() / unqueued_bytes).clamp(1.0, MAX_TARGET_SCALE);
         let max_delay = target_delay.max(MIN_TARGET_DELAY.mul_f64(target_scale))
             + RETURN_PATH_DELAY * self.get_path().has_slow_return_path.into();
-        let is_loss_heavy = round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu);
+        let is_loss_heavy = round.is_marked || round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu);
         self.urgent_gain = (self.urgent_gain * if is_loss_heavy { LOSS_FACTOR } else { URGENT_RECOVERY_FACTOR })
             .clamp(self.gain.min(MAX_URGENT_GAIN), MAX_URGENT_GAIN);
         if is_loss_heavy {
@@ -241,11 +243,13 @@ impl DelayController {
 }
 
 impl Controller for DelayController {
-    fn on_sent(&mut self, now: Instant, _bytes: u64, _last_packet_number: u64) {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
         if let Some(idle_since) = self.idle_since.take() {
             self.finish_round(idle_since);
             self.recover_window(now - idle_since);
             self.is_draining = false;
+            // quinn also reports packets that only acknowledge. A short packet leaves the window unused.
+            self.idle_since = (2.0 * (bytes as f64) < self.mtu).then_some(now);
         }
     }
 
@@ -259,6 +263,7 @@ impl Controller for DelayController {
 
     fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, lost_bytes: u64) {
         self.round.lost_bytes += lost_bytes as f64;
+        self.round.is_marked |= lost_bytes == 0;
     }
 
     fn on_mtu_update(&mut self, new_mtu: u16) {
@@ -296,6 +301,7 @@ mod tests {
     /// The simulated link transmits one packet per millisecond.
     const LINK_BYTES_PER_SECOND: u64 = 1000 * MTU as u64;
     const QUEUE_PACKETS: usize = 100;
+    const ACK_PACKET_BYTES: u64 = 40;
 
     fn create_controller(nominal_bytes_per_second: u64, now: Instant) -> DelayController {
         let path = PathProfile { nominal_bytes_per_second, has_slow_return_path: false }.into();
@@ -365,7 +371,18 @@ mod tests {
             assert_eq!(controller.window(), expected_window);
         }
         controller.on_end_acks(start + ROUND_TRIP, 0, true, None);
-        controller.on_sent(start + Duration::from_secs(2), MTU.into(), 1);
+        controller.on_sent(start + ROUND_TRIP, ACK_PACKET_BYTES, 1);
+        controller.on_sent(start + Duration::from_secs(2), MTU.into(), 2);
         assert_eq!(controller.window(), 60_000);
+    }
+
+    #[test]
+    fn ecn_mark_reduces_the_window() {
+        let start = Instant::now();
+        let mut controller = create_controller(LINK_BYTES_PER_SECOND, start);
+        controller.record_ack(start + ROUND_TRIP, start, 60_000);
+        controller.on_congestion_event(start + ROUND_TRIP, start, false, 0);
+        controller.record_ack(start + 2 * ROUND_TRIP, start + ROUND_TRIP, MTU.into());
+        assert!((41_000..43_000).contains(&controller.window()), "{}", controller.window());
     }
 }
