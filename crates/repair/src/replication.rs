@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::join_all;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot, count_replicas};
-use meshdrive_core::environment::{Method, Request, TransportError};
+use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
 use meshdrive_swarm::{Assignment, Placement};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,6 @@ use crate::{Repair, STEP_TIMEOUT};
 
 /// A longer copy goes on at its target, and a later pass collects the result.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
-const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the copies that one server makes at once. A striped tree is large, and takes `LARGE_COPY_PERMITS` of these.
 pub(crate) const COPY_PERMITS: usize = 128;
 const LARGE_COPY_PERMITS: u32 = 32;
@@ -117,34 +116,20 @@ impl Repair {
                 holders: review.holders.clone(),
                 idle_duration: self.reviews.get_idle_duration(review),
             };
-            self.wait_while_live(peer, self.environment.call(peer, &request, COPY_TIMEOUT))
+            self.environment.call_while_live(&*self.liveness, peer, &request, COPY_TIMEOUT)
         });
         let mut refusers = Vec::new();
         for (assignment, reply) in assignments.iter().zip(join_all(replies).await) {
             match reply {
-                Some(Ok(holder)) => review.set_holder(holder),
-                Some(Err(error)) => {
+                Ok(Ok(holder)) => review.set_holder(holder),
+                Ok(Err(error)) => {
                     tracing::debug!(server = %assignment.peer, file_key = %hold.file_key, error, "cannot copy a tree");
                     refusers.push(assignment.peer);
                 }
-                None => tracing::debug!(server = %assignment.peer, "no reply to a copy request"),
+                Err(error) => tracing::debug!(server = %assignment.peer, %error, "no reply to a copy request"),
             }
         }
         refusers
-    }
-
-    /// Waits for `reply`, but not beyond the moment at which `server` is found to be paused or cut off.
-    async fn wait_while_live<T>(
-        &self,
-        server: PeerId,
-        mut reply: BoxFuture<'_, Result<T, TransportError>>,
-    ) -> Option<T> {
-        while self.liveness.is_live(server) {
-            if let Ok(result) = self.environment.run_with_timeout(LIVENESS_CHECK_INTERVAL, &mut reply).await {
-                return result.ok();
-            }
-        }
-        None
     }
 
     pub(crate) async fn handle_copy_request(

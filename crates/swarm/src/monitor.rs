@@ -4,12 +4,10 @@
 //! outstanding its peer is pinged at control priority, and only an unanswered ping counts as a failure.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
-use meshdrive_core::environment::{Environment, MonotonicTime, Request, TransportError};
+use meshdrive_core::environment::{Environment, MonotonicTime, Request, TransportError, wait_for_reply};
 use meshdrive_core::ids::PeerId;
 use parking_lot::Mutex;
 
@@ -170,11 +168,8 @@ impl Swarm {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, TransportError> {
-        let reply = pin!(self.call_peer(peer, request, timeout));
-        match select(reply, pin!(self.wait_until_unresponsive(peer, Tolerance::High))).await {
-            Either::Left((result, _)) => result,
-            Either::Right(_) => Err(TransportError::Unreachable { peer, reason: "no reply to a ping".into() }),
-        }
+        let failure = self.wait_until_unresponsive(peer, Tolerance::High);
+        wait_for_reply(peer, self.call_peer(peer, request, timeout), failure).await
     }
 
     /// Returns the measured round-trip time to `peer`, or else an estimate.

@@ -1,16 +1,21 @@
 //! Typed requests between peers.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Environment;
 use crate::codec::{DecodeError, decode, encode};
 use crate::ids::PeerId;
+use crate::liveness::Liveness;
+
+/// How often a call checks that its server is still live.
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Selects the handler of a request. Each crate owns one range of 100 numbers, listed in docs/architecture.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -100,6 +105,21 @@ impl Environment {
         async move { Ok(decode(&environment.run_with_timeout(timeout, reply).await??)?) }.boxed()
     }
 
+    /// Like [`Self::call`], but fails once `liveness` shows that `server` is paused or cut off.
+    pub fn call_while_live<'a, R: Request>(
+        &'a self,
+        liveness: &'a dyn Liveness,
+        server: PeerId,
+        request: &R,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<R::Reply, TransportError>> + use<'a, R> {
+        wait_for_reply(server, self.call(server, request, timeout), async move {
+            while liveness.is_live(server) {
+                self.sleep(LIVENESS_CHECK_INTERVAL).await;
+            }
+        })
+    }
+
     /// Sends `request` to each of `peers` and expects no reply.
     pub fn notify<R: Request>(&self, peers: impl IntoIterator<Item = PeerId>, request: &R) {
         let payload = Bytes::from(encode(request));
@@ -124,5 +144,17 @@ impl Environment {
             async move { Ok(Bytes::from(encode(&reply?.await))) }.boxed()
         };
         self.transport.register_handler(R::METHOD, Arc::new(handler));
+    }
+}
+
+/// Waits for `reply` from `peer`, and fails if `peer_failure`, a failure detector, completes first.
+pub async fn wait_for_reply<T>(
+    peer: PeerId,
+    reply: impl Future<Output = Result<T, TransportError>>,
+    peer_failure: impl Future<Output = ()>,
+) -> Result<T, TransportError> {
+    match select(pin!(reply), pin!(peer_failure)).await {
+        Either::Left((result, _)) => result,
+        Either::Right(_) => Err(TransportError::Unreachable { peer, reason: "it has stopped responding".into() }),
     }
 }

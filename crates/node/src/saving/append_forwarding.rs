@@ -19,7 +19,7 @@ use crate::saving::append_batcher::ForwardedAppend;
 /// A writer that has waited this many round trips for its turn is behind several others.
 const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
 /// Longer than a forwarded append normally takes on fibre.
-const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(600);
+const SLOW_REPLY_TIME: Duration = Duration::from_millis(600);
 /// A laptop that rarely saves has measured no round trip yet.
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// On a LAN, processing outweighs the round trip.
@@ -112,22 +112,23 @@ impl FileSaver {
         request: &ForwardedAppend,
         timeout: Duration,
     ) -> Forwarding {
-        let mut reply = self.environment.call(batcher, request, timeout);
-        while self.liveness.is_live(batcher) {
-            match tokio::time::timeout(LIVENESS_CHECK_INTERVAL, &mut reply).await {
+        let mut reply = pin!(self.environment.call_while_live(&*self.liveness, batcher, request, timeout));
+        loop {
+            match tokio::time::timeout(SLOW_REPLY_TIME, &mut reply).await {
                 Ok(Ok(Some((entry, head)))) => {
                     let info = write.acknowledge_batch(entry, head, batcher).await;
                     return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));
                 }
                 Ok(Ok(None)) => return Forwarding::Declined,
                 Ok(Err(_)) => {
-                    tokio::time::sleep(LIVENESS_CHECK_INTERVAL).await;
-                    break;
+                    if self.liveness.is_live(batcher) {
+                        tokio::time::sleep(SLOW_REPLY_TIME).await;
+                    }
+                    return Forwarding::Unanswered;
                 }
                 Err(_) => self.mark_congested(write.get_file_key()),
             }
         }
-        Forwarding::Unanswered
     }
 
     fn mark_congested(&self, file_key: FileKey) {
