@@ -61,3 +61,18 @@ docs/mount.md has the table. The draft is uploaded only at `close`. Streaming it
 a large save already takes less time than `curl -T`. It has only 67% of the throughput of `put`, though, which uses the
 same HTTP route. Large reads took 0.6, 0.7 and 2.4 s, and 2.1 s in an earlier run; the cause of the slow runs was not
 found. Listing 100,000 entries took 3.7 s on a loaded machine, and raised the mount's peak memory from 130 to 133 MB.
+
+## Encryption of drafts and unsaved edits
+
+Both were plaintext on the local disk, although a peer stores none.
+
+| Key of the unsaved edits | Verdict |
+| --- | --- |
+| The drive key, through the peer | An edit is often kept because the peer is down, and must be exported without it. |
+| The API token, or a file in the data directory | A new token or a lost data directory would destroy edits that exist nowhere else. |
+| The desktop's keyring | Field servers have none. |
+| A key file of the user, outside the edits' directory | Chosen. It protects as much as a peer's identity file protects `state/`. |
+
+Content uses AES-256-CTR. AES-GCM in blocks would rewrite a boundary block when the unchanged parts are fetched later,
+and a crash in that write could destroy changed bytes. A draft is overwritten in place, so it maps each range to a nonce,
+in memory, and takes a new nonce whenever a write goes backward.

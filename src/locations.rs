@@ -33,3 +33,9 @@ pub fn get_base_version_database() -> Result<PathBuf> {
 pub fn get_unsaved_directory() -> Result<PathBuf> {
     Ok(get_user_directory()?.join("unsaved"))
 }
+
+/// The key that encrypts the unsaved edits.
+#[cfg(target_os = "linux")]
+pub fn get_unsaved_key_path() -> Result<PathBuf> {
+    Ok(get_user_directory()?.join("unsaved.key"))
+}

@@ -1,19 +1,20 @@
 //! `mount` and `unsaved`.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use meshdrive_drive::{Administration, DriveError, VersionInfo};
+use futures::TryStreamExt;
+use meshdrive_drive::{Administration, Body, DriveError, VersionInfo};
 use meshdrive_mount::{Mount, UnsavedEdit, UnsavedStore};
 use serde_json::json;
 
 use super::put::print_saved;
 use crate::arguments::{STANDARD_STREAM, parse_version};
 use crate::failure::{SilentExit, report_failure};
-use crate::locations::get_unsaved_directory;
+use crate::locations::{get_unsaved_directory, get_unsaved_key_path};
 use crate::session::{Session, allow_missing};
 use crate::signals::ShutdownSignals;
 use crate::terminal::{format_size, format_time, initialize_logging};
@@ -63,16 +64,19 @@ struct RetryArguments {
     force: bool,
 }
 
+fn open_store_in(session: &Session, directory: PathBuf) -> Result<UnsavedStore> {
+    UnsavedStore::open(directory, &get_unsaved_key_path()?, session.drive.clone(), session.timeout)
+}
+
 async fn open_store(session: &Session) -> Result<UnsavedStore> {
-    let directory = get_unsaved_directory()?.join(session.drive.get_status().await?.drive_id);
-    UnsavedStore::open(directory, session.drive.clone(), session.timeout)
+    open_store_in(session, get_unsaved_directory()?.join(session.drive.get_status().await?.drive_id))
 }
 
 /// Without a running peer the drive is unknown, so the edits of every drive are offered.
 async fn open_stores(session: &Session) -> Result<Vec<UnsavedStore>> {
     match (open_store(session).await, fs::read_dir(get_unsaved_directory()?)) {
         (Err(error), Ok(entries)) if error.is::<DriveError>() => {
-            entries.map(|entry| UnsavedStore::open(entry?.path(), session.drive.clone(), session.timeout)).collect()
+            entries.map(|entry| open_store_in(session, entry?.path())).collect()
         }
         (store, _) => Ok(vec![store?]),
     }
@@ -106,12 +110,12 @@ pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments)
         UnsavedCommand::List => list_edits(session).await,
         UnsavedCommand::Export { id, local } => {
             let (store, edit) = find_edit(open_stores(session).await?, &id)?;
-            let mut content = store.open_content(&edit).await?;
+            let content = store.read_content(&edit).await?;
             if local.as_os_str() == STANDARD_STREAM {
-                return Ok(io::copy(&mut content, &mut io::stdout()).map(drop)?);
+                return write_body(content, &mut io::stdout()).await;
             }
             let mut copy = File::create_new(&local).with_context(|| format!("cannot create {}", local.display()))?;
-            io::copy(&mut content, &mut copy)?;
+            write_body(content, &mut copy).await?;
             Ok(copy.sync_all()?)
         }
         UnsavedCommand::Retry(arguments) => retry_edits(session, &open_store(session).await?, &arguments).await,
@@ -120,6 +124,13 @@ pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments)
             Ok(store.remove_edit(&edit.id)?)
         }
     }
+}
+
+async fn write_body(mut body: Body, output: &mut impl Write) -> Result<()> {
+    while let Some(block) = body.stream.try_next().await? {
+        output.write_all(&block)?;
+    }
+    Ok(output.flush()?)
 }
 
 async fn list_edits(session: &Session) -> Result<()> {

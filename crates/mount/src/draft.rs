@@ -1,15 +1,16 @@
-//! The changes to an open file: a sparse local file that overlays the saved version.
+//! The changes to an open file: a sparse, encrypted local file that overlays the saved version.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use meshdrive_drive::{Body, DriveError, WriteMode};
 use rangemap::RangeSet;
+
+use crate::encrypted_file::EncryptedFile;
 
 /// The size of one read of the local file.
 const BLOCK_BYTES: u64 = 1 << 20;
@@ -19,7 +20,7 @@ const READ_AHEAD_BLOCKS: usize = 2;
 /// Clones share the local file.
 #[derive(Clone)]
 pub struct Draft {
-    file: Arc<File>,
+    file: Arc<EncryptedFile>,
     size: u64,
     /// Where `file` has the content. Elsewhere the saved version has it.
     local_ranges: RangeSet<u64>,
@@ -30,7 +31,12 @@ pub struct Draft {
 impl Draft {
     /// Starts a draft in the empty `file`, over a saved version of `size` bytes.
     pub fn new(file: File, size: u64) -> Self {
-        Self { file: Arc::new(file), size, local_ranges: RangeSet::new(), dirty_ranges: RangeSet::new() }
+        Self {
+            file: Arc::new(EncryptedFile::create_temporary(file)),
+            size,
+            local_ranges: RangeSet::new(),
+            dirty_ranges: RangeSet::new(),
+        }
     }
 
     pub fn get_size(&self) -> u64 {
@@ -39,7 +45,7 @@ impl Draft {
 
     /// Truncates the content, or extends it with zeros.
     pub fn set_size(&mut self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)?;
+        self.file.set_size(size)?;
         self.local_ranges.remove(size..u64::MAX);
         self.dirty_ranges.remove(size..u64::MAX);
         self.mark_dirty(self.size..size);
@@ -51,7 +57,7 @@ impl Draft {
         if offset > self.size {
             self.set_size(offset)?;
         }
-        self.file.write_all_at(bytes, offset)?;
+        self.file.write_at(bytes, offset)?;
         let end = offset + bytes.len() as u64;
         self.mark_dirty(offset..end);
         self.size = self.size.max(end);
@@ -68,19 +74,13 @@ impl Draft {
     /// Returns `range`, clipped to the size, and the file offsets in it to fill from the saved version.
     pub fn read_range(&self, range: Range<u64>) -> io::Result<(Vec<u8>, Vec<Range<u64>>)> {
         let range = range.start.min(self.size)..range.end.min(self.size);
-        let mut buffer = vec![0; (range.end - range.start) as usize];
-        for local_range in self.local_ranges.overlapping(&range) {
-            let (start, end) = (local_range.start.max(range.start), local_range.end.min(range.end));
-            self.file
-                .read_exact_at(&mut buffer[(start - range.start) as usize..(end - range.start) as usize], start)?;
-        }
-        Ok((buffer, self.local_ranges.gaps(&range).collect()))
+        Ok((self.file.read_range(range.clone())?, self.local_ranges.gaps(&range).collect()))
     }
 
     /// Copies the local bytes to the same offsets of `destination`, and returns the ranges that remain to be filled.
-    pub fn copy_to(&self, destination: &File) -> io::Result<Vec<Range<u64>>> {
+    pub fn copy_to(&self, destination: &EncryptedFile) -> io::Result<Vec<Range<u64>>> {
         for block in split_into_blocks(self.local_ranges.iter().cloned()) {
-            destination.write_all_at(&read_block(&self.file, block.clone())?, block.start)?;
+            destination.fill_range(&self.file.read_range(block.clone())?, block.start)?;
         }
         Ok(self.local_ranges.gaps(&(0..self.size)).collect())
     }
@@ -98,24 +98,18 @@ impl Draft {
     }
 }
 
-fn split_into_blocks(ranges: impl Iterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
+pub fn split_into_blocks(ranges: impl Iterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
     ranges.flat_map(|Range { start, end }| {
         (start..end).step_by(BLOCK_BYTES as usize).map(move |offset| offset..end.min(offset + BLOCK_BYTES))
     })
 }
 
-fn read_block(file: &File, block: Range<u64>) -> io::Result<Bytes> {
-    let mut buffer = vec![0; (block.end - block.start) as usize];
-    file.read_exact_at(&mut buffer, block.start)?;
-    Ok(buffer.into())
-}
-
 /// Streams the concatenation of `ranges` of `file`.
-pub fn create_body(file: Arc<File>, ranges: Vec<Range<u64>>) -> Body {
+pub fn create_body(file: Arc<EncryptedFile>, ranges: Vec<Range<u64>>) -> Body {
     let length = Some(ranges.iter().map(|range| range.end - range.start).sum());
     let reads = stream::iter(split_into_blocks(ranges.into_iter())).map(move |block| {
         let file = Arc::clone(&file);
-        async move { tokio::task::spawn_blocking(move || read_block(&file, block)).await? }
+        async move { tokio::task::spawn_blocking(move || file.read_range(block).map(Bytes::from)).await? }
     });
     let describe_error = |error| DriveError::Unavailable(format!("cannot read the local copy: {error}"));
     Body { stream: reads.buffered(READ_AHEAD_BLOCKS).map(move |block| block.map_err(describe_error)).boxed(), length }

@@ -7,6 +7,7 @@
 
 mod block_cache;
 mod draft;
+mod encrypted_file;
 mod error;
 mod fuse;
 mod inodes;

@@ -1,25 +1,34 @@
 //! The edits that the drive refused or could not take, kept on the local disk.
 //!
-//! Each edit is a directory with its `content` and, written last, its `edit-v1.json`.
+//! Each edit is a directory with its content and, written last, its record. Both are encrypted under keys that derive from
+//! the user's key file, which is independent of any peer, so that an edit outlives a lost data directory.
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures::TryStreamExt;
 use meshdrive_client::{HttpDrive, retry_write};
-use meshdrive_drive::{Attributes, Drive, DrivePath, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_drive::{Attributes, Body, Drive, DrivePath, VersionInfo, WriteMode, WriteOptions};
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::draft::{Draft, create_body};
+use crate::draft::{Draft, create_body, split_into_blocks};
+use crate::encrypted_file::EncryptedFile;
 
-const CONTENT_FILE: &str = "content";
-const RECORD_FILE: &str = "edit-v1.json";
+const CONTENT_FILE: &str = "content-v2";
+/// Holds a salt, and then the encrypted JSON of an [`UnsavedEdit`].
+const RECORD_FILE: &str = "edit-v2";
+const SALT_BYTES: usize = 32;
+/// The files of format 1, which is converted when a store is opened.
+const PLAINTEXT_CONTENT_FILE: &str = "content";
+const PLAINTEXT_RECORD_FILE: &str = "edit-v1.json";
 const COMPLETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A version of a file that exists only on this machine.
@@ -48,16 +57,41 @@ pub struct UnsavedEdit {
 #[derive(Clone)]
 pub struct UnsavedStore {
     directory: PathBuf,
+    key: SecretKey,
     drive: HttpDrive,
     timeout: Duration,
 }
 
 impl UnsavedStore {
-    /// Opens the store in `directory`, which is created with access for the user alone.
-    pub fn open(directory: PathBuf, drive: HttpDrive, timeout: Duration) -> Result<Self> {
+    /// Opens the store in `directory` with the key in `key_path`. Both are created with access for the user alone.
+    pub fn open(directory: PathBuf, key_path: &Path, drive: HttpDrive, timeout: Duration) -> Result<Self> {
         let creation = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
         creation.with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { directory, drive, timeout })
+        let key = load_or_create_key(key_path).with_context(|| format!("cannot load {}", key_path.display()))?;
+        let store = Self { directory, key, drive, timeout };
+        for record_path in store.list_record_paths(PLAINTEXT_RECORD_FILE)? {
+            store
+                .encrypt_plaintext_edit(&record_path)
+                .with_context(|| format!("cannot convert {}", record_path.display()))?;
+        }
+        Ok(store)
+    }
+
+    fn encrypt_plaintext_edit(&self, record_path: &Path) -> Result<()> {
+        let content_path = record_path.with_file_name(PLAINTEXT_CONTENT_FILE);
+        // The content is missing if an earlier conversion was interrupted just before its last step.
+        if fs::exists(&content_path)? {
+            let edit: UnsavedEdit = serde_json::from_slice(&fs::read(record_path)?)?;
+            let (plaintext, content) = (File::open(&content_path)?, self.open_content_file(&edit, true)?);
+            for block in split_into_blocks(RangeSet::from_iter(edit.missing_ranges.clone()).gaps(&(0..edit.size))) {
+                let mut bytes = vec![0; (block.end - block.start) as usize];
+                plaintext.read_exact_at(&mut bytes, block.start)?;
+                content.fill_range(&bytes, block.start)?;
+            }
+            self.write_record(&edit, &content)?;
+            fs::remove_file(content_path)?;
+        }
+        Ok(fs::remove_file(record_path)?)
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -68,7 +102,7 @@ impl UnsavedStore {
     /// the edit outlives the retention of its source.
     pub(crate) fn add_edit(&self, mut edit: UnsavedEdit, draft: &Draft) -> io::Result<()> {
         fs::create_dir(self.directory.join(&edit.id))?;
-        let content = File::create_new(self.get_content_path(&edit))?;
+        let content = self.open_content_file(&edit, true)?;
         edit.missing_ranges = tokio::task::block_in_place(|| draft.copy_to(&content))?;
         self.write_record(&edit, &content)?;
         self.complete_in_background(edit);
@@ -79,7 +113,7 @@ impl UnsavedStore {
     pub(crate) fn complete_in_background(&self, edit: UnsavedEdit) {
         let store = self.clone();
         tokio::spawn(async move {
-            while store.open_content(&edit).await.is_err() && store.get_content_path(&edit).exists() {
+            while store.complete_content(&edit).await.is_err() && store.get_content_path(&edit).exists() {
                 tokio::time::sleep(COMPLETION_RETRY_INTERVAL).await;
             }
         });
@@ -89,35 +123,59 @@ impl UnsavedStore {
         self.directory.join(&edit.id).join(CONTENT_FILE)
     }
 
-    fn write_record(&self, edit: &UnsavedEdit, content: &File) -> io::Result<()> {
+    fn open_content_file(&self, edit: &UnsavedEdit, may_create: bool) -> io::Result<EncryptedFile> {
+        let file = File::options().read(true).write(true).create(may_create).open(self.get_content_path(edit))?;
+        let key = self.key.derive_key("unsaved content", &(&edit.id, &edit.idempotency_key));
+        Ok(EncryptedFile::open_persistent(file, &key, edit.size))
+    }
+
+    fn derive_record_key(&self, salt: &[u8; SALT_BYTES]) -> SecretKey {
+        self.key.derive_key("unsaved record", salt)
+    }
+
+    fn read_record(&self, record_path: &Path) -> Result<UnsavedEdit> {
+        let bytes = fs::read(record_path)?;
+        let (salt, ciphertext) = bytes.split_first_chunk().context("the file is truncated")?;
+        let mut json = ciphertext.to_vec();
+        self.derive_record_key(salt).decrypt(&[], &mut json).context("it is corrupt, or the key file was replaced")?;
+        Ok(serde_json::from_slice(&json)?)
+    }
+
+    fn write_record(&self, edit: &UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
+        let (salt, mut ciphertext) = (rand::random(), serde_json::to_vec(edit)?);
+        self.derive_record_key(&salt).encrypt_once(&[], &mut ciphertext);
         let edit_directory = self.directory.join(&edit.id);
         tokio::task::block_in_place(|| {
             content.sync_all()?;
             let record = tempfile::NamedTempFile::new_in(&edit_directory)?;
-            fs::write(&record, serde_json::to_vec(edit)?)?;
+            fs::write(&record, [&salt[..], &ciphertext].concat())?;
             record.as_file().sync_all()?;
             record.persist(edit_directory.join(RECORD_FILE))?;
             [&edit_directory, &self.directory].into_iter().try_for_each(|directory| File::open(directory)?.sync_all())
         })
     }
 
+    fn list_record_paths(&self, file_name: &str) -> io::Result<Vec<PathBuf>> {
+        let paths = fs::read_dir(&self.directory)?.map(|entry| Ok(entry?.path().join(file_name)));
+        paths.filter(|path| !matches!(path, Ok(path) if !Path::exists(path))).collect()
+    }
+
     /// Returns the edits, oldest first.
     pub fn list_edits(&self) -> Result<Vec<UnsavedEdit>> {
-        let mut edits: Vec<UnsavedEdit> = Vec::new();
-        for entry in fs::read_dir(&self.directory)? {
-            let record_path = entry?.path().join(RECORD_FILE);
-            if record_path.exists() {
-                let edit = serde_json::from_slice(&fs::read(&record_path)?);
-                edits.push(edit.with_context(|| format!("cannot read {}", record_path.display()))?);
-            }
-        }
+        let read_edit =
+            |path: &PathBuf| self.read_record(path).with_context(|| format!("cannot read {}", path.display()));
+        let mut edits = self.list_record_paths(RECORD_FILE)?.iter().map(read_edit).collect::<Result<Vec<_>>>()?;
         edits.sort_by_key(|edit| edit.failed_ns);
         Ok(edits)
     }
 
-    /// Opens the whole content of `edit`, after fetching any part of it that the edit did not change.
-    pub async fn open_content(&self, edit: &UnsavedEdit) -> Result<File> {
-        let content = File::options().read(true).write(true).open(self.get_content_path(edit))?;
+    /// Streams the whole content of `edit`, after fetching any part of it that the edit did not change.
+    pub async fn read_content(&self, edit: &UnsavedEdit) -> Result<Body> {
+        Ok(stream_content(Arc::new(self.complete_content(edit).await?), edit))
+    }
+
+    async fn complete_content(&self, edit: &UnsavedEdit) -> Result<EncryptedFile> {
+        let content = self.open_content_file(edit, false)?;
         let Some(source) = edit.source.as_ref().filter(|_| !edit.missing_ranges.is_empty()) else { return Ok(content) };
         let reader = self.drive.open_version(source.clone());
         for range in &edit.missing_ranges {
@@ -125,7 +183,7 @@ impl UnsavedStore {
             let mut blocks = blocks.with_context(|| format!("cannot fetch the unchanged parts of {}", source.path))?;
             let mut offset = range.start;
             while let Some(block) = blocks.try_next().await? {
-                content.write_all_at(&block, offset)?;
+                content.fill_range(&block, offset)?;
                 offset += block.len() as u64;
             }
         }
@@ -140,11 +198,11 @@ impl UnsavedStore {
 
     /// Saves `edit` in place of the version with `base_etag`, and removes it from the store.
     pub async fn save_edit(&self, edit: &UnsavedEdit, base_etag: Option<String>) -> Result<VersionInfo> {
-        let content = Arc::new(self.open_content(edit).await?);
+        let content = Arc::new(self.complete_content(edit).await?);
         let (idempotency_key, attributes) = (Some(edit.idempotency_key.clone()), edit.attributes);
         let options = WriteOptions { base_etag, lease_epoch: None, idempotency_key, attributes, timeout: self.timeout };
         let saved = retry_write(options, |options| {
-            let body = create_body(Arc::clone(&content), std::iter::once(0..edit.size).collect());
+            let body = stream_content(Arc::clone(&content), edit);
             self.drive.write_file(&edit.path, WriteMode::Replace, body, options)
         })
         .await?;
@@ -157,5 +215,74 @@ impl UnsavedStore {
         let edit_directory = self.directory.join(id);
         fs::remove_file(edit_directory.join(RECORD_FILE))?;
         fs::remove_dir_all(edit_directory)
+    }
+}
+
+fn stream_content(content: Arc<EncryptedFile>, edit: &UnsavedEdit) -> Body {
+    create_body(content, std::iter::once(0..edit.size).collect())
+}
+
+fn load_or_create_key(key_path: &Path) -> Result<SecretKey> {
+    let directory = key_path.parent().context("the path has no parent directory")?;
+    if !fs::exists(key_path)? {
+        let mut key_file = tempfile::NamedTempFile::new_in(directory)?;
+        key_file.write_all(SecretKey::generate().as_bytes())?;
+        key_file.as_file().sync_all()?;
+        match key_file.persist_noclobber(key_path) {
+            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => return Err(failure.error.into()),
+            _ => File::open(directory)?.sync_all()?,
+        }
+    }
+    let bytes = <[u8; 32]>::try_from(fs::read(key_path)?);
+    Ok(SecretKey::from_bytes(bytes.map_err(|bytes| anyhow!("the key has {} bytes instead of 32", bytes.len()))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open_store(directory: &Path) -> UnsavedStore {
+        let drive = HttpDrive::from_data_directory(directory).unwrap();
+        UnsavedStore::open(directory.join("edits"), &directory.join("key"), drive, Duration::ZERO).unwrap()
+    }
+
+    fn create_edit(id: &str) -> UnsavedEdit {
+        UnsavedEdit {
+            id: id.to_owned(),
+            path: "secret.txt".parse().unwrap(),
+            size: 6,
+            failed_ns: 0,
+            reason: String::new(),
+            base_etag: None,
+            attributes: Attributes::default(),
+            idempotency_key: String::new(),
+            missing_ranges: Vec::new(),
+            source: None,
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn new_and_converted_edits_have_no_plaintext_on_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut draft = Draft::new(tempfile::tempfile().unwrap(), 0);
+        draft.write_at(b"secret", 0).unwrap();
+        open_store(directory.path()).add_edit(create_edit("new"), &draft).unwrap();
+        let old_directory = directory.path().join("edits/old");
+        fs::create_dir(&old_directory).unwrap();
+        fs::write(old_directory.join("content"), "secret").unwrap();
+        fs::write(old_directory.join("edit-v1.json"), serde_json::to_vec(&create_edit("old")).unwrap()).unwrap();
+
+        let store = open_store(directory.path());
+        let edits = store.list_edits().unwrap();
+        assert_eq!(edits.len(), 2);
+        for edit in edits {
+            let blocks: Vec<_> = store.read_content(&edit).await.unwrap().stream.try_collect().await.unwrap();
+            assert_eq!((edit.path.as_str(), &blocks.concat()[..]), ("secret.txt", &b"secret"[..]));
+            for entry in fs::read_dir(store.directory.join(&edit.id)).unwrap() {
+                assert!(!String::from_utf8_lossy(&fs::read(entry.unwrap().path()).unwrap()).contains("secret"));
+            }
+        }
+        fs::remove_file(directory.path().join("key")).unwrap();
+        assert!(format!("{:#}", open_store(directory.path()).list_edits().unwrap_err()).contains("key file"));
     }
 }
