@@ -15,8 +15,18 @@ The plan was dav-server. Reading the source of version 0.11 showed these conflic
 
 Nearly every method would have needed a wrapper. The handlers are written on axum and roxmltree instead, and share the
 HTTP API's upload, range and error code. litmus passed 103 of 104 tests at the first run: roxmltree accepts a prefix
-bound to an empty namespace, which is now checked. One warning remains, because the HTTP library drops a URL's fragment
-before a handler can refuse it (hyper builds an `http::Uri`, which truncates it). URLs in headers are checked.
+bound to an empty namespace, which is now checked.
+
+## Fragments in the request line
+
+hyper builds an `http::Uri`, which drops a fragment, so `DELETE /dav/a/#x` deleted `a`, and `POST /v1/files/a#x`
+appended to `a`. hyper 1.13 has no option or extension for the raw target.
+
+| Option | Verdict |
+| --- | --- |
+| Patch hyper or http | A fork to maintain for one check. |
+| Search all received bytes for a request line | Scans every upload, and refuses files that contain HTTP logs. |
+| Follow the framing beside hyper | Chosen: about 70 lines, and body bytes are skipped by count. |
 
 ## The base of a save
 
@@ -49,6 +59,19 @@ a blind overwrite. A 404 now permits only the creation of a file that is still m
 
 Bases are in the peer's database, since a restart would otherwise turn each open file's next save into a blind
 overwrite. That costs a disk sync at a client's first read of a file: 0.7 ms instead of 0.4.
+
+That still left one silent overwrite: an indexer reads after the refusal, and the editor saves again. The two cases send
+the same requests, so no rule can tell them apart.
+
+| Option | Verdict |
+| --- | --- |
+| A read never advances the base | Without etags, the file could never again be saved or deleted under its name. |
+| A longer delay, or a required `LOCK` or whole-file read | Guesses about clients that nobody here can run. |
+| Save the client's content under another name | The client is told that its file is saved when it is not. |
+| Copy the colleague's version to a new name, then save | Chosen. Both versions are files whichever case it was. The cost is a needless copy after a real reload. |
+
+The same reading found two more overwrites. Replacing or deleting a directory ignored the bases of its files. Two people
+with the same program on one peer shared their bases; the user name is now a part of the client's identity.
 
 ## Lease lifetime
 

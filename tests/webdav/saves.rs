@@ -125,6 +125,65 @@ async fn refused_save_succeeds_only_after_a_reload_of_the_refused_version() {
 }
 
 #[tokio::test]
+async fn save_after_a_read_that_may_be_an_indexers_keeps_the_colleagues_version_as_a_file() {
+    let drive = TestDrive::start_fleet().await;
+    let system = drive.create_client("rclone/v1.60");
+    system.expect_status(201, "PUT temporary", &[], "edited").await;
+    drive.append_as_colleague("e (version 2 by ops).dwg", "unrelated").await;
+    for (stem, request_line, destination, expected_status, copy_name) in [
+        ("a", "PUT a.dwg", "", 204, "a (version 2 by ops).dwg"),
+        ("b", "COPY temporary", "/dav/b.dwg", 204, "b (version 2 by ops).dwg"),
+        ("c", "MOVE temporary", "/dav/c.dwg", 204, "c (version 2 by ops).dwg"),
+        ("d", "MOVE d.dwg", "/dav/backup", 201, "d (version 2 by ops).dwg"),
+        ("e", "DELETE e.dwg", "", 204, "e (version 2 by ops, 2).dwg"),
+    ] {
+        let headers = [("destination", destination)];
+        system.expect_status(201, &format!("PUT {stem}.dwg"), &[], "1").await;
+        drive.append_as_colleague(&format!("{stem}.dwg"), "2").await;
+        system.expect_status(412, request_line, &headers, "").await;
+        system.expect_status(200, &format!("GET {stem}.dwg"), &[], "").await;
+        system.expect_status(expected_status, request_line, &headers, "").await;
+        assert_eq!(drive.read_latest(copy_name).await, Some((1, "12".into())), "{request_line}");
+    }
+    system.expect_status(204, "PUT a.dwg", &[], "next").await;
+    let listing = system.expect_status(207, "PROPFIND ", &[("depth", "1")], "").await.text;
+    assert_eq!(listing.matches("version%20").count(), 6, "{listing}");
+}
+
+#[tokio::test]
+async fn directory_is_not_replaced_after_a_colleague_saved_an_opened_file_in_it() {
+    let drive = TestDrive::start_fleet().await;
+    let editor = drive.create_client("editor");
+    editor.expect_status(201, "MKCOL temporary", &[], "").await;
+    drive.append_as_colleague("map.gdb/table", "1").await;
+    editor.expect_status(200, "GET map.gdb/table", &[], "").await;
+    drive.append_as_colleague("map.gdb/table", "2").await;
+    editor.expect_status(412, "MOVE temporary", &[("destination", "/dav/map.gdb")], "").await;
+    editor.expect_status(200, "GET map.gdb/table", &[], "").await;
+    editor.expect_status(409, "DELETE map.gdb", &[], "").await;
+    assert_eq!(drive.read_latest("map.gdb/table").await, Some((2, "12".into())));
+}
+
+#[tokio::test]
+async fn unescaped_delimiter_in_the_request_line_changes_nothing() {
+    let drive = TestDrive::start_fleet().await;
+    drive.append_as_colleague("a/b", "kept").await;
+    let headers = format!("HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}", drive.get_laptop().read_token().unwrap());
+    for (request, escape) in [("DELETE /dav/a/#x", "%23"), ("POST /v1/files/a/b#x", "%23"), ("DELETE /dav/a/?x", "%3F")]
+    {
+        let mut stream = TcpStream::connect(drive.get_address()).await.unwrap();
+        let valid_request = format!("POST /v1/files/c%23 {headers}\r\nContent-Length: 1\r\n\r\n#");
+        let requests = format!("{valid_request}{request} {headers}\r\nConnection: close\r\n\r\n");
+        stream.write_all(requests.as_bytes()).await.unwrap();
+        let mut responses = String::new();
+        stream.read_to_string(&mut responses).await.unwrap();
+        let (success, refusal) = responses.split_once("HTTP/1.1 400").expect(&responses);
+        assert!(success.starts_with("HTTP/1.1 20") && refusal.contains(escape), "{responses}");
+    }
+    assert_eq!(drive.read_latest("a/b").await, Some((1, "kept".into())));
+}
+
+#[tokio::test]
 async fn incomplete_upload_saves_nothing() {
     let drive = TestDrive::start_fleet().await;
     drive.append_as_colleague("old", "kept").await;

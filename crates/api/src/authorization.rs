@@ -67,9 +67,14 @@ fn hash_token(token: &str) -> blake3::Hash {
 }
 
 fn hash_basic_password(headers: &HeaderMap) -> Option<blake3::Hash> {
-    let user_and_password =
-        String::from_utf8(BASE64_STANDARD.decode(get_credentials(headers, "basic")?.trim()).ok()?).ok()?;
-    Some(hash_token(user_and_password.split_once(':')?.1))
+    parse_basic_credentials(headers).map(|(_, password)| hash_token(&password))
+}
+
+/// Returns the user name and the password of a request with Basic authentication.
+pub fn parse_basic_credentials(headers: &HeaderMap) -> Option<(String, String)> {
+    let bytes = BASE64_STANDARD.decode(get_credentials(headers, "basic")?.trim()).ok()?;
+    // Some clients send the user name in Latin-1.
+    String::from_utf8_lossy(&bytes).split_once(':').map(|(user_name, password)| (user_name.into(), password.into()))
 }
 
 fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {

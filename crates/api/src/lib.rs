@@ -6,6 +6,7 @@
 mod authorization;
 mod byte_range;
 mod extract;
+mod fragments;
 mod framing;
 mod limits;
 mod openapi;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use meshdrive_drive::{Administration, Drive};
 
-pub use authorization::WEBDAV_PREFIX;
+pub use authorization::{WEBDAV_PREFIX, parse_basic_credentials};
 pub use extract::Upload;
 pub use openapi::generate_openapi;
 pub use routes::{create_router, respond_with_content};

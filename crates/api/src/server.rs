@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use axum::serve::{Listener, ListenerExt};
 use axum::{Router, middleware};
+use futures::future::{self, Either};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, UnixListener, UnixSocket};
@@ -20,6 +22,7 @@ use tokio::task::JoinSet;
 
 use crate::SocketPath;
 use crate::authorization::protect_router;
+use crate::fragments::FragmentGuard;
 use crate::limits::{MAX_CONCURRENT_REQUESTS, discard_unread_body, limit_concurrency};
 
 /// Above [`MAX_CONCURRENT_REQUESTS`], so that an overloaded peer still accepts connections in order to refuse them.
@@ -103,7 +106,12 @@ async fn accept_connections(mut listener: impl Listener, router: Router, idle_ti
     loop {
         tokio::select! {
             (stream, _) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
-                connections.spawn(builder.serve_connection(TokioIo::new(stream), service.clone()));
+                let ((stream, guard), service) = (FragmentGuard::inspect_stream(stream), service.clone());
+                let guarded_service = service_fn(move |request| match guard.check_next_request() {
+                    Some(refusal) => Either::Left(future::ok(refusal)),
+                    None => Either::Right(service.call(request)),
+                });
+                connections.spawn(builder.serve_connection(TokioIo::new(stream), guarded_service));
             }
             Some(result) = connections.join_next() => {
                 if let Ok(Err(error)) = result {

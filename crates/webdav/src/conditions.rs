@@ -109,18 +109,25 @@ impl WebDav {
     }
 
     /// Returns the base version and the lease for a write to the file `resource`, whose locks the caller has checked.
-    pub(crate) fn build_write_options(&self, request: &DavRequest, resource: &Resource) -> WriteOptions {
-        let lock = self.locks.find_file_lock(&resource.path);
-        let opened_etag = match resource.is_etag_asserted || resource.is_directory() {
+    ///
+    /// If the write would replace a version that the client may not have loaded, that version is copied first.
+    pub(crate) async fn prepare_write(&self, request: &DavRequest, resource: &Resource) -> DriveResult<WriteOptions> {
+        let base = match resource.is_etag_asserted || resource.is_directory() {
             true => None,
             false => self.opened_versions.get_base(&request.client, &resource.path, resource.info.is_some()),
         };
-        WriteOptions {
-            // A client that has never read the file replaces it as a whole, as `cp` does.
-            base_etag: opened_etag.or_else(|| resource.get_etag().map(str::to_owned)),
-            lease_epoch: lock.and_then(|lock| lock.get_lease_epoch()),
-            ..WriteOptions::default()
+        if let (Some(base), Some(info)) = (&base, &resource.info)
+            && base.is_unconfirmed
+            && base.etag == info.etag
+        {
+            self.create_conflict_copy(info).await?;
         }
+        Ok(WriteOptions {
+            // A client that has never read the file replaces it as a whole, as `cp` does.
+            base_etag: base.map(|base| base.etag).or_else(|| resource.get_etag().map(str::to_owned)),
+            lease_epoch: self.locks.find_file_lock(&resource.path).and_then(|lock| lock.get_lease_epoch()),
+            ..WriteOptions::default()
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 //! WebDAV save as it refuses any other.
 
 mod conditions;
+mod conflict_copies;
 mod if_header;
 mod lease;
 mod locks;

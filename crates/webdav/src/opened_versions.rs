@@ -1,11 +1,14 @@
 //! Remembers which version of a file each client has opened, since most WebDAV clients send no etag with a save.
 //!
 //! An indexer's read and an editor's reload are the same request. So a colleague's version becomes the base only when
-//! the client reads it after a write was refused because of it.
+//! the client reads it after a write was refused because of it. Even that read may be an indexer's, so the base is
+//! then *unconfirmed*: the version gets a conflict copy before it is replaced.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use axum::http::{HeaderMap, header};
+use meshdrive_api::parse_basic_credentials;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::environment::{Database, Table};
 use meshdrive_drive::{DriveError, DrivePath, DriveResult, VersionInfo};
@@ -20,7 +23,7 @@ const FILE_SYSTEM_CLIENT_NAMES: [&str; 4] = ["Microsoft-WebDAV-MiniRedir", "WebD
 /// A file system client's read within this time of a refusal is automatic, and not the user's reload.
 const FILE_SYSTEM_RELOAD_DELAY: Duration = Duration::from_secs(5);
 
-/// A program, identified by the product name in its `User-Agent`, which survives upgrades.
+/// One user's program, identified by the user name and by the product name in `User-Agent`, which survives upgrades.
 pub(crate) struct Client {
     id: [u8; 8],
     /// The minimum time from a refusal to a read that changes the base.
@@ -28,11 +31,13 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub(crate) fn from_user_agent(user_agent: &[u8]) -> Self {
+    pub(crate) fn from_headers(headers: &HeaderMap) -> Self {
+        let user_name = parse_basic_credentials(headers).map(|(user_name, _)| user_name);
+        let user_agent = headers.get(header::USER_AGENT).map_or(&[][..], |value| value.as_bytes());
         let name = user_agent.split(|byte| *byte == b'/').next().unwrap_or_default();
         let is_file_system = FILE_SYSTEM_CLIENT_NAMES.iter().any(|known_name| known_name.as_bytes() == name);
         let reload_delay = if is_file_system { FILE_SYSTEM_RELOAD_DELAY } else { Duration::ZERO };
-        Self { id: truncate_hash(hash_value("webdav client", name)), reload_delay }
+        Self { id: truncate_hash(hash_value("webdav client", &(name, user_name))), reload_delay }
     }
 }
 
@@ -46,6 +51,7 @@ struct Refusal {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct OpenedVersion {
     etag: String,
+    /// If it names `etag`, then `etag` became the base by a reload.
     last_refusal: Option<Refusal>,
     /// Whether the client was told since then that the file does not exist.
     is_reported_missing: bool,
@@ -64,6 +70,13 @@ impl OpenedVersion {
     }
 }
 
+/// The version on which a write is based.
+pub(crate) struct Base {
+    pub(crate) etag: String,
+    /// Whether it became the base by a read that may have come from another program than the one that writes.
+    pub(crate) is_unconfirmed: bool,
+}
+
 pub(crate) struct OpenedVersions {
     table: PathTable,
     update_lock: Mutex<()>,
@@ -77,8 +90,10 @@ impl OpenedVersions {
     /// Durably records that `client` is about to receive the version `info`.
     pub(crate) async fn record_read(&self, client: &Client, path: &DrivePath, info: &VersionInfo) -> DriveResult<()> {
         self.update_row(client, path, |opened| match opened {
-            Some(opened) if !opened.is_reload(client, &info.etag) => opened,
-            _ => OpenedVersion::new(&info.etag),
+            Some(opened) if opened.is_reload(client, &info.etag) => {
+                OpenedVersion { etag: info.etag.clone(), is_reported_missing: false, ..opened }
+            }
+            opened => opened.unwrap_or_else(|| OpenedVersion::new(&info.etag)),
         })
         .await
     }
@@ -127,11 +142,12 @@ impl OpenedVersions {
         self.table.move_subtree(source, destination, &client.id);
     }
 
-    /// Returns the etag on which a write of `client` is based, or `None` if it has not opened the file or knows that it
+    /// Returns the base of a write of `client`, or `None` if it has not opened the file or knows that it
     /// is gone.
-    pub(crate) fn get_base(&self, client: &Client, path: &DrivePath, file_exists: bool) -> Option<String> {
+    pub(crate) fn get_base(&self, client: &Client, path: &DrivePath, file_exists: bool) -> Option<Base> {
         let opened: OpenedVersion = self.table.get_row(path, &client.id)?;
-        (file_exists || !opened.is_reported_missing).then_some(opened.etag)
+        let is_unconfirmed = opened.last_refusal.is_some_and(|refusal| refusal.etag == opened.etag);
+        (file_exists || !opened.is_reported_missing).then_some(Base { etag: opened.etag, is_unconfirmed })
     }
 
     async fn update_row(
@@ -150,5 +166,22 @@ impl OpenedVersions {
             self.table.put_row(path, &client.id, &new_row);
         }
         self.table.sync_rows().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_client_id(user_agent: &str, authorization: &str) -> [u8; 8] {
+        let headers = [(header::USER_AGENT, user_agent), (header::AUTHORIZATION, authorization)];
+        Client::from_headers(&HeaderMap::from_iter(headers.map(|(name, value)| (name, value.parse().unwrap())))).id
+    }
+
+    #[test]
+    fn users_of_one_program_are_separate_clients() {
+        let (ana, ben) = ("Basic YW5hOng=", "Basic YmVuOng=");
+        assert_eq!(get_client_id("editor/1", ana), get_client_id("editor/2", ana));
+        assert_ne!(get_client_id("editor/1", ana), get_client_id("editor/1", ben));
     }
 }

@@ -1,7 +1,7 @@
 //! The parts of a request that every method uses, and the error type.
 
 use axum::extract::{FromRequest, Request};
-use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use meshdrive_api::wire::{ProblemDetails, decode_path, encode_path, parse_header};
 use meshdrive_api::{Upload, WEBDAV_PREFIX};
@@ -55,10 +55,13 @@ pub(crate) struct DavRequest {
 
 pub(crate) async fn parse_request(request: Request) -> DavResult<(DavRequest, Body)> {
     let headers = request.headers().clone();
+    if !request.method().is_safe() {
+        check_delimiters(&request.uri().to_string())?;
+    }
     let dav_request = DavRequest {
         method: request.method().clone(),
         path: decode_url_path(request.uri().path())?,
-        client: Client::from_user_agent(headers.get(header::USER_AGENT).map_or(&[], |value| value.as_bytes())),
+        client: Client::from_headers(&headers),
         if_header: parse_header(&headers, &HeaderName::from_static("if"), "lists of conditions", IfHeader::parse_text)?
             .unwrap_or_default(),
         headers,
@@ -98,12 +101,16 @@ impl DavRequest {
     }
 }
 
+/// `Uri` ends the path at a query or fragment, and the remainder would name another file or the parent directory.
+fn check_delimiters(url: &str) -> DriveResult<()> {
+    let Some(delimiter) = url.chars().find(|character| matches!(character, '#' | '?')) else { return Ok(()) };
+    let detail = format!("the URL {url:?} contains {delimiter:?}, which must be sent as %{:X}", u32::from(delimiter));
+    Err(DriveError::InvalidRequest(detail))
+}
+
 /// Converts an absolute URL or URL path from a header.
 pub(crate) fn decode_url(url: &str) -> DriveResult<DrivePath> {
-    // `Uri` drops a fragment, and the remainder would name another file or the parent directory.
-    if url.contains('#') {
-        return Err(DriveError::InvalidRequest(format!("the URL {url:?} contains '#', which must be sent as %23")));
-    }
+    check_delimiters(url)?;
     let uri: Uri = url.parse().map_err(|error| DriveError::InvalidRequest(format!("invalid URL {url:?}: {error}")))?;
     decode_url_path(uri.path())
 }
@@ -127,10 +134,10 @@ mod tests {
 
     #[test]
     fn urls_map_to_drive_paths() {
-        for (url, expected) in [("/dav", ""), ("/dav/", ""), ("http://localhost:1/dav/a%20b/c/?x", "a b/c")] {
+        for (url, expected) in [("/dav", ""), ("/dav/", ""), ("http://localhost:1/dav/a%20b/c/", "a b/c")] {
             assert_eq!(decode_url(url).unwrap().as_str(), expected);
         }
-        for url in ["/", "/david", "/v1/files/a", "/dav/../v1", "/dav/a%2Fb", "/dav/a b", "/dav/a/#b"] {
+        for url in ["/", "/david", "/v1/files/a", "/dav/../v1", "/dav/a%2Fb", "/dav/a b", "/dav/a/#b", "/dav/a/?b"] {
             assert!(matches!(decode_url(url), Err(DriveError::InvalidRequest(_))), "{url}");
         }
     }

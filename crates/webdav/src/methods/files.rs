@@ -60,7 +60,7 @@ impl WebDav {
         target: &Resource,
         body: Body,
     ) -> DavResult<VersionInfo> {
-        let options = self.build_write_options(request, target);
+        let options = self.prepare_write(request, target).await?;
         let saved = self
             .drive
             .write_file(&target.path, WriteMode::Replace, body, options)
@@ -100,9 +100,9 @@ impl WebDav {
     pub(super) async fn remove_resource(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
         self.locks.check_membership_change(&resource.path, &request.if_header)?;
         if resource.is_directory() {
-            self.delete_tree(&resource.path).await?;
+            self.delete_tree(request, &resource.path).await?;
         } else {
-            let result = self.drive.delete_file(&resource.path, self.build_write_options(request, resource)).await;
+            let result = self.drive.delete_file(&resource.path, self.prepare_write(request, resource).await?).await;
             result.inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))?;
         }
         self.move_local_state(request, resource, None).await;

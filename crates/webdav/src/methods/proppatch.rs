@@ -67,7 +67,7 @@ impl WebDav {
             return Err(DriveError::TooLarge(format!("the properties of one path exceed {MAX_XML_BYTES} bytes")));
         }
         if attributes.modified_ns.is_some() {
-            let options = WriteOptions { attributes, ..self.build_write_options(request, target) };
+            let options = WriteOptions { attributes, ..self.prepare_write(request, target).await? };
             let saved = self.drive.set_attributes(&target.path, options).await?;
             if !target.is_directory() {
                 self.opened_versions.record_write(&request.client, &target.path, &saved).await;

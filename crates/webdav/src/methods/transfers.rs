@@ -22,7 +22,7 @@ impl WebDav {
         if source.is_directory() {
             self.copy_tree(request, &source.path, &destination.path, is_recursive).await?;
         } else {
-            let options = self.build_write_options(request, &destination);
+            let options = self.prepare_write(request, &destination).await?;
             self.copy_file(request, &source.path, &destination.path, options).await?;
         }
         Ok(success_status.into_response())
@@ -31,7 +31,8 @@ impl WebDav {
     /// A file replaces a file in one atomic step, as the next version of the destination.
     pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
         let Transfer { source, destination, success_status } = self.prepare_transfer(request, true).await?;
-        let [from_options, to_options] = [&source, &destination].map(|end| self.build_write_options(request, end));
+        let from_options = self.prepare_write(request, &source).await?;
+        let to_options = self.prepare_write(request, &destination).await?;
         let move_request = MoveRequest {
             from: source.path.clone(),
             to: destination.path.clone(),

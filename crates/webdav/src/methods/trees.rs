@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use meshdrive_drive::{
-    Attributes, Body, Consistency, DEFAULT_TIMEOUT, DirectoryEntry, Drive, DrivePath, DriveResult, FileKind,
-    PageRequest, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Attributes, Body, Consistency, DEFAULT_TIMEOUT, DirectoryEntry, Drive, DriveError, DrivePath, DriveResult,
+    FileKind, FileReader, PageRequest, ReadOptions, VersionInfo, WriteMode, WriteOptions,
 };
 
 use crate::WebDav;
@@ -51,14 +51,11 @@ impl WebDav {
         Ok(subdirectory_names)
     }
 
-    pub(super) async fn delete_tree(&self, root: &DrivePath) -> DriveResult<()> {
+    pub(super) async fn delete_tree(&self, request: &DavRequest, root: &DrivePath) -> DriveResult<()> {
         let (mut pending_directories, mut emptied_directories) = (vec![root.clone()], Vec::new());
         while let Some(directory) = &pending_directories.pop() {
             let delete_file = |entry: DirectoryEntry| async move {
-                let path = directory.join(&entry.name)?;
-                let lease_epoch = self.locks.find_file_lock(&path).and_then(|lock| lock.get_lease_epoch());
-                let options = WriteOptions { base_etag: entry.etag, lease_epoch, ..WriteOptions::default() };
-                self.drive.delete_file(&path, options).await
+                self.delete_tree_member(request, &directory.join(&entry.name)?, entry.etag).await
             };
             for name in self.visit_directory(directory, delete_file).await? {
                 pending_directories.push(directory.join(&name)?);
@@ -69,6 +66,27 @@ impl WebDav {
             self.drive.remove_directory(directory, WriteOptions::default()).await?;
         }
         Ok(())
+    }
+
+    async fn delete_tree_member(
+        &self,
+        request: &DavRequest,
+        path: &DrivePath,
+        listed_etag: Option<String>,
+    ) -> DriveResult<VersionInfo> {
+        let base_etag = match self.opened_versions.get_base(&request.client, path, true) {
+            // A conflict copy would be deleted with the directory.
+            Some(base) if base.is_unconfirmed => {
+                let detail =
+                    format!("a colleague saved {path} after this client opened it; move or delete that file first");
+                return Err(DriveError::PathConflict(detail));
+            }
+            base => base.map(|base| base.etag).or(listed_etag),
+        };
+        let lease_epoch = self.locks.find_file_lock(path).and_then(|lock| lock.get_lease_epoch());
+        let result =
+            self.drive.delete_file(path, WriteOptions { base_etag, lease_epoch, ..WriteOptions::default() }).await;
+        result.inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))
     }
 
     pub(super) async fn copy_tree(
@@ -104,18 +122,26 @@ impl WebDav {
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         let reader = self.drive.open_file(source, self.build_read_options(source)).await?;
-        let info = reader.get_info();
-        let body = Body { stream: reader.read_range(0..info.size, DEFAULT_TIMEOUT).await?, length: Some(info.size) };
-        let attributes = Attributes { modified_ns: None, mode: Some(info.mode), symlink: Some(info.symlink) };
-        let options = WriteOptions { attributes, ..options };
         let saved = self
-            .drive
-            .write_file(destination, WriteMode::Replace, body, options)
+            .save_copy(&*reader, destination, options)
             .await
             .inspect_err(|error| self.opened_versions.record_refusal(&request.client, error))?;
         self.opened_versions.record_write(&request.client, destination, &saved).await;
         self.copy_dead_properties(source, destination);
         Ok(saved)
+    }
+
+    /// Saves the content and the mode of `reader` at `destination`.
+    pub(crate) async fn save_copy(
+        &self,
+        reader: &dyn FileReader,
+        destination: &DrivePath,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        let info = reader.get_info();
+        let body = Body { stream: reader.read_range(0..info.size, DEFAULT_TIMEOUT).await?, length: Some(info.size) };
+        let attributes = Attributes { modified_ns: None, mode: Some(info.mode), symlink: Some(info.symlink) };
+        self.drive.write_file(destination, WriteMode::Replace, body, WriteOptions { attributes, ..options }).await
     }
 
     fn copy_dead_properties(&self, source: &DrivePath, destination: &DrivePath) {
