@@ -8,6 +8,21 @@
 | Benchmark on `field` | 3 reads at the geostationary site still timed out. | Probably chunks that took over 10 s, since progress shows only for whole chunks. | A slow site waits longer while a holder confirms the content. | `read_at_a_slow_site_outlasts_a_slow_chunk_but_not_a_partition` |
 | Review | A corrupt local chunk could cut a 200 reply short. | Chunks that were already stored were verified only while the body was streamed. | They are verified before the status line. | `corrupt_local_chunk_fails_the_fetch_and_not_the_later_stream` |
 | Cluster test of the metrics | Small saves did not count as sent bytes. | A refactoring dropped the call, and the crate's tests had only upper bounds. | Restored, with lower bounds. | `small_save_leaves_a_slow_site_once` |
+| A flaky unit test | One server sent over 1.1 copies on its LAN in some runs. | A slow site's supplier fetched from its own site's gateways, which so sent their share twice. Chunk IDs are random, so that share varied around a half. The bound was first replaced by one on the sum of all servers, which hid the imbalance. | The supplier joins its site's chain, usually at the idle end. The bound for each peer is restored unchanged. | `concurrent_readers_share_the_load_and_each_chunk_enters_a_site_once` |
+| Review of allocations | A stored length could abort the peer. | `read_extent` allocated the length in an index row before reading. | The extent must lie within its pack file. | `extent_beyond_the_file_is_an_error_and_not_an_allocation` |
+| The same | 6 index pages that each list one child 64 times made a read or a pin list 69 billion chunks. | Neither traversal noticed a repeated page. | A read refuses such a tree. Pins use `TreeWalk`, which visits an object once. | `six_pages_that_describe_billions_of_chunks_are_refused` |
 
-Unexplained: one early run of this crate's tests aborted on an allocation of 436 GB, with an unfinished chunk store whose
-threads raced with virtual time. It did not recur in several hundred later runs.
+## The allocation of 436 GB
+
+One early run of this crate's tests aborted on that allocation, with an unfinished chunk store whose threads raced with
+virtual time. It never recurred, and left no backtrace. A vector that grows by doubling would have exhausted memory long
+before, so one number sized it. These allocations take their size from decoded or stored input:
+
+| Allocation | Bound |
+| --- | --- |
+| Decoded sequences and byte strings | The length of the input; serde reserves at most 1 MiB for a declared length. |
+| A message's buffer | 16 MiB, checked before. |
+| A chunk's buffer during a save | `chunk_size` |
+| An object read from a pack | None until the fix above. |
+
+So `read_extent` is the only candidate in today's code. That it caused the abort is an inference, not a reproduction.

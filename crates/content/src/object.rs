@@ -79,7 +79,7 @@ pub fn list_children(page: &[u8]) -> Result<Vec<TreeRoot>, ContentError> {
     Ok(Page::parse(page)?.header.iterate_children().collect())
 }
 
-fn report_corruption(tree: &Tree, reason: impl std::fmt::Display) -> ContentError {
+pub(crate) fn report_corruption(tree: &Tree, reason: impl std::fmt::Display) -> ContentError {
     ContentError::Corrupt(format!("object {}: {reason}", tree.root.id))
 }
 

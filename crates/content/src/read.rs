@@ -1,5 +1,6 @@
 //! Reading a range of a tree.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::object::{read_chunk, read_page};
+use crate::object::{read_chunk, read_page, report_corruption};
 use crate::{ContentError, MAX_CHILDREN, ObjectSource, Tree};
 
 /// Chunks that [`read_range`] requests ahead of its consumer. It bounds the memory of one read.
@@ -29,6 +30,11 @@ pub async fn list_chunks(
         level.retain(|(offset, tree)| !clip_range(&range, *offset, tree).is_empty());
         if level.first().is_none_or(|(_, tree)| tree.root.height == 0) {
             return Ok(level);
+        }
+        // A few pages that each listed one child repeatedly would multiply `level` by 64 at every height.
+        let mut page_ids = HashSet::new();
+        if let Some((_, page)) = level.iter().find(|(_, page)| !page_ids.insert(page.root.id)) {
+            return Err(report_corruption(page, "occurs more than once in its tree"));
         }
         let pages = level.into_iter().map(|(offset, page)| async move { read_page(&page, offset, source).await });
         level = stream::iter(pages).buffered(MAX_CHILDREN).try_concat().await?;
@@ -71,4 +77,34 @@ fn stream_chunks(
         }))
     };
     chunks.try_flatten_stream().boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use async_trait::async_trait;
+    use meshdrive_core::content::TreeRoot;
+
+    use super::*;
+    use crate::object::{encrypt_chunk, encrypt_page};
+
+    #[async_trait]
+    impl ObjectSource for HashMap<TreeRoot, Bytes> {
+        async fn get_object(&self, object: TreeRoot) -> Result<Bytes, ContentError> {
+            Ok(self[&object].clone())
+        }
+    }
+
+    #[test]
+    fn six_pages_that_describe_billions_of_chunks_are_refused() {
+        let (mut tree, mut pages) = (encrypt_chunk(vec![1]).0, HashMap::new());
+        for _ in 0..6 {
+            let (page, bytes) = encrypt_page(&vec![tree; MAX_CHILDREN]).unwrap();
+            pages.insert(page.root, bytes);
+            tree = page;
+        }
+        let error = futures::executor::block_on(list_chunks(&tree, 0..tree.size, &pages)).unwrap_err();
+        assert!(error.to_string().contains("more than once"), "{error}");
+    }
 }

@@ -23,4 +23,5 @@ pub use download::Download;
 pub use holder::{Hold, Sweep};
 pub use policy::placement::{Assignment, Placement};
 pub use service::Swarm;
+pub use tree_walk::TreeWalk;
 pub use upload::{Upload, UploadOptions};

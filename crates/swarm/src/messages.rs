@@ -132,6 +132,8 @@ pub struct LocateRequest {
     pub file_key: FileKey,
     pub scope: Scope,
     pub pattern: Pattern,
+    /// Whether the sender fetches for another peer.
+    pub is_proxy: bool,
     pub ids: Vec<ObjectId>,
 }
 

@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meshdrive_content::{ContentError, list_children};
+use meshdrive_content::ContentError;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::{Database, Environment, Table};
 use meshdrive_core::ids::{FileKey, ObjectId, PathHash, Version};
 use meshdrive_store::{ChunkStore, Retention};
+use meshdrive_swarm::TreeWalk;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
 
@@ -91,15 +92,8 @@ impl PinnedTrees {
     }
 
     async fn list_objects(&self, root: Option<TreeRoot>) -> Result<Vec<ObjectId>, ContentError> {
-        let (mut ids, mut unvisited) = (Vec::new(), Vec::from_iter(root));
-        while let Some(object) = unvisited.pop() {
-            ids.push(object.id);
-            if object.height > 0 {
-                let build_error = || ContentError::Unavailable(format!("index page {} is not on this peer", object.id));
-                unvisited.extend(list_children(&self.store.get(object.id).await.ok_or_else(build_error)?)?);
-            }
-        }
-        Ok(ids)
+        let Some(root) = root else { return Ok(Vec::new()) };
+        Ok(TreeWalk::new(root, None).list_objects(&self.store).await?.into_iter().map(|object| object.id).collect())
     }
 
     async fn run_sweeps(self: Arc<Self>) {

@@ -50,8 +50,8 @@ pub struct Fetcher {
     pub is_page: bool,
     /// Whether a reader waits for unstriped content, which may have been pushed and may fit in one reply.
     pub is_small_read: bool,
-    /// Whether LAN neighbours may be asked. A supplier leaves their uplinks to its own site's readers.
-    pub uses_neighbours: bool,
+    /// Whether the objects are fetched for another peer. In [`Scope::Lan`], this server is a slow site's supplier.
+    pub is_proxy: bool,
     /// The longest wait without progress.
     pub timeout: Duration,
     /// Callers add the objects to it before they fetch them.
@@ -71,7 +71,7 @@ impl Fetcher {
             priority,
             tolerance: if priority == Priority::Bulk { Tolerance::High } else { Tolerance::Low },
             is_page: false,
-            uses_neighbours: true,
+            is_proxy: false,
             timeout,
             protection: Arc::new(swarm.store.protect([])),
             last_progress_at: Arc::new(Mutex::new(swarm.environment.get_time())),
@@ -188,9 +188,11 @@ impl Fetcher {
     async fn locate_neighbours(&self, objects: &[SizedObject]) -> Option<(Ticket, Vec<Vec<PeerId>>)> {
         let topology = self.swarm.get_topology();
         let is_tracked = match self.scope {
-            Scope::Lan => {
-                self.uses_neighbours && (self.priority == Priority::Bulk || self.origin.placement.is_striped())
-            }
+            // As their gateway, a supplier already sends the objects to the start of each chain.
+            Scope::Lan if self.is_proxy => self.select_sources(&self.origin, |selector| {
+                objects.iter().all(|object| !selector.list_gateways(object.id).is_empty())
+            }),
+            Scope::Lan => self.priority == Priority::Bulk || self.origin.placement.is_striped(),
             Scope::Wan => self.pattern == Pattern::Chain && topology.is_well_connected(topology.local_peer),
         };
         if !is_tracked {
@@ -198,8 +200,8 @@ impl Fetcher {
         }
         for tracker in self.select_sources(&self.origin, |selector| selector.list_trackers(self.scope)) {
             let ids = objects.iter().map(|object| object.id).collect();
-            let request =
-                LocateRequest { file_key: self.origin.file_key, scope: self.scope, pattern: self.pattern, ids };
+            let Self { scope, pattern, is_proxy, .. } = *self;
+            let request = LocateRequest { file_key: self.origin.file_key, scope, pattern, is_proxy, ids };
             let reply = pin!(self.swarm.call_peer(tracker, request, self.timeout / 2));
             let failure = pin!(self.swarm.wait_until_unresponsive(tracker, self.tolerance));
             if let Either::Left((Ok(reply), _)) = select(reply, failure).await {

@@ -80,7 +80,13 @@ impl ChainRequest<'_> {
 
     fn list_ranks(&self, id: ObjectId) -> Vec<Rank> {
         let tracker = self.swarm.downloads.tracker.lock();
-        tracker.get_chain(self.request.scope, id).iter().map(|&peer| self.get_rank(peer)).collect()
+        let peers = tracker.get_chain(self.request.scope, id).iter().copied();
+        peers.filter(|&peer| self.is_member(peer)).map(|peer| self.get_rank(peer)).collect()
+    }
+
+    /// Returns whether others may wait for `peer`. On the LAN, a server's uplink is taken by its work as a gateway.
+    fn is_member(&self, peer: PeerId) -> bool {
+        self.request.scope == Scope::Wan || !self.topology.is_server(peer)
     }
 
     fn get_rank(&self, peer: PeerId) -> Rank {
@@ -96,10 +102,11 @@ impl Swarm {
         request.ids.truncate(MAX_REQUEST_ITEMS);
         let (scope, pattern, topology) = (request.scope, request.pattern, self.get_topology());
         let root_count = compute_root_count(scope, pattern, topology.get_site_servers(topology.local_site).len());
-        // A server's uplink is taken by its work as a gateway.
-        let can_forward = scope == Scope::Wan || !topology.is_server(peer);
         let chain_request = ChainRequest { swarm: &self, topology: &topology, request: &request, peer };
-        let is_ordered = can_forward && pattern == Pattern::Chain;
+        let is_member = chain_request.is_member(peer);
+        // A supplier runs at a slow site's rate. So it is usually last in a chain, where an uplink is idle.
+        let can_forward = is_member || request.is_proxy;
+        let is_ordered = is_member && pattern == Pattern::Chain;
         if is_ordered {
             chain_request.wait_for_predecessor().await;
         }

@@ -26,7 +26,8 @@ fn concurrent_readers_share_the_load_and_each_chunk_enters_a_site_once() {
     (0..SITE_COUNT.into())
         .for_each(|site| assert_copies(cluster.count_wan_bytes(site, "received"), LARGE_LENGTH, 1.02));
     laptops.for_each(|laptop| assert_copies(laptop.count_sent_bytes(), LARGE_LENGTH, 1.03));
-    // The servers send one copy to their laptops, and one more to the supplier of the slow site.
+    cluster.peers.iter().for_each(|peer| assert_copies(peer.count_bytes("sent", "lan"), LARGE_LENGTH, 1.1));
+    // The servers send one copy to their laptops, and at most one more to the supplier of the slow site.
     let servers = cluster.peers.chunks(6).flat_map(|site| &site[..2]);
     let server_bytes = servers.map(|server| server.count_bytes("sent", "lan")).sum();
     assert_copies(server_bytes, LARGE_LENGTH * usize::from(SITE_COUNT + 1), 1.03);
