@@ -1,9 +1,12 @@
 //! Pinned paths follow the drive and stay readable offline.
 
-use anyhow::{Result, ensure};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
 use meshdrive_client::HttpDrive;
 use meshdrive_drive::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
-use meshdrive_testbed::{FleetSpec, retry_until_ok};
+use meshdrive_testbed::client::sum_metric;
+use meshdrive_testbed::{FleetSpec, Peer, retry_until_ok};
 
 use crate::support::{
     LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file,
@@ -60,5 +63,43 @@ async fn pin_of_one_file_ignores_its_neighbours() -> Result<()> {
     laptop.remove_pin(&first.path).await?;
     assert_eq!(laptop.list_pins().await?, []);
     assert!(matches!(laptop.remove_pin(&first.path).await, Err(DriveError::NotFound { .. })));
+    Ok(())
+}
+
+async fn count_received_bytes(peer: &Peer) -> Result<f64> {
+    sum_metric(&peer.client.get_metrics().await?, "meshdrive_chunk_received_bytes_total").context("no such metric")
+}
+
+#[tokio::test]
+async fn superseded_version_stops_spreading_while_a_running_read_finishes() -> Result<()> {
+    const LENGTH: usize = 10_000_000;
+    let mut spec = FleetSpec::new(1, 4, 2);
+    // The pin would need 100 s for the first version, and the read needs 5 s.
+    (spec.peers[4].download_limit, spec.peers[5].download_limit) = (Some(100_000), Some(2_000_000));
+    let (fleet, drives) = launch_drives(spec).await?;
+    let (writer, pinned, reader) = (&drives[0], &drives[4], &drives[5]);
+    let first = save_file(writer, "a.las", None, &build_content(1, LENGTH)).await?;
+    pinned.add_pin(&first.path).await?;
+
+    let supersede = async {
+        for peer in &fleet.peers[4..] {
+            retry_until_ok(LONG_TIMEOUT, async || {
+                ensure!(count_received_bytes(peer).await? > 300_000.0, "no chunks have arrived");
+                Ok(())
+            })
+            .await?;
+        }
+        save_file(writer, "a.las", Some(&first), &build_content(2, 1000)).await?;
+        wait_for_pinned_bytes(pinned, 1000).await
+    };
+    let read = async {
+        let start = Instant::now();
+        let content = read_file(reader, "a.las", build_read_options(Consistency::Latest)).await?;
+        ensure!(content == build_content(1, LENGTH), "the read did not stay on the first version");
+        ensure!(start.elapsed() > Duration::from_millis(4500), "the read exceeded its peer's download_limit");
+        Ok(())
+    };
+    tokio::try_join!(supersede, read)?;
+    assert!(count_received_bytes(&fleet.peers[4]).await? < LENGTH as f64 / 2.0);
     Ok(())
 }

@@ -16,7 +16,12 @@ pub(crate) struct LargeFile {
 impl LargeFile {
     /// Draws new content of `size` bytes.
     pub fn generate(size: u64) -> Self {
-        Self { size, generator: blake3::Hasher::new_keyed(&rand::random()).finalize_xof() }
+        Self::from_seed(size, rand::random())
+    }
+
+    /// Returns the `size` bytes that `seed` determines, so that another process can verify them.
+    pub fn from_seed(size: u64, seed: u64) -> Self {
+        Self { size, generator: blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof() }
     }
 
     /// Returns the content as a streaming body.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use meshdrive_testbed::bench::{BenchOptions, run_bench};
 use meshdrive_testbed::check::{Requirements, check_record};
-use meshdrive_testbed::fan_out::{FanOutOptions, run_fan_out};
+use meshdrive_testbed::fan_out::{FanOutOptions, VerifyCopiesOptions, run_fan_out, verify_host_copies};
 use meshdrive_testbed::faults::{FaultOptions, run_faults};
 use meshdrive_testbed::inventory::{ProvisionOptions, provision_hosts};
 use meshdrive_testbed::record::read_record;
@@ -20,6 +20,8 @@ enum Command {
     Bench(BenchOptions),
     /// Spread a large rewrite to every laptop, and verify every copy.
     FanOut(FanOutOptions),
+    /// Verify the copies that a fan-out run left on the laptops of one host.
+    VerifyCopies(VerifyCopiesOptions),
     /// Run a load under random faults, audit the drive, and check the record against the promises.
     Faults(FaultOptions),
     /// Check the record of an earlier run.
@@ -41,6 +43,7 @@ async fn main() -> Result<()> {
     match Command::parse() {
         Command::Bench(options) => run_bench(&options).await,
         Command::FanOut(options) => run_fan_out(&options).await,
+        Command::VerifyCopies(options) => verify_host_copies(&options).await,
         Command::Faults(options) => run_faults(&options).await,
         Command::Check { record, no_audit } => {
             let report = check_record(&read_record(&record)?, Requirements { needs_audit: !no_audit });

@@ -66,8 +66,7 @@ impl Swarm {
             }
             FetchMode::Proxy { origin, scope, pattern, is_page, timeout } => {
                 let fetcher = Fetcher::new(self, origin, scope, priority, timeout.min(MAX_FETCH_TIME));
-                if let Err(error) =
-                    (Fetcher { pattern, is_page, is_proxy: true, ..fetcher }).attempt_batch(&ids).await
+                if let Err(error) = (Fetcher { pattern, is_page, is_proxy: true, ..fetcher }).attempt_batch(&ids).await
                 {
                     tracing::warn!(%error, "cannot cache objects for another peer");
                 }

@@ -2,6 +2,7 @@
 
 mod probes;
 mod traffic;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -18,19 +18,19 @@ use serde::Deserialize;
 
 use self::probes::measure_probes;
 use self::traffic::TrafficSnapshot;
+use self::verification::RunFile;
+pub use self::verification::{VerifyCopiesOptions, verify_host_copies};
 use crate::client::{Client, Method, Version};
 use crate::deployment::{Deployment, DeploymentOptions};
 use crate::fleet::PeerKind;
 use crate::large_file::LargeFile;
 use crate::statistics::Percentiles;
 
-const PATH: &str = "fan-out/survey.las";
 /// Bounds the error of each pinned peer's completion time.
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUIET_PERIOD: Duration = Duration::from_secs(10);
 /// Lets pins settle, after they are added and after a small change.
 const SETTLING_PERIOD: Duration = Duration::from_secs(3);
-const VERIFICATION_CONCURRENCY: usize = 8;
 /// With --failures, one in this many peers fails.
 const FAILURE_RATIO: usize = 10;
 /// More failed servers could leave a chunk without any holder.
@@ -56,7 +56,16 @@ pub struct FanOutOptions {
     /// When the save has succeeded, kill the writer, and kill or pause a tenth of the peers, 2 servers among them.
     #[arg(long)]
     failures: bool,
-    /// Read back and compare only this many copies. Default: all.
+    /// For an inventory: names of peers that another program stops once the save has succeeded, separated by commas.
+    #[arg(long, value_delimiter = ',', requires = "inventory", conflicts_with_all = ["failures", "change_size"])]
+    failing_peers: Vec<String>,
+    /// Determines the file's path and content. Default: a random number.
+    #[arg(long)]
+    run_id: Option<u32>,
+    /// Print the laptops' progress at this interval.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    progress_interval: Option<Duration>,
+    /// Read back only this many copies, and leave the others to `verify-copies` on each host. Default: all.
     #[arg(long)]
     verified_copies: Option<usize>,
     /// Afterwards, append and patch this many bytes, and report what each peer receives.
@@ -79,7 +88,7 @@ struct Pin {
 struct FanOut<'a> {
     options: &'a FanOutOptions,
     deployment: Arc<Deployment>,
-    path: String,
+    file: RunFile,
     writer: usize,
     receivers: Vec<usize>,
     victims: Vec<usize>,
@@ -97,7 +106,11 @@ impl<'a> FanOut<'a> {
         let required_count = options.writer.max(1) + 1;
         ensure!(receivers.len() >= required_count, "the run needs {required_count} laptops, got {}", receivers.len());
         let writer = receivers.remove(options.writer);
-        let mut victims = Vec::new();
+        let find_peer = |name: &String| {
+            let index = deployment.endpoints.iter().position(|endpoint| endpoint.name == *name);
+            index.with_context(|| format!("--failing-peers names the unknown peer {name}"))
+        };
+        let mut victims = options.failing_peers.iter().map(find_peer).collect::<Result<Vec<_>>>()?;
         if options.failures {
             let (mut generator, mut laptops) = (SmallRng::seed_from_u64(options.deployment.seed), receivers.clone());
             servers.shuffle(&mut generator);
@@ -105,38 +118,46 @@ impl<'a> FanOut<'a> {
             let candidates = servers.into_iter().take(MAX_FAILED_SERVERS).chain(laptops);
             victims.extend(candidates.take(deployment.endpoints.len() / FAILURE_RATIO));
         }
-        let path = format!("{:08x}/{PATH}", rand::random::<u32>());
-        Ok(Self { options, deployment, path, writer, receivers, victims })
+        let run_id = options.run_id.unwrap_or_else(rand::random);
+        println!("run ID: {run_id}");
+        Ok(Self { options, deployment, file: RunFile::new(run_id, options.size), writer, receivers, victims })
     }
 
     async fn run(&self) -> Result<()> {
-        let file = LargeFile::generate(self.options.size.0);
-        let base = self.get_client(self.writer).create(&self.path, "").await?;
+        let base = self.get_client(self.writer).create(&self.file.path, "").await?;
         if !self.options.unpinned {
-            try_join_all(self.receivers.iter().map(|&peer| self.get_client(peer).add_pin(&self.path).into_future()))
-                .await?;
+            try_join_all(
+                self.receivers.iter().map(|&peer| self.get_client(peer).add_pin(&self.file.path).into_future()),
+            )
+            .await?;
         }
-        tokio::time::sleep(SETTLING_PERIOD).await;
+        // The first probes wait for handshakes, which would raise the quiet value.
+        measure_probes(&self.deployment, self.writer, tokio::time::sleep(SETTLING_PERIOD)).await?;
         let ((), quiet) = measure_probes(&self.deployment, self.writer, tokio::time::sleep(QUIET_PERIOD)).await?;
         let before = TrafficSnapshot::take(&self.deployment).await;
-        let saved = if self.options.failures {
-            self.spread_file(&file, &base).await?
+        let saved = if !self.victims.is_empty() || self.options.failures {
+            self.spread_file(&base).await?
         } else {
-            let (saved, busy) = measure_probes(&self.deployment, self.writer, self.spread_file(&file, &base)).await?;
+            let (saved, busy) = measure_probes(&self.deployment, self.writer, self.spread_file(&base)).await?;
             for ((name, quiet), busy) in quiet.iter().zip(busy.values()) {
                 println!("{name}, ms: quiet {quiet}; meanwhile {busy}; p99 ratio {:.2}", busy.p99 / quiet.p99);
             }
             saved?
         };
-        // Counting after the verification shows any byte that a peer had claimed to have and did not.
-        self.verify_copies(&file, &saved).await?;
-        TrafficSnapshot::take(&self.deployment).await.print_copies(&before, &self.deployment, self.writer, file.size);
+        let after = TrafficSnapshot::take(&self.deployment).await;
+        after.print_copies(&before, &self.deployment, self.writer, saved.size);
+        for &victim in &self.victims {
+            ensure!(!after.has_answered(victim), "{} was not stopped", self.deployment.endpoints[victim].name);
+        }
+        let peers = self.iterate_survivors().take(self.options.verified_copies.unwrap_or(usize::MAX));
+        let endpoints = peers.map(|peer| &self.deployment.endpoints[peer]);
+        self.file.verify_copies(endpoints.map(|peer| (peer.name.clone(), peer.client.clone())).collect()).await?;
         if let Some(change_size) = self.options.change_size {
             self.measure_changes(saved, change_size.0).await?;
         }
         if !self.options.unpinned {
             try_join_all(
-                self.iterate_survivors().map(|peer| self.get_client(peer).remove_pin(&self.path).into_future()),
+                self.iterate_survivors().map(|peer| self.get_client(peer).remove_pin(&self.file.path).into_future()),
             )
             .await?;
         }
@@ -151,9 +172,30 @@ impl<'a> FanOut<'a> {
         self.receivers.iter().copied().filter(|peer| !self.victims.contains(peer))
     }
 
-    async fn spread_file(&self, file: &LargeFile, base: &Version) -> Result<Version> {
-        let mut start = Instant::now();
-        let call = self.get_client(self.writer).overwrite(&self.path, &base.etag, file.to_body());
+    async fn spread_file(&self, base: &Version) -> Result<Version> {
+        tokio::select! {
+            result = self.save_and_wait(base) => result,
+            never = self.print_progress() => never,
+        }
+    }
+
+    async fn print_progress(&self) -> ! {
+        let Some(interval) = self.options.progress_interval else { std::future::pending().await };
+        let (start, before) = (Instant::now(), TrafficSnapshot::take(&self.deployment).await);
+        loop {
+            tokio::time::sleep(interval).await;
+            let (elapsed, after) = (start.elapsed(), TrafficSnapshot::take(&self.deployment).await);
+            let seconds_per_byte = self.options.floor.as_secs_f64() / self.file.content.size as f64;
+            let compute_lag =
+                |peer| elapsed.as_secs_f64() - after.count_received_bytes(&before, peer) * seconds_per_byte;
+            let lags: Percentiles = self.iterate_survivors().map(compute_lag).collect();
+            println!("at {elapsed:.1?}, seconds behind the floor's rate: {lags}");
+        }
+    }
+
+    async fn save_and_wait(&self, base: &Version) -> Result<Version> {
+        let (file, mut start) = (&self.file.content, Instant::now());
+        let call = self.get_client(self.writer).overwrite(&self.file.path, &base.etag, file.to_body());
         let saved = call.with_header("content-length", file.size).await?;
         let elapsed = start.elapsed();
         println!("save: {elapsed:.1?}, {:.2} times the floor", elapsed.div_duration_f64(self.options.floor));
@@ -161,7 +203,9 @@ impl<'a> FanOut<'a> {
             start = Instant::now();
             // The victims forward to others until they fail.
             for &victim in self.victims.iter().filter(|victim| self.receivers.contains(victim)) {
-                tokio::spawn(self.get_client(victim).read(&self.path).with_min_version(saved.version).open_stream());
+                tokio::spawn(
+                    self.get_client(victim).read(&self.file.path).with_min_version(saved.version).open_stream(),
+                );
             }
         }
         let completions = try_join_all(self.iterate_survivors().map(async |peer| {
@@ -176,10 +220,10 @@ impl<'a> FanOut<'a> {
     async fn wait_for_copy(&self, client: &Client, saved: &Version) -> Result<()> {
         if self.options.unpinned {
             // The status line is sent only when every byte is on the peer.
-            client.read(&self.path).with_min_version(saved.version).open_stream().await?;
+            client.read(&self.file.path).with_min_version(saved.version).open_stream().await?;
             return Ok(());
         }
-        let is_complete = |pin: &Pin| pin.path == self.path && pin.local_bytes == saved.size;
+        let is_complete = |pin: &Pin| pin.path == self.file.path && pin.local_bytes == saved.size;
         while !client.build_call::<PinList>(Method::GET, "/v1/pins").await?.pins.iter().any(is_complete) {
             tokio::time::sleep(PIN_POLL_INTERVAL).await;
         }
@@ -220,25 +264,14 @@ impl<'a> FanOut<'a> {
         }
     }
 
-    async fn verify_copies(&self, file: &LargeFile, saved: &Version) -> Result<()> {
-        let peers = self.iterate_survivors().take(self.options.verified_copies.unwrap_or(usize::MAX));
-        let verifications = futures::stream::iter(peers).map(|peer| {
-            let (call, file) = (self.get_client(peer).read(&self.path).with_min_version(saved.version), file.clone());
-            async { tokio::spawn(async move { file.verify_response(call.open_stream().await?).await }).await? }
-        });
-        let verified: Vec<()> = verifications.buffer_unordered(VERIFICATION_CONCURRENCY).try_collect().await?;
-        println!("copies verified: {}", verified.len());
-        Ok(())
-    }
-
     async fn measure_changes(&self, mut saved: Version, size: u64) -> Result<()> {
         for (name, offset) in [("append", saved.size), ("unaligned patch", saved.size / 3)] {
             let (change, before) = (LargeFile::generate(size), TrafficSnapshot::take(&self.deployment).await);
-            let call = self.get_client(self.writer).patch(&self.path, &saved.etag, offset, change.to_body());
+            let call = self.get_client(self.writer).patch(&self.file.path, &saved.etag, offset, change.to_body());
             saved = call.with_header("content-length", size).await?;
             tokio::time::sleep(SETTLING_PERIOD).await;
             let reads = self.iterate_survivors().map(async |peer| {
-                let call = self.get_client(peer).read(&self.path).with_min_version(saved.version);
+                let call = self.get_client(peer).read(&self.file.path).with_min_version(saved.version);
                 change.verify_response(call.with_range(offset..offset + size).open_stream().await?).await
             });
             try_join_all(reads).await?;

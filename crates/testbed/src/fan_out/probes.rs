@@ -15,6 +15,7 @@ use crate::statistics::Percentiles;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Small enough that a link whose rate is scaled down is not loaded by the probes themselves.
 const SAVE_BYTES: usize = 1000;
+const PRINTED_PROBE_COUNT: usize = 6;
 const LEASE_TTL: Duration = Duration::from_secs(10);
 
 /// Runs `operation`, and returns its output and the latencies of each kind of probe meanwhile, in milliseconds.
@@ -31,6 +32,7 @@ pub(super) async fn measure_probes<T>(
     writer.client.create(&lease_path, "").await?;
     let lease = writer.client.acquire_lease(&lease_path, LEASE_TTL).await?;
 
+    let start = tokio::time::Instant::now();
     let (mut operation, mut ticks, mut probes) =
         (pin!(operation), tokio::time::interval(PROBE_INTERVAL), JoinSet::new());
     let output = loop {
@@ -38,20 +40,26 @@ pub(super) async fn measure_probes<T>(
             output = &mut operation => break output,
             scheduled_at = ticks.tick() => scheduled_at,
         };
-        let mut start_probe = |name, call: BoxFuture<'static, bool>| {
+        let mut start_probe = |name, peer: &Endpoint, call: BoxFuture<'static, bool>| {
+            let origin = format!("{} at {:.1?}", peer.name, scheduled_at - start);
             let measure = move |is_ok| if is_ok { scheduled_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
-            probes.spawn(call.map(move |is_ok| (name, measure(is_ok))));
+            probes.spawn(call.map(move |is_ok| (name, measure(is_ok), origin)));
         };
         for (name, peers) in [("small saves at the writer's site", &local), ("small saves at other sites", &remote)] {
             if let Some(peer) = rand::seq::IndexedRandom::choose(&peers[..], &mut rand::rng()) {
                 let call = peer.client.create(&format!("{directory}/{}", rand::random::<u64>()), vec![0; SAVE_BYTES]);
-                start_probe(name, call.into_future().map(|result| result.is_ok()).boxed());
+                start_probe(name, peer, call.into_future().map(|result| result.is_ok()).boxed());
             }
         }
         let renewal = writer.client.renew_lease(&lease_path, lease.lease_epoch);
-        start_probe("lease renewals on the writer", renewal.into_future().map(|result| result.is_ok()).boxed());
+        start_probe("lease renewals on the writer", writer, renewal.into_future().map(|result| result.is_ok()).boxed());
     };
     let mut latencies = BTreeMap::<_, Vec<f64>>::new();
-    probes.join_all().await.into_iter().for_each(|(name, latency)| latencies.entry(name).or_default().push(latency));
+    let mut results = probes.join_all().await;
+    results.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let slowest =
+        results.iter().take(PRINTED_PROBE_COUNT).map(|(_, latency, origin)| format!("{latency:.0} on {origin}"));
+    println!("slowest probes, ms: {}", slowest.collect::<Vec<_>>().join(", "));
+    results.into_iter().for_each(|(name, latency, _)| latencies.entry(name).or_default().push(latency));
     Ok((output, latencies.into_iter().map(|(name, values)| (name, values.into_iter().collect())).collect()))
 }

@@ -45,6 +45,11 @@ impl TrafficSnapshot {
         }
     }
 
+    /// Returns whether `peer` reported its counters.
+    pub fn has_answered(&self, peer: usize) -> bool {
+        self.peers[peer].is_some()
+    }
+
     /// Returns the chunk bytes that `peer` received since `before`, or NaN if it did not answer.
     pub fn count_received_bytes(&self, before: &Self, peer: usize) -> f64 {
         self.peers[peer].zip(before.peers[peer]).map_or(f64::NAN, |(after, before)| after.received - before.received)

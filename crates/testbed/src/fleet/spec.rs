@@ -40,6 +40,8 @@ pub struct PeerSpec {
     pub api: Option<String>,
     /// Bytes a second to all other peers together.
     pub upload_limit: Option<u64>,
+    /// Bytes a second from all other peers together.
+    pub download_limit: Option<u64>,
     /// Bytes of evictable chunks.
     pub cache_quota: Option<u64>,
 }
@@ -105,6 +107,7 @@ impl FleetSpec {
                 advertise: None,
                 api,
                 upload_limit: None,
+                download_limit: None,
                 cache_quota: None,
             }
         });
