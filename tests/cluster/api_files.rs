@@ -40,8 +40,7 @@ async fn each_kind_of_write_adds_one_version() -> Result<()> {
     }
     assert_eq!(saved.iter().map(|version| &version.etag).collect::<HashSet<_>>().len(), saved.len());
     let history = reader.get_history(path).with_consistency(Consistency::Latest).collect_pages().await?;
-    let remove_replicas = |version| Version { replicas: Vec::new(), ..version };
-    assert_eq!(history.into_iter().map(remove_replicas).collect::<Vec<_>>(), saved.map(remove_replicas));
+    assert_eq!(history, saved);
     Ok(())
 }
 
@@ -103,12 +102,15 @@ async fn a_retry_through_any_peer_of_the_member_returns_the_first_result() -> Re
     let (fleet, other_member, _) = launch_small_fleet().await?;
     let append = |index: usize| fleet.peers[index].client.append("log", "once ").with_idempotency_key("key");
     let first = append(0).await?;
+    let created = fleet.peers[0].client.create("deleted", "x").await?;
+    let delete = |index: usize| fleet.peers[index].client.delete("deleted", &created.etag).with_idempotency_key("key");
+    let deletion = delete(0).await?;
     other_member.append("log", "other").with_idempotency_key("key").await?;
     fleet.kill_all()?;
     fleet.start_all().await?;
     for index in [0, 1] {
-        let retried = append(index).await?;
-        assert_eq!(Version { replicas: first.replicas.clone(), ..retried }, first);
+        assert_eq!(append(index).await?, first);
+        assert_eq!(delete(index).await?, deletion);
     }
     assert_eq!(read_latest(&other_member, "log").await?, "once other");
     Ok(())

@@ -38,7 +38,8 @@ pub struct CommitRequest {
     pub batched_request_ids: Vec<RequestId>,
     /// The lease under which the commit runs.
     pub claim: LeaseClaim,
-    /// The longest duration of the commit, without the time that the builder takes.
+    /// The longest duration of the commit, without the time that the builder takes. It restarts whenever an earlier
+    /// commit of this peer to the same log is saved or refused.
     pub timeout: Duration,
 }
 

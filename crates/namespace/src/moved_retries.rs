@@ -9,19 +9,29 @@ use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, WriteOpti
 use meshdrive_gossip::ReadPolicy;
 
 use crate::reads::MAX_PAGE_LENGTH;
-use crate::resolution::{Directory, Location, split_path};
+use crate::resolution::{Component, Directory, Location, split_path};
 use crate::writes::Probe;
-use crate::{BaseRule, Namespace};
+use crate::{BaseRule, FileVersion, Namespace};
+
+/// The directories that a path leads to, now and in the past.
+struct PathHistory {
+    /// The directory at the path, if it and all of its ancestors exist.
+    current: Option<Directory>,
+    /// The directories that have been at the path and no longer are.
+    former_ids: BTreeSet<DirectoryId>,
+}
 
 impl Namespace {
     /// Returns the log that `path` led to earlier, if a write with the idempotency key in `options` was saved there.
-    pub(crate) async fn find_moved_result(
+    /// Otherwise it returns the log that `path` leads to now, or `None` if a directory above it is missing.
+    pub(crate) async fn locate_idempotent_write(
         &self,
         path: &DrivePath,
         options: &WriteOptions,
     ) -> DriveResult<Option<Location>> {
         let (parent, name) = split_path(path)?;
-        for id in self.list_former_directories(&parent, ReadPolicy::new(Consistency::Local, options.timeout)).await? {
+        let history = self.read_path_history(&parent, ReadPolicy::new(Consistency::Local, options.timeout)).await?;
+        for id in history.former_ids {
             let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
             let write = self.begin_write_at(location, BaseRule::Optional, options.clone());
             match write.probe_log().await {
@@ -30,37 +40,40 @@ impl Namespace {
                 Err(error) => return Err(error),
             }
         }
-        Ok(None)
+        history.current.map(|directory| self.locate_child(&directory, name)).transpose()
     }
 
-    /// Returns the directories that have been at `path` and no longer are. Without such a move it sends no message
-    /// beyond those that resolve the path.
-    async fn list_former_directories(
-        &self,
-        path: &DrivePath,
-        policy: ReadPolicy,
-    ) -> DriveResult<BTreeSet<DirectoryId>> {
-        let (mut ids, mut current_id) = (BTreeSet::from([DirectoryId::ROOT]), Some(DirectoryId::ROOT));
+    /// Without a move of a directory on `path`, it sends no message beyond those that resolve the path.
+    async fn read_path_history(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<PathHistory> {
+        let (mut ids, mut current) = (BTreeSet::from([DirectoryId::ROOT]), Some(Directory::ROOT));
+        let mut has_removed_component = false;
         for name in path.iterate_names() {
-            let current_parent = current_id.take();
+            let mut current_parent = current.take();
             for id in std::mem::take(&mut ids) {
-                let file_key = self.locate_child(&Directory { id, path: DrivePath::ROOT }, name)?.file_key;
-                let Some(entry) = self.read_version(file_key, policy).await?.map(|version| version.entry) else {
-                    continue;
-                };
-                ids.extend(entry.directory_id);
-                if Some(id) == current_parent {
-                    current_id = entry.directory_id;
-                }
-                if entry.version > 1 && entry.directory_id != Some(DirectoryId::derive(file_key, 1)) {
-                    let first_version = entry.version.saturating_sub(MAX_PAGE_LENGTH as u64).max(1);
-                    let history =
-                        self.read_past_versions(file_key, first_version..=entry.version - 1, policy.timeout).await?;
-                    ids.extend(history.iter().filter_map(|version| version.entry.directory_id));
+                let parent = current_parent.take_if(|parent| parent.id == id);
+                let is_current = parent.is_some();
+                let location = self.locate_child(&parent.unwrap_or(Directory { id, path: DrivePath::ROOT }), name)?;
+                let Some(version) = self.read_version(location.file_key, policy).await? else { continue };
+                ids.extend(self.list_directory_ids(&version, policy).await?);
+                if is_current {
+                    has_removed_component |= version.is_tombstone();
+                    current = Component { location, version: Some(version) }.enter_directory();
                 }
             }
         }
-        ids.retain(|&id| Some(id) != current_id);
+        ids.retain(|&id| current.as_ref().is_none_or(|directory| directory.id != id));
+        Ok(PathHistory { current: current.filter(|_| !has_removed_component), former_ids: ids })
+    }
+
+    /// Returns the directory IDs of `version` and of the earlier versions of its log.
+    async fn list_directory_ids(&self, version: &FileVersion, policy: ReadPolicy) -> DriveResult<Vec<DirectoryId>> {
+        let &FileVersion { file_key, ref entry, .. } = version;
+        let mut ids = Vec::from_iter(entry.directory_id);
+        if entry.version > 1 && entry.directory_id != Some(DirectoryId::derive(file_key, 1)) {
+            let first_version = entry.version.saturating_sub(MAX_PAGE_LENGTH as u64).max(1);
+            let history = self.read_past_versions(file_key, first_version..=entry.version - 1, policy.timeout).await?;
+            ids.extend(history.iter().filter_map(|version| version.entry.directory_id));
+        }
         Ok(ids)
     }
 }

@@ -140,12 +140,12 @@ impl Namespace {
         let acknowledgements = writes.iter().map(|write| async {
             let file_key = write.get_file_key();
             if let Some(version) = known_versions.iter().find(|version| version.file_key == file_key) {
-                return Ok(write.acknowledge_version(version, &committed.replicas));
+                return Ok(write.acknowledge_version(version));
             }
             let part = transaction.other_parts.iter().find(|(part_key, _)| *part_key == file_key);
             let &(_, version) = part.ok_or_else(|| writes[0].build_key_reuse_error())?;
             let version = self.read_past_version(file_key, version, write.options.timeout).await;
-            Ok(write.acknowledge_version(&version.or(Err(DriveError::OutcomeUnknown))?, &committed.replicas))
+            Ok(write.acknowledge_version(&version.or(Err(DriveError::OutcomeUnknown))?))
         });
         try_join_all(acknowledgements).await
     }

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{FileKey, PeerId, RequestId};
+use meshdrive_core::ids::{FileKey, RequestId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, VersionInfo, WriteOptions};
@@ -81,7 +81,7 @@ impl Namespace {
         }
         self.check_writer_role()?;
         if options.idempotency_key.is_some()
-            && let Some(location) = self.find_moved_result(path, &options).await?
+            && let Some(location) = self.locate_idempotent_write(path, &options).await?
         {
             return Ok(self.begin_write_at(location, base_rule, options));
         }
@@ -269,18 +269,13 @@ impl PendingWrite<'_> {
     }
 
     pub(crate) fn acknowledge_commit(&self, committed: &Committed) -> DriveResult<VersionInfo> {
-        Ok(self.acknowledge_version(&self.find_own_version(committed)?, &committed.replicas))
+        Ok(self.acknowledge_version(&self.find_own_version(committed)?))
     }
 
     /// Makes local reads include `version`, and describes it for the reply.
-    pub(crate) fn acknowledge_version(&self, version: &FileVersion, record_replicas: &[PeerId]) -> VersionInfo {
+    pub(crate) fn acknowledge_version(&self, version: &FileVersion) -> VersionInfo {
         self.namespace.catalog.raise_floor(version.file_key, version.entry.version);
-        let mut info = self.namespace.describe_version(&self.location.parent, version);
-        if info.replicas.is_empty() {
-            // A version without content consists of its record alone.
-            info.replicas = self.namespace.list_peer_names(record_replicas.iter().copied());
-        }
-        info
+        self.namespace.describe_version(&self.location.parent, version)
     }
 }
 

@@ -13,6 +13,7 @@ use super::Retry;
 use super::accept::{Decision, Durability};
 use super::prepare::{Prepared, Purpose};
 use super::replication::get_required_replica_count;
+use super::retry::MAX_TIMEOUT;
 use super::view::QuorumView;
 use crate::messages::{Proposal, Rejection};
 use crate::{
@@ -57,18 +58,20 @@ impl Consensus {
         request: CommitRequest,
         builder: &mut B,
     ) -> Result<Committed, CommitError<B::Error>> {
-        let retry = Retry::new(self, request.timeout);
         let lock = self.commit_locks.get_lock(request.log);
-        let guard = self.environment.run_with_timeout(retry.get_remaining_time(), lock.mutex.lock()).await;
-        let _guard = guard.map_err(|error| {
+        let guard = lock.acquire_guard(&self.environment, request.timeout.min(MAX_TIMEOUT)).await;
+        let (_guard, timeout) = guard.map_err(|error| {
             ConsensusError::Unavailable(format!("earlier commits of this peer occupy the log: {error}"))
         })?;
+        let retry = Retry::new(self, timeout);
         let mut commit =
             Commit { consensus: self, request, retry, open_slot: None, build_count: 0, sent_key_version: None };
         // Boxed, because callers nest this future several levels deep.
         let result = Box::pin(commit.run_attempts(builder)).await;
-        if matches!(result, Err(CommitError::Consensus(ConsensusError::OutcomeUnknown))) {
-            self.metrics.unknown_outcomes.inc();
+        match result {
+            Err(CommitError::Consensus(ConsensusError::OutcomeUnknown)) => _ = self.metrics.unknown_outcomes.inc(),
+            Err(CommitError::Consensus(ConsensusError::Unavailable(_))) => {}
+            _ => lock.record_progress(self.environment.get_time()),
         }
         result
     }

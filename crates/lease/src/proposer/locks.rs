@@ -1,23 +1,31 @@
 //! Lets one commit at a time run for each log of this peer, in order of arrival.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use meshdrive_core::environment::{Environment, MonotonicTime, TimeoutError};
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
-use tokio::sync::Mutex as AsyncMutex;
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 
-type SharedMutex = Arc<AsyncMutex<()>>;
-
-/// The lock of each log that has commits in progress, with their number.
 #[derive(Default)]
-pub struct LogLocks(Mutex<BTreeMap<LogId, (SharedMutex, usize)>>);
+struct LogQueue {
+    mutex: AsyncMutex<()>,
+    /// When a commit in this queue last got a definite outcome.
+    progress_time: Mutex<MonotonicTime>,
+}
+
+/// The queue of each log that has commits in progress, with their number.
+#[derive(Default)]
+pub struct LogLocks(Mutex<BTreeMap<LogId, (Arc<LogQueue>, usize)>>);
 
 /// Keeps the lock of one log in its [`LogLocks`].
 pub struct LogLock<'a> {
     locks: &'a LogLocks,
     log: LogId,
-    pub mutex: SharedMutex,
+    queue: Arc<LogQueue>,
 }
 
 impl LogLocks {
@@ -27,9 +35,35 @@ impl LogLocks {
 
     pub fn get_lock(&self, log: LogId) -> LogLock<'_> {
         let mut locks = self.0.lock();
-        let (mutex, user_count) = locks.entry(log).or_default();
+        let (queue, user_count) = locks.entry(log).or_default();
         *user_count += 1;
-        LogLock { locks: self, log, mutex: mutex.clone() }
+        LogLock { locks: self, log, queue: queue.clone() }
+    }
+}
+
+impl LogLock<'_> {
+    /// Waits for the earlier commits, until none has made progress for `timeout`. Returns the rest of `timeout` too.
+    pub async fn acquire_guard(
+        &self,
+        environment: &Environment,
+        timeout: Duration,
+    ) -> Result<(MutexGuard<'_, ()>, Duration), TimeoutError> {
+        let start_time = environment.get_time();
+        let get_remaining_time =
+            || environment.get_remaining_time(start_time.max(*self.queue.progress_time.lock()).saturating_add(timeout));
+        let mut acquisition = pin!(self.queue.mutex.lock());
+        loop {
+            match environment.run_with_timeout(get_remaining_time(), &mut acquisition).await {
+                Ok(guard) => return Ok((guard, get_remaining_time())),
+                Err(_) if get_remaining_time().is_zero() => return Err(TimeoutError(timeout)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Restarts the timeouts of the waiting commits.
+    pub fn record_progress(&self, now: MonotonicTime) {
+        *self.queue.progress_time.lock() = now;
     }
 }
 

@@ -12,7 +12,7 @@ const FIRST_DELAY: Duration = Duration::from_millis(2);
 /// The delay doubles this many times, to about a quarter of a second.
 const MAX_DOUBLINGS: u32 = 7;
 /// Longer timeouts are cut to this one, so that no deadline overflows.
-const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub struct Retry<'a> {
     consensus: &'a Consensus,

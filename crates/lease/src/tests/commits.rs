@@ -119,6 +119,22 @@ fn waiting_writer_finishes_one_round_trip_after_its_predecessor() {
 }
 
 #[test]
+fn queued_commits_of_one_peer_time_out_only_without_progress() {
+    let cluster = Cluster::launch(5, 1);
+    let timeout = ROUND_TRIP * 5;
+    let run_queue = |numbers: std::ops::Range<u128>| {
+        let spawn =
+            |number| cluster.spawn_append(cluster.laptops[0], CommitRequest { timeout, ..create_request(number) });
+        let commits: Vec<_> = numbers.map(spawn).collect();
+        commits.into_iter().filter_map(|commit| cluster.wait_for_result(commit).ok()).count()
+    };
+    assert_eq!(run_queue(0..30), 30);
+    cluster.servers[..3].iter().for_each(|&server| cluster.pause_peer(server));
+    let (saved_count, duration) = cluster.measure_duration(|| run_queue(30..60));
+    assert_eq!((saved_count, duration.div_duration_f64(timeout).round()), (0, 1.0));
+}
+
+#[test]
 fn distant_writer_gets_through_while_a_near_one_never_stops() {
     let cluster = Cluster::launch(5, 2);
     let [near, distant] = [cluster.laptops[0], cluster.laptops[1]];
