@@ -4,6 +4,7 @@ mod api_access;
 mod api_directories;
 mod api_files;
 mod api_leases;
+mod api_limits;
 mod api_reads;
 mod bad_environment;
 mod scenarios;

@@ -175,3 +175,20 @@ fn reads_that_are_no_longer_polled_block_no_other_call() {
     wait_until(|| other_client.is_finished());
     assert!(other_client.join().unwrap());
 }
+
+#[test]
+fn pack_whose_descriptor_was_closed_is_verified_before_it_is_retained_in_place() {
+    let directory = tempfile::tempdir().unwrap();
+    // This quota gives packs of 2 MiB, the least that is retained in place.
+    let store = open_store(directory.path(), 16 * MIB);
+    let _protection = store.protect(list_ids(0..340, MIB));
+    let ids = put_objects(&store, 0..2, MIB);
+    let [first_pack] = &list_packs(directory.path())[..] else { panic!("expected one pack") };
+    put_objects(&store, 2..340, MIB);
+    // A write-back that failed while no descriptor was open leaves such a file, and no error.
+    let mut bytes = std::fs::read(first_pack).unwrap();
+    bytes[0] ^= 1;
+    std::fs::write(first_pack, bytes).unwrap();
+    assert_eq!(block_on(store.retain(Retention::Replica, &ids)), Ok(vec![ids[0]]));
+    assert!(are_readable(&store, &ids[1..]));
+}

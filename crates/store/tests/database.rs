@@ -130,3 +130,61 @@ fn damaged_file_and_newer_format_are_refused() {
     assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::Corrupt { .. })));
     assert_eq!(std::fs::read(&path).unwrap(), [7; 8192]);
 }
+
+#[test]
+fn reads_continue_without_a_free_file_descriptor() {
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        let database = open_database(path.as_ref());
+        rlimit::Resource::NOFILE.set(64, 64).unwrap();
+        let _files: Vec<_> = std::iter::from_fn(|| std::fs::File::open("/dev/null").ok()).collect();
+        (0..=u8::MAX).for_each(|key| database.put_value(TABLE, [key], &key));
+        block_on(database.sync()).unwrap();
+        let count_rows = || database.scan_prefix::<u8>(TABLE, &[], None, usize::MAX).len();
+        return std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| (0..200).for_each(|_| assert_eq!(count_rows(), 256)));
+            }
+        });
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_child("reads_continue_without_a_free_file_descriptor", &directory.path().join("database"));
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn log_shrinks_after_a_long_read_of_another_program() {
+    const MAX_LOG_BYTES: u64 = 32 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    let database = open_database(&path);
+    let write_mebibytes = |count: u8| {
+        for byte in 0..count {
+            database.put_value(TABLE, "key", &bytes::Bytes::from(vec![byte; 1 << 20]));
+            block_on(database.sync()).unwrap();
+        }
+        directory.path().join("database-wal").metadata().unwrap().len()
+    };
+    let backup = rusqlite::Connection::open(&path).unwrap();
+    backup.execute_batch("BEGIN; SELECT * FROM entries").unwrap();
+    assert!(write_mebibytes(40) > MAX_LOG_BYTES);
+    drop(backup);
+    assert!(write_mebibytes(30) <= MAX_LOG_BYTES);
+}
+
+#[test]
+fn failed_checkpoint_stops_the_process() {
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        // The log stays below this limit, so only a checkpoint's write to the database file can exceed it.
+        rlimit::Resource::FSIZE.set(24 << 20, 24 << 20).unwrap();
+        signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).unwrap();
+        let database = open_database(path.as_ref());
+        for key in 0..40 {
+            database.put_value(TABLE, [key], &bytes::Bytes::from(vec![key; 1 << 20]));
+            block_on(database.sync()).unwrap();
+        }
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_child("failed_checkpoint_stops_the_process", &directory.path().join("database"));
+    assert_eq!(output.status.code(), Some(74), "{output:?}");
+}

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::job_queue::{IoMode, JobQueue};
 use crate::directory::{create_durable_directory, sync_directory};
 
-/// Descriptors kept open between operations.
-const MAX_IDLE_FILES: usize = 6;
+/// Descriptors kept open between operations. Those of an upload of 2 GiB stay open until its sync.
+const MAX_IDLE_FILES: usize = 160;
 /// Carries the format version of the packs and of their index tables.
 const FILE_SUFFIX: &str = ".pack1";
 
@@ -34,6 +34,9 @@ pub(super) struct Extent {
 pub(super) struct PackFile {
     sync_queue: JobQueue,
     file: File,
+    /// Whether this descriptor was open during all writes to the file, so that its sync reports any failed write-back.
+    /// Linux forgets such a failure once another descriptor has reported it, or when it evicts a closed file's inode.
+    pub has_seen_all_writes: bool,
     directory: Arc<Path>,
     /// Calls of `sync` so far.
     request_count: AtomicU64,
@@ -100,9 +103,11 @@ impl PackFiles {
         if let Some(file) = open_files.get(&pack) {
             return Ok(file.clone());
         }
+        let file = File::options().read(true).write(true).create(may_create).open(self.get_path(pack))?;
         let file = Arc::new(PackFile {
             sync_queue: JobQueue::new(self.io_mode, 1),
-            file: File::options().read(true).write(true).create(may_create).open(self.get_path(pack))?,
+            has_seen_all_writes: file.metadata()?.len() == 0,
+            file,
             directory: self.directory.clone(),
             request_count: AtomicU64::new(0),
             synced_request_count: Mutex::new(Ok(0)),
@@ -112,8 +117,13 @@ impl PackFiles {
     }
 
     pub fn read_extent(&self, extent: Extent) -> io::Result<Vec<u8>> {
+        let pack = self.open_pack(extent.pack, false)?;
+        // `extent` comes from a stored row, so its length is checked before it sizes an allocation.
+        if extent.offset.saturating_add(extent.length) > pack.file.metadata()?.len() {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, format!("{extent:?} ends after its pack file")));
+        }
         let mut bytes = vec![0; extent.length as usize];
-        self.open_pack(extent.pack, false)?.file.read_exact_at(&mut bytes, extent.offset)?;
+        pack.file.read_exact_at(&mut bytes, extent.offset)?;
         Ok(bytes)
     }
 
@@ -123,5 +133,22 @@ impl PackFiles {
         let file = self.open_files.lock().remove(&pack);
         drop(file);
         result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extent_beyond_the_file_is_an_error_and_not_an_allocation() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = PackFiles::open(directory.path(), IoMode::CallingThread).unwrap();
+        std::fs::write(files.get_path(1), b"abcd").unwrap();
+        assert_eq!(files.read_extent(Extent { pack: 1, offset: 1, length: 3 }).unwrap(), b"bcd");
+        for length in [4, 436_000_000_000, u64::MAX] {
+            let error = files.read_extent(Extent { pack: 1, offset: 1, length }).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+        }
     }
 }

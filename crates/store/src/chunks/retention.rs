@@ -36,7 +36,7 @@ impl Packs {
         let mut seen_ids = HashSet::new();
         let mut pending_ids: Vec<ObjectId> = ids.iter().copied().filter(|id| seen_ids.insert(*id)).collect();
         let mut missing_ids = Vec::new();
-        // The second pass finds the objects that the first dropped as corrupt.
+        // A later pass finds the objects that an earlier one dropped as corrupt.
         while !pending_ids.is_empty() {
             let mut packs: BTreeMap<PackId, PackEntries> = BTreeMap::new();
             for id in std::mem::take(&mut pending_ids) {
@@ -79,7 +79,7 @@ impl Packs {
     ) -> Result<(), StorageError> {
         let ids: Vec<ObjectId> = entries.iter().map(|(id, _)| *id).collect();
         let is_in_memory = |id| self.memory_cache.lock().get(id).is_some();
-        let copies = if let Some(copies) = self.adopt_entries(pack, &entries)? {
+        let mut copies = if let Some(copies) = self.adopt_entries(pack, &entries)? {
             copies
         } else if count_bytes(&entries) <= MAX_INLINE_WRITE_BYTES && ids.iter().all(is_in_memory) {
             self.copy_objects(class, &ids)?
@@ -87,6 +87,9 @@ impl Packs {
             self.run_blocking(move |packs| packs.copy_objects(class, &ids)).await?
         };
         self.sync_copies(&copies).await?;
+        if copies.iter().any(|copy| !copy.file.has_seen_all_writes) {
+            copies = self.run_blocking(|packs| packs.select_intact_copies(copies)).await;
+        }
         for copy in &copies {
             let mut index = self.index.lock();
             let old = index.get_location(copy.id);
@@ -94,6 +97,16 @@ impl Packs {
             index.replace_location(copy.id, old, Some(Location { extent: copy.extent, retention_mask }));
         }
         Ok(())
+    }
+
+    /// Reads `copies` back. The pack of a damaged one is marked, so that the next pass verifies and drops the object.
+    fn select_intact_copies(&self, mut copies: Vec<ObjectCopy>) -> Vec<ObjectCopy> {
+        copies.retain(|copy| {
+            let is_intact = self.files.read_extent(copy.extent).is_ok_and(|bytes| ObjectId::compute(&bytes) == copy.id);
+            self.index.lock().get_pack(copy.extent.pack).needs_verification |= !is_intact;
+            is_intact
+        });
+        copies
     }
 
     /// Returns `entries` as their own copies if they are most of the large pack `id`, which spares writing them again.

@@ -1,6 +1,7 @@
 //! The SQL schema and statements, and the checksum of each row.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_core::environment::{Row, StorageError};
@@ -15,6 +16,10 @@ const FORMAT_VERSION: i32 = 1;
 const APPLICATION_ID: i32 = 0x6d73_6864;
 /// A large transaction grows the write-ahead log; the next checkpoint shrinks it to this size.
 const LOG_SIZE_LIMIT_BYTES: usize = 32 << 20;
+/// The longest wait for a lock. Only another program, such as a backup tool, holds one for long.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest wait of a checkpoint for the reads in progress. Syncs wait for the checkpoint.
+const CHECKPOINT_LOCK_TIMEOUT: Duration = Duration::from_millis(20);
 /// `EX_IOERR` of sysexits.h.
 const FAILURE_EXIT_CODE: i32 = 74;
 
@@ -63,9 +68,10 @@ pub(super) struct Connection {
 impl Connection {
     pub fn open(path: &Path, page_cache_bytes: usize) -> Result<Self, OpenError> {
         // With `synchronous = NORMAL` a commit does not sync. The writer syncs the log itself when a caller waits.
+        // It also runs the checkpoints, because SQLite ignores the errors of automatic ones.
         let settings = format!(
             "PRAGMA cache_size = -{}; PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON;
-             PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY;
+             PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 0;
              PRAGMA journal_size_limit = {LOG_SIZE_LIMIT_BYTES};",
             page_cache_bytes / 1024
         );
@@ -108,6 +114,26 @@ impl Connection {
         self.run_sql(|sqlite| {
             sqlite.prepare_cached(query)?.query_map((&range.start, &range.end), parse_row)?.take(limit).collect()
         })
+    }
+
+    /// Returns the number of pages in the write-ahead log.
+    pub fn count_log_frames(&self) -> Result<i64, OpenError> {
+        self.run_sql(|sqlite| sqlite.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?.query_one((), |row| row.get(1)))
+    }
+
+    /// Copies the log into the database file and syncs that, so that the next commit starts the log again.
+    ///
+    /// Returns `false` if a long read or a full disk prevents it.
+    pub fn checkpoint_log(&self) -> Result<bool, OpenError> {
+        let is_blocked = self.run_sql(|sqlite| {
+            sqlite.busy_timeout(CHECKPOINT_LOCK_TIMEOUT)?;
+            let is_blocked = sqlite.query_one("PRAGMA wal_checkpoint(RESTART)", (), |row| row.get::<_, bool>(0));
+            sqlite.busy_timeout(LOCK_TIMEOUT).and(is_blocked)
+        });
+        match is_blocked {
+            Err(OpenError::Storage { cause: StorageError::NoSpace, .. }) => Ok(false),
+            _ => is_blocked.map(|is_blocked| !is_blocked),
+        }
     }
 
     /// Applies all of `changes` or none.

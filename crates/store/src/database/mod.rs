@@ -2,6 +2,7 @@
 
 mod connection;
 mod overlay;
+mod readers;
 mod writer;
 
 use std::fs::File;
@@ -19,6 +20,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use self::connection::{Connection, stop_peer};
 use self::overlay::{Overlay, TABLE_PREFIX_BYTES, build_key_range, build_stored_key, count_row_bytes, get_successor};
+use self::readers::ReaderPool;
 use self::writer::{FLUSH_BYTES, SyncSender, Writer};
 use crate::OpenError;
 use crate::byte_cache::ByteCache;
@@ -26,8 +28,6 @@ use crate::directory::{create_durable_directory, sync_directory};
 
 /// Above this overlay size `write` waits for the disk or, if the disk is full, stops the peer.
 const MAX_OVERLAY_BYTES: usize = 64 << 20;
-/// SQLite discards a reader's page cache at each commit of the writer, so a larger one would gain little.
-const READER_PAGE_CACHE_BYTES: usize = 128 << 10;
 
 struct State {
     pending: Overlay,
@@ -56,8 +56,7 @@ struct Shared {
 pub struct SqliteDatabase {
     shared: Arc<Shared>,
     path: PathBuf,
-    /// At most one for each thread that has read at the same time.
-    idle_readers: Mutex<Vec<Connection>>,
+    readers: ReaderPool,
     writer_thread: Option<JoinHandle<()>>,
 }
 
@@ -69,12 +68,16 @@ impl SqliteDatabase {
         create_durable_directory(directory.components().as_path()).map_err(convert_error)?;
         let connection = Connection::open(&std::path::absolute(path).map_err(convert_error)?, cache_bytes / 2)?;
         connection.initialize_schema()?;
+        // After a failed sync the page cache may hold log frames that the disk lacks, and a power loss would then cut
+        // off every later frame. A checkpoint writes them again.
+        connection.checkpoint_log()?;
         // SQLite follows symbolic links, and keeps the log beside their target.
         let path = path.canonicalize().map_err(convert_error)?;
         let mut log_path = path.clone().into_os_string();
         log_path.push("-wal");
         let log_file = File::options().write(true).open(log_path).map_err(convert_error)?;
         sync_directory(&path.with_file_name(".")).map_err(convert_error)?;
+        let readers = ReaderPool::open(&path)?;
 
         let state = Mutex::new(State {
             pending: Overlay::default(),
@@ -90,17 +93,11 @@ impl SqliteDatabase {
         });
         let (work_added, commit_finished, scan_lock) = Default::default();
         let shared = Arc::new(Shared { state, work_added, commit_finished, scan_lock });
-        let writer = Writer { shared: shared.clone(), connection, log_file, path: path.clone() };
+        let writer =
+            Writer { shared: shared.clone(), connection, log_file, path: path.clone(), blocked_frame_count: 0 };
         let thread =
             std::thread::Builder::new().name("database".into()).spawn(|| writer.run()).map_err(convert_error)?;
-        Ok(Arc::new(Self { shared, path, idle_readers: Mutex::default(), writer_thread: Some(thread) }))
-    }
-
-    fn run_query<T>(&self, query: impl FnOnce(&Connection) -> Result<T, OpenError>) -> T {
-        let idle_reader = self.idle_readers.lock().pop();
-        let reader = idle_reader.map_or_else(|| Connection::open(&self.path, READER_PAGE_CACHE_BYTES), Ok);
-        let result = reader.and_then(|reader| query(&reader).inspect(|_| self.idle_readers.lock().push(reader)));
-        result.unwrap_or_else(|error| stop_peer(&error))
+        Ok(Arc::new(Self { shared, path, readers, writer_thread: Some(thread) }))
     }
 }
 
@@ -116,7 +113,7 @@ impl Database for SqliteDatabase {
         drop(state);
 
         // A commit in progress does not contain `key`, so this reads a value that was current during this call.
-        let value = self.run_query(|reader| reader.read_value(&key));
+        let value = self.readers.run_query(|reader| reader.read_value(&key));
         let mut state = self.shared.state.lock();
         if state.commit_count == commit_count {
             let row_bytes = count_row_bytes(&key, &value);
@@ -133,7 +130,7 @@ impl Database for SqliteDatabase {
         let _scan_guard = self.shared.scan_lock.read();
         let mut stored_limit = limit;
         loop {
-            let stored_rows = self.run_query(|reader| reader.read_rows(&range, stored_limit));
+            let stored_rows = self.readers.run_query(|reader| reader.read_rows(&range, stored_limit));
             let early_end = stored_rows.get(stored_limit - 1).map(|(last_key, _)| get_successor(last_key));
             let read_range = range.start.clone()..early_end.as_ref().unwrap_or(&range.end).clone();
             let state = self.shared.state.lock();
@@ -187,7 +184,7 @@ impl Database for SqliteDatabase {
 
 impl Drop for SqliteDatabase {
     fn drop(&mut self) {
-        self.idle_readers.get_mut().clear();
+        self.readers.close_readers();
         self.shared.state.lock().is_closing = true;
         self.shared.work_added.notify_one();
         if self.writer_thread.take().is_some_and(|thread| thread.join().is_err()) {

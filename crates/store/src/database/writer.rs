@@ -17,6 +17,8 @@ use crate::OpenError;
 const FLUSH_DELAY: Duration = Duration::from_millis(500);
 /// An overlay of this size is flushed without that delay, so that the next sync finds little to write.
 pub(super) const FLUSH_BYTES: usize = 256 << 10;
+/// The growth of the write-ahead log, in pages, that starts a checkpoint. It is SQLite's default.
+const CHECKPOINT_FRAME_COUNT: u64 = 1000;
 
 pub(super) type SyncSender = oneshot::Sender<Result<(), StorageError>>;
 
@@ -26,10 +28,12 @@ pub(super) struct Writer {
     /// SQLite's write-ahead log. SQLite locks other files, so closing this descriptor releases no POSIX lock.
     pub log_file: File,
     pub path: PathBuf,
+    /// The length of the log at the last checkpoint if that was blocked, or else 0.
+    pub blocked_frame_count: i64,
 }
 
 impl Writer {
-    pub fn run(self) {
+    pub fn run(mut self) {
         loop {
             let mut state = self.shared.state.lock();
             let is_urgent = |state: &State| state.is_closing || !state.sync_senders.is_empty();
@@ -57,7 +61,17 @@ impl Writer {
             if is_closing {
                 return;
             }
+            // A retry after a failed sync would skip the pages that an earlier, partial checkpoint has copied.
+            self.checkpoint_if_due().unwrap_or_else(|error| stop_peer(&error));
         }
+    }
+
+    fn checkpoint_if_due(&mut self) -> Result<(), OpenError> {
+        let frame_count = self.connection.count_log_frames()?;
+        if frame_count.abs_diff(self.blocked_frame_count) >= CHECKPOINT_FRAME_COUNT {
+            self.blocked_frame_count = if self.connection.checkpoint_log()? { 0 } else { frame_count };
+        }
+        Ok(())
     }
 
     /// Fails only if the disk is full, which SQLite rolls back cleanly.
