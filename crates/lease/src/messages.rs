@@ -220,6 +220,8 @@ pub enum ShardAction {
     },
     /// The acceptor first advances the shard's heads to the sender's.
     PullHeads,
+    /// The acceptor first stores that the sender may announce this incarnation. That supersedes no answer.
+    ReserveIncarnation(Incarnation),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -233,6 +235,8 @@ pub struct ShardReport {
     pub has_more_votes: bool,
     /// The fingerprint of the shard's heads, if the votes fit in one page.
     pub fingerprint: Option<Fingerprint>,
+    /// The highest incarnation that each other acceptor has reserved.
+    pub reservations: IncarnationVector,
 }
 
 macro_rules! define_acceptor_requests {

@@ -72,8 +72,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start(world: World) -> Arc<Self> {
-        let plan = Plan::draw(&world);
+    pub fn start(world: World, plan: Plan) -> Arc<Self> {
         tracing::info!(?plan);
         let (peers, genesis) = (plan.topology.list_peers(), plan.topology.get_genesis());
         for (index, &first) in peers.iter().enumerate() {

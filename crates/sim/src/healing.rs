@@ -9,6 +9,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT};
 use meshdrive_gossip::ReadPolicy;
+use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::World;
 
 use crate::checker::{CheckResult, Rule, Violation};
@@ -34,15 +35,12 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
     wait_until(cluster, async || check_readiness(cluster)).await?;
     wait_until(cluster, async || check_convergence(cluster, &roster).await).await?;
     wait_until(cluster, async || check_history(cluster, &roster).await).await?;
-    // The catch-up of a new generation needs all of its acceptors, so no handover may begin after these crashes.
-    let has_fixed_acceptors = roster.version == 1 && roster.repair_delay_seconds > STEP_TIMEOUT.as_secs();
-    let victims = if has_fixed_acceptors { crash_spare_servers(cluster) } else { Vec::new() };
+    wait_until(cluster, async || check_readiness(cluster).and_then(|()| check_acceptor_sets(cluster))).await?;
+    let roster = cluster.find_newest_roster();
     let client = create_client(cluster, draw_writer(cluster, &roster));
+    crash_spare_servers(cluster, &roster, client.peer);
     wait_until(cluster, async || {
         let result = client.submit_write(Write::Append(Target::new("a"))).await;
-        if result.is_err() {
-            end_catch_up_stall(cluster, &victims);
-        }
         result.map_err(|error| format!("peer {} cannot save: {error}", client.peer))
     })
     .await
@@ -78,6 +76,18 @@ fn check_readiness(cluster: &Cluster) -> Result<(), String> {
     handover.map_or(Ok(()), |(shard, _)| Err(format!("the handover of shard {shard} is incomplete")))
 }
 
+/// Checks that every shard has as many acceptors as the servers allow, and none that is draining.
+fn check_acceptor_sets(cluster: &Cluster) -> Result<(), String> {
+    let roster = cluster.find_newest_roster();
+    let servers = list_staying_servers(&roster);
+    roster.iterate_shards().try_for_each(|(id, shard)| {
+        let acceptors = &shard.get_acceptor_set().acceptors;
+        let is_complete = acceptors.len() == servers.len().min(ACCEPTOR_COUNT)
+            && acceptors.iter().all(|acceptor| servers.contains(acceptor));
+        is_complete.then_some(()).ok_or_else(|| format!("shard {id} keeps the acceptors {acceptors:?} of {servers:?}"))
+    })
+}
+
 async fn check_convergence(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), String> {
     if let Some(orphan) = cluster.checker.lock_model().find_orphan() {
         return Err(format!("no path leads to {orphan:?}"));
@@ -109,32 +119,23 @@ async fn check_history(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), St
     Ok(())
 }
 
-/// Crashes up to 2 servers, so that saving needs every other acceptor to have recovered.
-fn crash_spare_servers(cluster: &Cluster) -> Vec<PeerId> {
-    let servers = cluster.plan.topology.list_servers();
-    let victims = cluster.world.draw_sample(&servers, (servers.len() - MIN_SERVER_COUNT).min(2));
+/// Crashes up to 2 servers other than `writer`, so that saving needs every other acceptor to have recovered.
+fn crash_spare_servers(cluster: &Cluster, roster: &Roster, writer: PeerId) {
+    let mut servers = list_staying_servers(roster);
+    let victim_count = (servers.len() - MIN_SERVER_COUNT).min(2);
+    servers.retain(|&server| server != writer);
+    let victims = cluster.world.draw_sample(&servers, victim_count);
     tracing::info!(?victims, "final crash");
+    cluster.checker.add_count("final crashes", victims.len() as u64);
     victims.iter().for_each(|&server| cluster.stop_peer(server, World::crash_peer));
-    victims
 }
 
-/// A known limit: an acceptor that was ready at the final crash may still learn of a higher incarnation from its lost
-/// disk, and then cannot catch up again until the victims return. This case alone is counted, and gets one restart.
-fn end_catch_up_stall(cluster: &Cluster, victims: &[PeerId]) {
-    let mut survivors =
-        cluster.plan.topology.list_servers().into_iter().filter_map(|server| cluster.get_services(server));
-    let is_stalled = survivors.any(|services| {
-        let has_lost_disk = cluster.checker.lock_model().has_lost_disk(services.environment.peer_id);
-        has_lost_disk && !services.consensus.list_catching_up_shards().is_empty()
-    });
-    if let Some(&victim) = victims.first().filter(|&&victim| is_stalled && !cluster.world.is_running(victim)) {
-        cluster.checker.add_count("stalls of a second catch-up", 1);
-        cluster.start_peer(victim);
-    }
+fn list_staying_servers(roster: &Roster) -> Vec<PeerId> {
+    roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.id).collect()
 }
 
 fn draw_writer(cluster: &Cluster, roster: &Roster) -> PeerId {
-    let peers = roster.iterate_peers().map(|peer| peer.id).filter(|&peer| cluster.world.is_running(peer));
+    let peers = roster.iterate_peers().map(|peer| peer.id);
     let writers: Vec<PeerId> =
         peers.filter(|&peer| roster.get_role_at(peer, roster.version) >= Some(Role::Writer)).collect();
     cluster.world.draw_choice(&writers)

@@ -13,6 +13,8 @@ mod observer;
 mod plan;
 mod profile;
 mod random;
+#[cfg(test)]
+mod scenarios;
 mod workload;
 
 pub use checker::{Rule, Statistics, Violation};
@@ -21,6 +23,7 @@ use meshdrive_simenv::Simulation;
 
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
+use crate::plan::Plan;
 use crate::workload::Administrator;
 
 /// The result of one schedule. Equal seeds give equal reports.
@@ -37,7 +40,7 @@ pub struct Report {
 /// Runs the schedule that `seed` selects.
 pub fn run_schedule(seed: u64) -> Report {
     let simulation = Simulation::new(seed);
-    let cluster = Cluster::start(simulation.get_world());
+    let cluster = Cluster::start(simulation.get_world(), Plan::draw(&simulation));
     let (checker, faults) = (cluster.checker.clone(), FaultInjector::start(&cluster));
     let phases = async {
         let changes = Administrator::begin_changes(&cluster);

@@ -50,6 +50,7 @@ impl Observer {
         let request: Envelope<Prepare> = decode_message(request);
         if let Some((responder, LogView { is_promised: true, head_slot, votes, .. })) = self.open_reply(&request, reply)
         {
+            self.checker.check(|model| model.check_incarnation(request.shard, request.generation, &responder));
             let votes = votes.iter().map(|vote| (vote.proposal.record.slot, vote.proposal.record.signature)).collect();
             let promise = Promise { responder, head_slot, votes };
             self.checker.check(|model| model.add_promise(request.body.read.log, request.body.ballot, promise));

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// Maps a shard and a generation to a [`StoredState`].
 const GENERATIONS: Table = Table(31);
+/// Maps a shard and a generation to [`GenerationState::reservations`].
+const RESERVATIONS: Table = Table(36);
 
 #[derive(Serialize, Deserialize)]
 struct StoredState {
@@ -26,6 +28,10 @@ pub struct GenerationState {
     /// This peer's index among the acceptors.
     index: usize,
     stored: StoredState,
+    /// The highest incarnation that each other acceptor may have announced.
+    reservations: IncarnationVector,
+    /// Whether a quorum has this acceptor's incarnation among its reservations, so that it may be announced.
+    pub is_reserved: bool,
     /// Never stored: an old disk looks like a current one, so every start needs a catch-up.
     pub is_caught_up: bool,
     /// Whether the roster names a later generation.
@@ -73,7 +79,9 @@ impl Generations {
             self.states.entry(generation).or_insert_with(load).is_stopped = generation < row.get_generation();
         }
         for (generation, _) in self.states.extract_if(..row.complete_generation, |_, _| true) {
-            environment.database.delete_value(GENERATIONS, encode_key(self.shard, generation));
+            for table in [RESERVATIONS, GENERATIONS] {
+                environment.database.delete_value(table, encode_key(self.shard, generation));
+            }
         }
     }
 }
@@ -91,10 +99,14 @@ impl GenerationState {
             has_previous_state: generation == 0,
             has_gap_index,
         });
+        let reservations = environment.database.get_value(RESERVATIONS, &encode_key(shard, generation));
         let mut state = Self {
             shard,
             generation,
             index,
+            reservations: reservations.unwrap_or_else(|| stored.incarnations.clone()),
+            // No incarnation is below the initial one.
+            is_reserved: true,
             stored,
             // A process that was running when the generation began cannot have forgotten anything in it.
             is_caught_up: set.boot_ids.contains(&(environment.peer_id, environment.boot_id)),
@@ -142,7 +154,7 @@ impl GenerationState {
     fn begin_incarnation(&mut self, above: Incarnation, environment: &Environment) {
         let nonce = u32::from_le_bytes(environment.draw_bytes());
         self.stored.incarnations[self.index] = Incarnation { counter: above.counter.saturating_add(1), nonce };
-        self.is_caught_up = false;
+        (self.is_reserved, self.is_caught_up) = (false, false);
         self.write_state(&*environment.database);
     }
 
@@ -153,13 +165,37 @@ impl GenerationState {
         incarnation: Incarnation,
         database: &(dyn Database + 'static),
     ) -> bool {
-        let known = self.stored.incarnations[index];
-        let is_new = index != self.index && incarnation > known && is_plausible(incarnation, known);
+        let is_new = self.is_newer(index, incarnation, &self.stored.incarnations);
         if is_new {
             self.stored.incarnations[index] = incarnation;
             self.write_state(database);
         }
         is_new
+    }
+
+    pub fn get_reservations(&self) -> &[Incarnation] {
+        &self.reservations
+    }
+
+    /// Stores the reservation of the other acceptor at `index`, and returns whether it is new.
+    pub fn raise_reservation(
+        &mut self,
+        index: usize,
+        incarnation: Incarnation,
+        database: &(dyn Database + 'static),
+    ) -> bool {
+        let is_new = self.is_newer(index, incarnation, &self.reservations);
+        if is_new {
+            self.reservations[index] = incarnation;
+            database.put_value(RESERVATIONS, encode_key(self.shard, self.generation), &self.reservations);
+        }
+        is_new
+    }
+
+    /// Returns whether `incarnation` may replace another acceptor's entry at `index` of `vector`.
+    fn is_newer(&self, index: usize, incarnation: Incarnation, vector: &[Incarnation]) -> bool {
+        let known = vector.get(index).filter(|_| index != self.index);
+        known.is_some_and(|&known| incarnation > known && is_plausible(incarnation, known))
     }
 
     pub fn mark_previous_state(&mut self, database: &(dyn Database + 'static)) {

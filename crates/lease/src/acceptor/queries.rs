@@ -13,9 +13,7 @@ const VOTE_PAGE_BYTES: usize = 64 << 10;
 
 impl Consensus {
     pub(super) async fn handle_query(&self, sender: PeerId, query: Envelope<ShardQuery>) -> Outcome<ShardReport> {
-        if let Some(incarnation) = query.body.incarnation {
-            self.store_incarnation((query.shard, query.generation), sender, incarnation)?;
-        }
+        self.store_incarnation(sender, &query)?;
         if matches!(query.body.action, ShardAction::PullHeads) {
             self.pull_heads(query.shard, sender).await?;
         }
@@ -25,29 +23,39 @@ impl Consensus {
         Ok(answer)
     }
 
-    fn store_incarnation(
-        &self,
-        (shard, generation): (ShardId, Generation),
-        sender: PeerId,
-        incarnation: Incarnation,
-    ) -> Result<(), Rejection> {
-        let (mut state, roster) = self.lock_shard(shard);
-        let index = roster.get_acceptor_set(shard, generation).and_then(|set| set.find_index(sender));
-        let (index, generation) = index.zip(state.generations.get_state(generation)).ok_or(Rejection::Outdated)?;
-        if generation.raise_incarnation(index, incarnation, &*self.environment.database) {
-            self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
+    /// Stores the incarnation that `sender` reserves or announces in `query`.
+    fn store_incarnation(&self, sender: PeerId, query: &Envelope<ShardQuery>) -> Result<(), Rejection> {
+        let (ShardQuery { action: ShardAction::ReserveIncarnation(incarnation), .. }
+        | ShardQuery { incarnation: Some(incarnation), .. }) = query.body
+        else {
+            return Ok(());
+        };
+        let ((mut state, roster), database) = (self.lock_shard(query.shard), &*self.environment.database);
+        let index = roster.get_acceptor_set(query.shard, query.generation).and_then(|set| set.find_index(sender));
+        let (index, state) = index.zip(state.generations.get_state(query.generation)).ok_or(Rejection::Outdated)?;
+        let (may_unblock_round, stored) = if query.body.incarnation.is_some() {
+            (state.raise_incarnation(index, incarnation, database), state.get_incarnations())
+        } else {
+            (state.raise_reservation(index, incarnation, database) && !state.is_reserved, state.get_reservations())
+        };
+        if may_unblock_round {
+            self.acceptor.get_shard(query.shard).generation_changes.notify(usize::MAX);
         }
-        let is_stored = generation.get_incarnations()[index] >= incarnation;
-        require!(is_stored, "incarnation counter {} is out of range", incarnation.counter);
+        require!(stored[index] >= incarnation, "incarnation counter {} is out of range", incarnation.counter);
         Ok(())
     }
 
     fn read_report(&self, query: &Envelope<ShardQuery>) -> Outcome<ShardReport> {
         let mut shard = self.admit_request(query, query.body.required_state)?;
         let generation = shard.state.generations.get_state(query.generation).ok_or(Rejection::Outdated)?;
+        // The sender of any other query may store this acceptor's incarnation from the answer.
+        if !generation.is_reserved && !matches!(query.body.action, ShardAction::ReserveIncarnation(_)) {
+            return Err(Rejection::CatchingUp);
+        }
         let mut report = ShardReport {
             is_caught_up: generation.is_caught_up,
             has_previous_state: generation.has_previous_state(),
+            reservations: generation.get_reservations().to_vec(),
             highest_counter: shard.state.promises.get_highest_counter(),
             votes: Vec::new(),
             has_more_votes: false,

@@ -11,7 +11,7 @@ use super::transfer::{Source, have_same_incarnations};
 use crate::Consensus;
 use crate::acceptor::GenerationState;
 use crate::consensus::STEP_TIMEOUT;
-use crate::messages::{Rejection, RequiredState};
+use crate::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport};
 use crate::quorum::{Group, Round};
 
 /// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
@@ -83,6 +83,7 @@ impl Consensus {
     async fn find_sources(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
         let has_quorum =
             |sources: &[Source]| sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size;
+        self.reserve_incarnation(group, incarnation).await?;
         let first_round = self.run_catch_up_round(group, incarnation).await?;
         if has_quorum(&first_round) {
             return Ok(first_round);
@@ -94,24 +95,62 @@ impl Consensus {
         is_complete.then_some(second_round).ok_or(Rejection::Outdated)
     }
 
+    /// Stores `incarnation` on a quorum of other acceptors before any of them uses it to supersede an answer.
+    ///
+    /// Every later start meets that reservation and picks a higher incarnation, even with an empty disk. Otherwise an
+    /// incarnation that reached only one acceptor could supersede its successor after that has become ready.
+    async fn reserve_incarnation(&self, group: &Group, incarnation: Incarnation) -> Result<(), Rejection> {
+        if self.update_generation(group.shard, group.generation, |state| state.is_reserved)? {
+            return Ok(());
+        }
+        let action = ShardAction::ReserveIncarnation(incarnation);
+        let query = ShardQuery { required_state: RequiredState::Any, incarnation: None, action };
+        let send_reservation = move |acceptor| async move {
+            let source = self.send_query(group, acceptor, query).await?;
+            self.check_own_incarnation(group, incarnation, &source.value.reservations).map(|()| source)
+        };
+        self.call_other_acceptors(group, send_reservation, |_| true).await?;
+        self.update_generation(group.shard, group.generation, |state| {
+            state.is_reserved = state.get_incarnation() == incarnation;
+        })
+    }
+
     async fn run_catch_up_round(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
-        let peer_id = self.environment.peer_id;
-        let is_excluded = |&acceptor: &PeerId| acceptor == peer_id || self.roster.is_lost(acceptor);
-        let excluded: Vec<PeerId> = group.acceptors.iter().copied().filter(is_excluded).collect();
-        let other_count = group.acceptors.len() - excluded.len();
         let read_source = move |acceptor| async move {
             let source = self.read_votes(group, acceptor, RequiredState::Any, Some(incarnation)).await?;
-            let known = group.acceptors.iter().zip(&source.incarnations).find(|(acceptor, _)| **acceptor == peer_id);
-            match known {
-                Some((_, &known)) if known > incarnation => {
-                    self.observe_own_incarnation(group.shard, group.generation, known);
-                    Err(Rejection::Outdated)
-                }
-                _ => Ok(source),
-            }
+            self.check_own_incarnation(group, incarnation, &source.incarnations).map(|()| source)
         };
-        let mut round = Round::new(&self.environment, group, read_source).exclude_acceptors(excluded);
-        round.collect_answers(|report| report.is_caught_up, other_count, STEP_TIMEOUT).await
+        self.call_other_acceptors(group, read_source, |report| report.is_caught_up).await
+    }
+
+    /// Returns a quorum of other acceptors' answers that pass `is_preferred`, or else those of all that are not lost.
+    async fn call_other_acceptors<F: Future<Output = Result<Source, Rejection>> + Send>(
+        &self,
+        group: &Group,
+        call: impl Fn(PeerId) -> F + Send + Sync,
+        is_preferred: fn(&ShardReport) -> bool,
+    ) -> Result<Vec<Source>, Rejection> {
+        let is_excluded = |&acceptor: &PeerId| acceptor == self.environment.peer_id || self.roster.is_lost(acceptor);
+        let excluded: Vec<PeerId> = group.acceptors.iter().copied().filter(is_excluded).collect();
+        let other_count = group.acceptors.len() - excluded.len();
+        let mut round = Round::new(&self.environment, group, call).exclude_acceptors(excluded);
+        round.collect_answers(is_preferred, other_count, STEP_TIMEOUT).await
+    }
+
+    /// Fails, and begins a higher incarnation, if this acceptor's entry of `vector` is above `incarnation`.
+    fn check_own_incarnation(
+        &self,
+        group: &Group,
+        incarnation: Incarnation,
+        vector: &[Incarnation],
+    ) -> Result<(), Rejection> {
+        match group.acceptors.iter().zip(vector).find(|(acceptor, _)| **acceptor == self.environment.peer_id) {
+            Some((_, &known)) if known > incarnation => {
+                self.observe_own_incarnation(group.shard, group.generation, known);
+                Err(Rejection::Outdated)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn finish_catch_up(
@@ -127,6 +166,9 @@ impl Consensus {
         }
         for (index, &known) in sources.iter().flat_map(|source| source.incarnations.iter().enumerate()) {
             state.raise_incarnation(index, known, database);
+        }
+        for (index, &reserved) in sources.iter().flat_map(|source| source.value.reservations.iter().enumerate()) {
+            state.raise_reservation(index, reserved, database);
         }
         if has_previous_state {
             state.mark_previous_state(database);

@@ -14,7 +14,12 @@ use crate::quorum::{Answer, Group};
 pub type Source = Answer<ShardReport>;
 
 impl Consensus {
-    async fn send_query(&self, group: &Group, acceptor: PeerId, query: ShardQuery) -> Result<Source, Rejection> {
+    pub(super) async fn send_query(
+        &self,
+        group: &Group,
+        acceptor: PeerId,
+        query: ShardQuery,
+    ) -> Result<Source, Rejection> {
         self.call_in_batch(&self.shard_queries, group, acceptor, query).await
     }
 

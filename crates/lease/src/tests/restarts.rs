@@ -172,6 +172,28 @@ fn announced_incarnation_survives_a_power_loss() {
 }
 
 #[test]
+fn incarnation_that_reached_one_acceptor_does_not_supersede_its_ready_successor() {
+    let mut cluster = Cluster::launch(5, 1);
+    let (servers, writer) = (cluster.servers.clone(), cluster.laptops[0]);
+    cluster.partition_network(&servers[..1], &servers[2..]);
+    // Several starts make the counter decide the order, instead of the random nonce.
+    for _ in 0..3 {
+        cluster.start_peers(&servers[..1]);
+        cluster.run_for(ROUND_TRIP * 2);
+    }
+    cluster.wipe_disk(servers[0]);
+    cluster.heal_network();
+    cluster.partition_network(&servers[..1], &servers[1..2]);
+    cluster.start_peers(&servers[..1]);
+    cluster.wait_for_catch_up();
+
+    servers[3..].iter().for_each(|&server| cluster.crash_peer(server));
+    cluster.heal_network();
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.append_version(writer, 1), 1);
+}
+
+#[test]
 fn acceptor_with_a_restored_backup_votes_again() {
     let mut cluster = Cluster::launch(5, 1);
     let (servers, writer) = (cluster.servers.clone(), cluster.laptops[0]);

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use meshdrive_core::certificate::{Ballot, IncarnationVector};
-use meshdrive_core::ids::{Generation, PeerId, Signature, Slot};
+use meshdrive_core::ids::{Generation, PeerId, ShardId, Signature, Slot};
 use meshdrive_core::record::{LogId, Record, SignedRecord};
 
 use super::{CheckResult, Model, ensure};
@@ -149,6 +149,20 @@ impl Model {
             tracing::debug!(?log_id, ?ballot, "prepare");
             Round { known_slot, ..Round::default() }
         });
+    }
+
+    /// Checks that no earlier promise in `generation` of `shard` supersedes the incarnation of `responder`.
+    pub fn check_incarnation(&mut self, shard: ShardId, generation: Generation, responder: &Responder) -> CheckResult {
+        let Responder { index, incarnations } = responder;
+        let highest = self.incarnations.entry((shard, generation)).or_insert_with(|| incarnations.clone());
+        highest.iter_mut().zip(incarnations).for_each(|(highest, known)| *highest = (*highest).max(*known));
+        let (own, known) = (incarnations[*index], highest[*index]);
+        ensure!(
+            own == known,
+            IncarnationsRise,
+            "acceptor {index} of shard {shard} is ready in {own:?}, below {known:?}"
+        );
+        Ok(())
     }
 
     pub fn add_promise(&mut self, log: LogId, ballot: Ballot, promise: Promise) -> CheckResult {

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::task::AtomicWaker;
-use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::certificate::IncarnationVector;
+use meshdrive_core::ids::{FileKey, Generation, PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_simenv::World;
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +30,8 @@ pub enum Rule {
     PromisesShowDecisions,
     /// A ready acceptor knows each decision of earlier generations, and each that its earlier incarnations took part in.
     CatchUpIsComplete,
+    /// A ready acceptor's incarnation is above all of its earlier ones that others know, so it needs no second catch-up.
+    IncarnationsRise,
     /// Invariant 1: whatever is stored as a head, reported as saved or shown to a reader is decided.
     OnlyDecidedRecordsAreUsed,
     /// Invariant 2: a write that was reported as refused is never decided.
@@ -99,6 +102,8 @@ pub struct Model {
     world: World,
     peers: Vec<PeerId>,
     logs: BTreeMap<LogId, ballots::Log>,
+    /// The highest incarnations that any promise has shown.
+    incarnations: BTreeMap<(ShardId, Generation), IncarnationVector>,
     files: BTreeMap<FileKey, versions::File>,
     requests: requests::Requests,
     floors: reads::Floors,
@@ -119,8 +124,8 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(world: World, peers: Vec<PeerId>) -> Arc<Self> {
-        let (logs, files, requests, floors, statistics) = Default::default();
-        let model = Mutex::new(Model { world, peers, logs, files, requests, floors, statistics });
+        let (logs, incarnations, files, requests, floors, statistics) = Default::default();
+        let model = Mutex::new(Model { world, peers, logs, incarnations, files, requests, floors, statistics });
         Arc::new(Self { model, violation: Mutex::default(), violation_waker: AtomicWaker::new() })
     }
 

@@ -10,14 +10,18 @@ use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Ve
 use meshdrive_core::record::{LogId, Record, RecordKind};
 use meshdrive_drive::VersionInfo;
 
+use super::versions::iterate_other_parts;
 use super::{CheckResult, Model, Rule, Violation, ensure};
 
-/// What a client requires of the version before its write.
-#[derive(Clone, Copy, Debug, Default)]
+/// What a client requires of the versions before its write.
+#[derive(Clone, Debug)]
 pub struct Preconditions {
-    pub base_version: Option<Version>,
+    pub base: Option<(FileKey, Version)>,
     pub must_be_absent: bool,
     pub lease_epoch: Option<LeaseEpoch>,
+    /// The base of a move's source, or those of a file set's other files.
+    pub other_bases: Vec<(FileKey, Version)>,
+    pub is_move: bool,
 }
 
 struct Request {
@@ -71,8 +75,18 @@ impl Model {
         );
         let Some(Request { preconditions, .. }) = self.requests.requests.get(&request_id) else { return Ok(()) };
         let exists = self.get_entries(file_key).last().is_some_and(|base| base.kind != EntryKind::Tombstone);
-        let has_base = preconditions.base_version.is_none_or(|base| base + 1 == version)
-            && !(preconditions.must_be_absent && exists);
+        let actual_base = (file_key, version - 1);
+        let has_base = if preconditions.is_move && entry.transaction.is_none() {
+            // Both paths name one entry, perhaps only since a concurrent directory move, so nothing is replaced.
+            preconditions.other_bases == [actual_base]
+        } else {
+            let has_part = |&(other_key, base): &(FileKey, Version)| {
+                iterate_other_parts(entry).any(|part| part == (other_key, base + 1))
+            };
+            preconditions.base.is_none_or(|base| base == actual_base)
+                && !(preconditions.must_be_absent && exists)
+                && preconditions.other_bases.iter().all(has_part)
+        };
         ensure!(has_base, LinearHistory, "{request_id:?} with {preconditions:?} becomes version {version}");
         let has_lease = preconditions.lease_epoch.is_none_or(|epoch| epoch == lease_epoch);
         ensure!(has_lease, LeasesFence, "{request_id:?} with {preconditions:?} is decided in epoch {lease_epoch}");
@@ -86,10 +100,6 @@ impl Model {
         saved.ok_or_else(|| {
             Violation::new(Rule::OnlyDecidedRecordsAreUsed, format!("{info:?} is saved but not decided"))
         })
-    }
-
-    pub fn has_lost_disk(&self, peer: PeerId) -> bool {
-        self.requests.disk_loss_times.contains_key(&peer)
     }
 
     pub fn add_disk_loss(&mut self, peer: PeerId) {

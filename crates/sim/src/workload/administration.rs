@@ -1,13 +1,14 @@
 //! Removals, demotions, joins and replacements of acceptors, concurrent with each other and with all faults.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{RemoteHandle, join_all};
 use meshdrive_core::ids::{PeerId, RequestId};
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_core::roster::{AcceptorSet, PeerKind, Role, Roster, Shard};
 use meshdrive_drive::{DriveError, DriveResult, InvitationRequest, RemovalRequest};
 use meshdrive_lease::{CommitRequest, Draft, LeaseClaim};
@@ -193,10 +194,12 @@ impl Administrator {
     /// Gives some shards random acceptors, once. The servers then move them back by themselves.
     async fn replace_acceptors(&self) {
         let cluster = self.cluster.clone();
+        // Retries with one ID settle an unknown outcome, so the change cannot take effect after this call has returned.
+        let request_id = RequestId(cluster.world.draw_range(0..u128::MAX).to_le_bytes());
         let commit_change = async move |services: Arc<Services>| {
             let request = CommitRequest {
                 log: LogId::Roster,
-                request_id: RequestId(services.environment.draw_bytes()),
+                request_id,
                 batched_request_ids: Vec::new(),
                 claim: LeaseClaim::Ignored,
                 timeout: CALL_TIMEOUT,
@@ -207,11 +210,15 @@ impl Administrator {
                 let shards = idle_shards.filter(|_| cluster.world.draw_bool(0.7));
                 let sets: Vec<_> =
                     shards.map(|(id, shard)| (id, draw_acceptor_set(&cluster, &context.roster, shard))).collect();
-                (!sets.is_empty()).then(|| Draft::Control(RosterChange::BeginGenerations(sets).encode())).ok_or(())
+                let change = (!sets.is_empty()).then(|| RosterChange::BeginGenerations(sets).encode());
+                Ok::<_, Infallible>(change.map_or(Draft::Noop, Draft::Control))
             });
-            cluster.checker.add_count("random replacements of acceptors", result.await.is_ok().into());
+            let committed = result.await.map_err(|error| DriveError::Unavailable(error.to_string()))?;
+            let is_replaced = committed.record.kind != RecordKind::Noop;
+            cluster.checker.add_count("random replacements of acceptors", is_replaced.into());
+            Ok(())
         };
-        self.cluster.run_on_peer(ADMIN_PEER, commit_change).await;
+        self.repeat_until_success(commit_change).await;
     }
 }
 

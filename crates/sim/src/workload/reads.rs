@@ -42,7 +42,7 @@ impl Client {
             let (found, info) = services.namespace.find_version(&path, None, policy).await.ok()?;
             tracing::info!(%path, ?found.file_key, ?policy, info.version, "read");
             checker.check(|model| model.check_read(&services, &start, found.file_key, Some(&found.entry)));
-            Some((info.version, info.etag))
+            Some((found.file_key, info.version, info.etag))
         });
         Target { base: base.await, ..target }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::ids::{LeaseEpoch, RequestId};
+use meshdrive_core::ids::{FileKey, LeaseEpoch, RequestId, Version};
 use meshdrive_drive::{DriveError, DrivePath, DriveResult, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_namespace::{BaseRule, PendingWrite};
 
@@ -23,8 +23,8 @@ const REPEAT_PROBABILITY: f64 = 0.1;
 #[derive(Clone, Debug)]
 pub struct Target {
     pub path: DrivePath,
-    /// The version and its etag.
-    pub base: Option<(u64, String)>,
+    /// The log, the version and its etag.
+    pub base: Option<(FileKey, Version, String)>,
     pub lease_epoch: Option<LeaseEpoch>,
 }
 
@@ -34,7 +34,11 @@ impl Target {
     }
 
     fn get_etag(&self) -> Option<String> {
-        self.base.as_ref().map(|(_, etag)| etag.clone())
+        self.base.as_ref().map(|(.., etag)| etag.clone())
+    }
+
+    fn get_base_version(&self) -> Option<(FileKey, Version)> {
+        self.base.as_ref().map(|&(file_key, version, _)| (file_key, version))
     }
 
     fn build_options(&self, idempotency_key: Option<String>, timeout: Duration) -> WriteOptions {
@@ -61,18 +65,23 @@ impl Write {
             Self::Append(target) | Self::Replace(target) | Self::Delete(target) => target,
             Self::CreateDirectory(target) | Self::RemoveDirectory(target) => target,
             Self::FileSet(targets) => &targets[0],
-            Self::Move { source, destination } if source.path == destination.path => source,
             Self::Move { destination, .. } => destination,
         }
     }
 
     fn get_preconditions(&self) -> Preconditions {
-        let Target { base, lease_epoch, .. } = self.get_primary_target();
-        let must_be_absent = base.is_none() && !matches!(self, Self::Append(_) | Self::RemoveDirectory(_));
+        let target = self.get_primary_target();
+        let other_targets = match self {
+            Self::FileSet(targets) => &targets[1..],
+            Self::Move { source, .. } => std::slice::from_ref(source),
+            _ => &[],
+        };
         Preconditions {
-            base_version: base.as_ref().map(|(version, _)| *version),
-            must_be_absent,
-            lease_epoch: *lease_epoch,
+            base: target.get_base_version(),
+            must_be_absent: target.base.is_none() && !matches!(self, Self::Append(_) | Self::RemoveDirectory(_)),
+            lease_epoch: target.lease_epoch,
+            other_bases: other_targets.iter().filter_map(Target::get_base_version).collect(),
+            is_move: matches!(self, Self::Move { .. }),
         }
     }
 
