@@ -8,3 +8,6 @@
 | Simulator | A laptop never caught up although it could reach synced servers. | Its only server was cut off or removed, and reported all others as dead. | After 10 s without a synced server, the laptop ignores that view and tries others. | `laptop_looks_beyond_a_server_that_cannot_sync` |
 | Simulator | A peer showed one part of a file set, and then no version of another. | The gate skipped the other parts for any version at or below the floor. But a lease's reply raises the floor without the gate, and an event may show a version below it. | The gate records which transactions have passed. A read waits for a head that reaches the floor. | `part_that_a_reply_named_still_needs_the_other` |
 | Simulator | A moved file stayed unavailable for ever. | The first fix above waited for the source's directory, which no log has once it is removed and another directory takes its name. | A directory that a quorum sync does not find has no path on any peer, and blocks nothing. | `part_in_a_directory_that_no_log_has_blocks_nothing` |
+| Reading the code | A peer that had missed pushes showed a later version of one part of a move or file set, and another part as it was before. | Only the part itself named its transaction. | Each version links to the file's previous part; see [gossip.md](gossip.md#versions-after-a-transaction). | `later_version_of_one_part_needs_the_other` |
+| Simulator, after its event rule was made strict | The event of a part was lost when a later version passed first. | The part waited for another part's content, and the later version dropped it. | The later version proves that all parts are known, so the part's event goes first. | `later_version_does_not_skip_the_event_of_a_blocked_transaction` |
+| Reading the code | A stream went on with a gap when the skipped versions could not be fetched for 60 s, or were more than 1,000. | Deliberate, but against the documentation. | The stream ends. | `stream_ends_when_skipped_versions_cannot_be_fetched` |

@@ -82,6 +82,21 @@ unsafe, so each new boot ID waits for a new round. Rounds are shared: 568 laptop
 
 Most bugs came from inferring too much from a floor or a write; see [bugs-gossip.md](bugs-gossip.md).
 
+### Versions after a transaction
+
+A head hides the transaction that an earlier version of its file was part of. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Each version repeats the other parts of all earlier transactions | A file that is saved by rename grows by one temporary name for each save. |
+| Fetch every version that a head skipped | A laptop's first read of any file would cost a WAN round trip. |
+| A quorum sync of all shards after a gap | One unavailable shard would block unrelated files, and a laptop's servers lag by different amounts. |
+| A link to the previous part, followed at the acceptors | An isolated site could not read a file that was ever saved by rename. |
+| **The link, and servers keep the parts that they see replaced** | Chosen. A file without transactions costs nothing. |
+
+The earlier parts must be known but need not pass, or else lost content in one file would block another for good. The link
+is a third variant after the two of an `Option`, so stored records keep their bytes and signatures.
+
 ## Recursive put
 
 10,000 files in 500 new directories on `fibre`, quiet, 3 runs each. A file first waits for its directory's commit, so the

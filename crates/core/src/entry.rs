@@ -1,7 +1,7 @@
 //! One version of one path.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{decode, encode};
 use crate::content::Content;
@@ -20,7 +20,7 @@ pub enum EntryKind {
 }
 
 /// One version of one path.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// Rises by 1 with each entry of the log.
     pub version: Version,
@@ -38,8 +38,62 @@ pub struct Entry {
     pub content: Option<Content>,
     /// The move or file set that this version is a part of.
     pub transaction: Option<Transaction>,
+    /// The newest earlier version of this log that is a part of a move or file set, or 0.
+    pub previous_part_version: Version,
     /// The name, size and content key.
     pub manifest: SealedManifest,
+}
+
+impl Entry {
+    /// Returns the [`Entry::previous_part_version`] of the next version.
+    pub fn get_last_part_version(&self) -> Version {
+        if self.transaction.is_some() { self.version } else { self.previous_part_version }
+    }
+}
+
+/// The encoding of [`Entry::transaction`] and [`Entry::previous_part_version`]. The first two variants encode like an
+/// `Option`, so records that were signed without the second field keep their hashes.
+#[derive(Serialize, Deserialize)]
+enum TransactionLinks<T> {
+    None,
+    FirstPart(T),
+    AfterPart(Version, Option<T>),
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { version, kind, request_id, author, lease_epoch, directory_id, content, manifest, .. } = self;
+        let links = match (self.previous_part_version, self.transaction.as_ref()) {
+            (0, None) => TransactionLinks::None,
+            (0, Some(transaction)) => TransactionLinks::FirstPart(transaction),
+            (part_version, transaction) => TransactionLinks::AfterPart(part_version, transaction),
+        };
+        (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest) =
+            Deserialize::deserialize(deserializer)?;
+        let (previous_part_version, transaction) = match links {
+            TransactionLinks::None => (0, None),
+            TransactionLinks::FirstPart(transaction) => (0, Some(transaction)),
+            TransactionLinks::AfterPart(part_version, transaction) => (part_version, transaction),
+        };
+        Ok(Self {
+            version,
+            kind,
+            request_id,
+            author,
+            lease_epoch,
+            directory_id,
+            content,
+            transaction,
+            previous_part_version,
+            manifest,
+        })
+    }
 }
 
 /// Links the parts of a move or a file set.

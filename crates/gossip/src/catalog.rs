@@ -85,8 +85,9 @@ impl Catalog {
     fn handle_change(&self, &HeadChange { head, previous_head, is_pulled }: &HeadChange) {
         self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
         let Some(file_key) = head.get_file_key() else { return };
-        let previous_version = self.gate.observe_head(head, previous_head.map(|previous_head| &**previous_head));
-        self.source.handle_change(file_key, &Change { head: head.clone(), previous_version });
+        let committed_intents = self.gate.observe_head(head, previous_head.map(|previous_head| &**previous_head));
+        let previous_version = previous_head.map_or(0, |previous_head| previous_head.get_version());
+        self.source.handle_change(file_key, &Change { head: head.clone(), previous_version, committed_intents });
         let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);
         for changed_key in part_keys.chain([file_key]) {
             self.signals.get_signal(changed_key).notify(usize::MAX);

@@ -15,6 +15,7 @@ mod listing;
 mod liveness;
 mod messages;
 mod metrics;
+mod past_parts;
 mod policy;
 mod server;
 mod source;

@@ -1,13 +1,15 @@
 //! Directory listings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash};
 use meshdrive_core::record::Lease;
 
+use crate::context::Context;
 use crate::gate::Verdict;
 use crate::messages::MAX_PAGE_LENGTH;
+use crate::past_parts::PartRange;
 use crate::policy::Read;
 use crate::{Catalog, ReadError, ReadPolicy};
 
@@ -65,7 +67,7 @@ impl Catalog {
             let verdicts: PageVerdicts = (heads.iter().zip(verdicts))
                 .filter_map(|(head, verdict)| Some((head.get_file_key()?, (verdict, head.lease))))
                 .collect();
-            if !has_partial_transaction(&verdicts, is_in_page) {
+            if !has_partial_transaction(&self.context, &verdicts, is_in_page) {
                 return Ok(EntryPage { entries: verdicts.into_iter().filter_map(build_listed_entry).collect(), next });
             }
         }
@@ -73,19 +75,23 @@ impl Catalog {
     }
 }
 
-/// Returns whether the page shows one part of a transaction, and an older version or nothing for another part.
-fn has_partial_transaction(verdicts: &PageVerdicts, is_in_page: impl Fn(FileKey) -> bool) -> bool {
-    let mut checked_ids = BTreeSet::new();
-    let transactions = verdicts.values().filter_map(|(verdict, _)| match verdict {
-        Verdict::Exposed(entry) => entry.transaction.as_ref().filter(|transaction| checked_ids.insert(transaction.id)),
-        Verdict::Absent | Verdict::Blocked(..) => None,
-    });
-    transactions.flat_map(|transaction| &transaction.other_parts).any(|&(part_key, version)| {
-        match verdicts.get(&part_key) {
-            Some((Verdict::Exposed(part), _)) => part.version < version,
-            Some((Verdict::Blocked(..), _)) => false,
-            Some((Verdict::Absent, _)) | None => is_in_page(part_key),
+/// Returns whether the page shows one part of a transaction or a later version of it, and an older version or nothing
+/// for another part.
+fn has_partial_transaction(context: &Context, verdicts: &PageVerdicts, is_in_page: impl Fn(FileKey) -> bool) -> bool {
+    let mut transactions = BTreeMap::new();
+    for (&file_key, (verdict, _)) in verdicts {
+        let Verdict::Exposed(entry) = verdict else { continue };
+        let range = PartRange { file_key, after: 0, last_version: entry.previous_part_version };
+        for transaction in
+            context.iterate_past_parts(range).flat_map(|part| part.transaction).chain(entry.transaction.clone())
+        {
+            transactions.insert(transaction.id, transaction.other_parts);
         }
+    }
+    transactions.into_values().flatten().any(|(part_key, version)| match verdicts.get(&part_key) {
+        Some((Verdict::Exposed(part), _)) => part.version < version,
+        Some((Verdict::Blocked(..), _)) => false,
+        Some((Verdict::Absent, _)) | None => is_in_page(part_key),
     })
 }
 

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
+use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, ShardId, Slot, Version};
 use meshdrive_heads::{Fingerprint, MAX_BATCH_BYTES};
 use serde::{Deserialize, Serialize};
 
+use crate::past_parts::PartRange;
 use crate::source::Coverage;
 
 /// Most files in one [`LookUpFiles`].
@@ -34,7 +36,7 @@ impl ByteBudget {
     }
 
     /// Returns whether the message may include `record`, and counts it.
-    pub fn admit_record(&mut self, record: &CertifiedRecord) -> bool {
+    pub fn admit_record(&mut self, record: &impl Serialize) -> bool {
         let has_room = self.0 > 0;
         self.0 = self.0.saturating_sub(encode(record).len());
         has_room
@@ -157,12 +159,28 @@ impl Request for QueryHeads {
     }
 }
 
+/// Asks for superseded parts of moves and file sets.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryPastParts(pub PartRange);
+
+impl Request for QueryPastParts {
+    const METHOD: Method = Method(406);
+    /// The newest parts of the range, as many as the server has and as fit.
+    type Reply = Vec<Entry>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Interactive
+    }
+}
+
 /// A new head of a file.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub head: Arc<CertifiedRecord>,
-    /// The newest version that the server knew before.
+    /// The version of the server's previous head, without that head's intent.
     pub previous_version: Version,
+    /// The intents among the server's heads that `head` has just proved to be versions.
+    pub committed_intents: Vec<(FileKey, Version)>,
 }
 
 /// What a laptop has received in a session.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReadError;
 use crate::messages::Change;
+use crate::past_parts::PartRange;
 use crate::policy::Read;
 
 /// What a local head, or its absence, proves.
@@ -51,6 +52,9 @@ pub(crate) trait HeadSource: Send + Sync {
 
     /// Updates the heads whose entries have the ID `directory`.
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError>;
+
+    /// Stores the newest parts of `range` that this laptop's servers have or can fetch.
+    async fn refresh_past_parts(&self, range: PartRange, read: Read);
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage;
 

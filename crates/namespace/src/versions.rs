@@ -156,6 +156,7 @@ impl Namespace {
             directory_id: new_version.directory_id,
             content: new_version.content.content.clone(),
             transaction: None,
+            previous_part_version: state.current.as_ref().map_or(0, |base| base.entry.get_last_part_version()),
             manifest: manifest.seal(
                 &drive_key,
                 state.key_version,

@@ -98,6 +98,7 @@ impl HeadWriter {
             directory_id,
             content: None,
             transaction: None,
+            previous_part_version: 0,
             manifest: Manifest { name, ..Manifest::default() }.seal(&self.drive_key, 1, (file_key, 1), rand::random()),
         };
         self.heads.add_verified_record(self.certify_record(Record {

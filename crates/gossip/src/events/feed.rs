@@ -77,6 +77,11 @@ impl ChangeFeed {
         self.watchers.lock().clear();
     }
 
+    /// Tells the watchers of `ancestors` that they miss a change.
+    pub(super) fn end_tree_streams(&self, ancestors: &BTreeSet<DirectoryId>) {
+        self.watchers.lock().retain(|watcher| !ancestors.contains(&watcher.tree));
+    }
+
     /// Returns the number of watchers added since this peer started.
     pub(super) fn get_added_count(&self) -> u64 {
         self.added_count.load(Ordering::Relaxed)

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::MAX_BACKLOG;
-use crate::gate::{Verdict, iterate_other_parts};
+use crate::gate::{Blocker, Verdict};
 use crate::messages::Change;
 use crate::policy::Read;
 use crate::{Catalog, Exposure, ReadPolicy};
@@ -29,9 +29,9 @@ const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a file waits for what may never come: the commit of an intent, or the record of a parent.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long a version waits for the skipped versions before it.
+/// How long a version waits for the skipped versions before it. Then its streams end.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
-/// Most versions of one file that become events after an outage. Older ones are skipped.
+/// Most versions of one file that become events after an outage. Beyond that, its streams end.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
 
 /// A version that became an event, and the watchers that existed then.
@@ -70,8 +70,17 @@ impl Backlog {
     /// Drops the versions up to `version`, and those beyond the replay limit.
     fn advance_base(&mut self, version: Version) {
         let replay_base = self.get_last_version().saturating_sub(MAX_REPLAYED_VERSIONS);
-        self.base_version = self.base_version.max(version).max(replay_base);
-        self.entries.retain(|&version, _| version > self.base_version);
+        self.base_version = self.base_version.max(version);
+        self.entries.retain(|&version, _| version > self.base_version.max(replay_base));
+    }
+
+    fn exceeds_replay_limit(&self) -> bool {
+        self.get_last_version() - self.base_version > MAX_REPLAYED_VERSIONS
+    }
+
+    fn discard_versions(&mut self) {
+        (self.awaited_version, self.history_deadline) = (0, None);
+        self.advance_base(self.get_last_version());
     }
 
     fn is_empty(&self) -> bool {
@@ -96,11 +105,12 @@ impl EventPublisher {
         });
     }
 
-    fn dispatch_change(self: &Arc<Self>, Change { head, previous_version }: &Change) {
+    fn dispatch_change(self: &Arc<Self>, Change { head, previous_version, committed_intents }: &Change) {
         let Some(file_key) = head.get_file_key() else { return };
         let batched = if let RecordKind::Write { batched } = &head.kind { &batched[..] } else { &[] };
         let entries = batched.iter().chain(&head.entry).filter(|entry| entry.version > *previous_version);
-        for (part_key, version) in entries.clone().flat_map(iterate_other_parts) {
+        // A stream that began after an intent has no backlog for it.
+        for &(part_key, version) in committed_intents {
             let base_version = version.saturating_sub(1);
             self.add_backlog(part_key, Backlog { base_version, awaited_version: version, ..Backlog::default() });
         }
@@ -179,8 +189,7 @@ impl EventPublisher {
             None => return,
         };
         if feed.list_exposures(&ancestors).is_empty() {
-            backlog.awaited_version = 0;
-            return backlog.advance_base(backlog.get_last_version());
+            return backlog.discard_versions();
         }
         if is_abandoned {
             backlog.awaited_version = 0;
@@ -194,13 +203,21 @@ impl EventPublisher {
         }
         if self.complete_backlog(file_key, backlog).await {
             backlog.history_deadline = None;
-        } else if now < *backlog.history_deadline.get_or_insert(now + HISTORY_TIMEOUT) {
+        } else if !backlog.exceeds_replay_limit()
+            && now < *backlog.history_deadline.get_or_insert(now + HISTORY_TIMEOUT)
+        {
             return;
+        } else {
+            feed.end_tree_streams(&ancestors);
+            return backlog.discard_versions();
         }
         let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();
         let results = gate.check_versions(&versions, self.begin_step()).await;
+        // A version that passes proves that all parts of the transactions before it are known, so those go out too.
+        let passed_count = results.iter().rposition(Result::is_ok).map_or(0, |index| index + 1);
+        let results = backlog.entries.values().zip(results).take(passed_count);
         let mut published_version = None;
-        for (entry, _) in backlog.entries.values().zip(results).filter(|(_, result)| result.is_ok()) {
+        for (entry, _) in results.filter(|(_, result)| matches!(result, Ok(()) | Err(Blocker::OtherPart))) {
             if feed.list_exposures(&ancestors).iter().any(|&exposure| exposure != Exposure::Peek) {
                 gate.record_shown(file_key, entry);
             }
@@ -230,15 +247,20 @@ impl EventPublisher {
 
     /// Adds the awaited version if it has taken effect, and the versions that the heads skipped.
     ///
-    /// Returns `false` if the acceptors, which hold the skipped versions, did not answer.
+    /// Returns `false` if too many were skipped, or if the acceptors, which hold them, did not answer.
     async fn complete_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> bool {
         let read = self.begin_step();
         if backlog.awaited_version > backlog.get_last_version()
             && let Ok(coverage) = self.catalog.refresh_file(file_key, read).await
-            && let Verdict::Exposed(entry) = self.catalog.evaluate_file(file_key, coverage, read).await
+            && let Verdict::Exposed(entry)
+            | Verdict::Blocked(entry, Blocker::Key | Blocker::Content | Blocker::OtherPart) =
+                self.catalog.evaluate_file(file_key, coverage, read).await
         {
             backlog.entries.insert(entry.version, entry);
             backlog.advance_base(0);
+        }
+        if backlog.exceeds_replay_limit() {
+            return false;
         }
         let versions = backlog.base_version.saturating_add(1)..backlog.get_last_version();
         let mut skipped_versions = versions.filter(|version| !backlog.entries.contains_key(version));

@@ -1,18 +1,20 @@
 //! The readiness gate, which every read, listing and event passes.
 //!
 //! A version passes when this peer has its key, its content can be fetched now, and the same holds for every other
-//! part of its transaction. The head store has already verified its certificate, and a file key is only reachable
-//! through its parent's entry, which has passed before.
+//! part of its transaction. The parts of its file's earlier transactions must be known too. The head store has already
+//! verified its certificate, and a file key is only reachable through its parent's entry, which has passed before.
 
 mod ancestors;
+mod earlier_transactions;
 mod floors;
 mod transactions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
+use futures::{StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::content::Availability;
 use meshdrive_core::entry::{Entry, EntryKind};
@@ -20,10 +22,11 @@ use meshdrive_core::ids::{FileKey, TransactionId, Version};
 use meshdrive_core::record::{LogId, Record};
 
 use self::floors::{Floor, Floors};
-use self::transactions::Transactions;
+use self::transactions::{MAX_CONCURRENT_FETCHES, Transactions};
 pub(crate) use self::transactions::{get_highest_version, iterate_other_parts};
 use crate::Exposure;
 use crate::context::Context;
+use crate::past_parts::PartRange;
 use crate::policy::Read;
 use crate::source::{Coverage, HeadSource};
 
@@ -114,8 +117,7 @@ impl Gate {
         for ((entry, candidate), result) in choices.into_iter().zip(results) {
             let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
             if result.is_ok() && read.policy.exposure != Exposure::Peek {
-                self.raise_floors(candidate.file_key, &entry, is_newest && candidate.is_proven);
-                self.transactions.record_shown(&entry);
+                self.record_exposure(candidate.file_key, &entry, is_newest && candidate.is_proven);
             }
             if result.is_ok() || is_newest {
                 candidate.result = result.map(|()| entry);
@@ -179,12 +181,15 @@ impl Gate {
             transaction_ids.iter().zip(versions).filter_map(|(id, version)| Some(((*id)?, *version))).collect();
         let check_transaction =
             |(id, (file_key, entry))| async move { (id, self.check_transaction(file_key, entry, read).await) };
-        let (mut results, transaction_results) =
-            join(self.check_dependencies(versions, read), join_all(transactions.into_iter().map(check_transaction)))
-                .await;
+        let (mut results, transaction_results, blocked_indexes) = join3(
+            self.check_dependencies(versions, read),
+            join_all(transactions.into_iter().map(check_transaction)),
+            self.check_earlier_transactions(versions, read),
+        )
+        .await;
         let transaction_results = BTreeMap::from_iter(transaction_results);
-        for (result, id) in results.iter_mut().zip(transaction_ids) {
-            if id.is_some_and(|id| !transaction_results[&id]) {
+        for (index, (result, id)) in results.iter_mut().zip(transaction_ids).enumerate() {
+            if id.is_some_and(|id| !transaction_results[&id]) || blocked_indexes.contains(&index) {
                 *result = result.and(Err(Blocker::OtherPart));
             }
             self.context.metrics.blocked_versions.inc_by(u64::from(result.is_err()));
@@ -192,16 +197,58 @@ impl Gate {
         results
     }
 
+    /// Returns the indexes of the `versions` that follow a transaction whose parts are not all known here.
+    ///
+    /// The parts need not pass: lost content in one file must not block the later versions of another for good.
+    async fn check_earlier_transactions(&self, versions: &[(FileKey, &Entry)], read: Read) -> BTreeSet<usize> {
+        let transactions = &self.transactions;
+        let ranges: Vec<(usize, PartRange)> = (versions.iter().enumerate())
+            .filter_map(|(index, &(file_key, entry))| Some((index, transactions.find_unshown_range(file_key, entry)?)))
+            .collect();
+        let fetch_range = |(index, range)| async move {
+            (index, range, transactions.fetch_past_parts(range, self.limit_wait(read)).await)
+        };
+        let mut fetches = stream::iter(ranges).map(fetch_range).buffer_unordered(MAX_CONCURRENT_FETCHES);
+        let mut blocked_indexes = BTreeSet::new();
+        // One part of each transaction, and the indexes of the versions that follow it.
+        let mut earlier_parts = BTreeMap::new();
+        while let Some((index, range, is_complete)) = fetches.next().await {
+            if !is_complete {
+                blocked_indexes.insert(index);
+                continue;
+            }
+            for part in transactions.iterate_unshown_parts(range) {
+                let id = part.transaction.as_ref().map(|transaction| transaction.id);
+                let (_, _, indexes) = earlier_parts.entry(id).or_insert((range.file_key, part, Vec::new()));
+                indexes.push(index);
+            }
+        }
+        let list_blocked = |(file_key, part, indexes): (FileKey, Entry, Vec<usize>)| async move {
+            if self.fetch_transaction(file_key, &part, read).await.is_some() { Vec::new() } else { indexes }
+        };
+        let checks = stream::iter(earlier_parts.into_values()).map(list_blocked);
+        blocked_indexes.extend(checks.buffer_unordered(MAX_CONCURRENT_FETCHES).concat().await);
+        blocked_indexes
+    }
+
     /// Returns whether every part of the transaction of `entry` is known here with its directories, and is superseded
     /// or passes.
     async fn check_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> bool {
+        let Some(parts) = self.fetch_transaction(file_key, entry, read).await else { return false };
+        let parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).chain([(file_key, entry)]).collect();
+        self.check_dependencies(&parts, read).await.iter().all(Result::is_ok)
+    }
+
+    /// Returns the other parts of the transaction of `entry` that are not superseded, or `None` unless every part is
+    /// known here with its directories.
+    async fn fetch_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> Option<Vec<(FileKey, Entry)>> {
         self.transactions.record_outcome(entry, true);
         self.transactions.fetch_parts(iterate_other_parts(entry).collect(), self.limit_wait(read)).await;
         let mut parts = Vec::new();
         // For each other directory, whether its parts include one that is no tombstone.
         let mut directories = BTreeMap::new();
         for (part_key, version) in iterate_other_parts(entry) {
-            let Some(newest) = self.transactions.read_entry(part_key, version) else { return false };
+            let newest = self.transactions.read_entry(part_key, version)?;
             *directories.entry(part_key.directory).or_insert(false) |= newest.kind != EntryKind::Tombstone;
             parts.extend((newest.version == version).then_some((part_key, newest)));
         }
@@ -209,9 +256,7 @@ impl Gate {
         let fetch_ancestors = |(directory, has_live_part)| {
             self.transactions.fetch_ancestors(directory, has_live_part, self.limit_wait(read))
         };
-        let parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).chain([(file_key, entry)]).collect();
-        !join_all(directories.into_iter().map(fetch_ancestors)).await.contains(&false)
-            && self.check_dependencies(&parts, read).await.iter().all(Result::is_ok)
+        (!join_all(directories.into_iter().map(fetch_ancestors)).await.contains(&false)).then_some(parts)
     }
 
     /// Checks the key and the content of each of `versions`.
@@ -237,11 +282,13 @@ impl Gate {
         let proven_in = is_proven.then_some(self.context.environment.boot_id);
         let mut floors = vec![(file_key, Floor { version: entry.version, entry: Some(entry.clone()), proven_in })];
         if self.transactions.find_unshown_transaction(entry).is_some() {
-            floors.extend(
-                iterate_other_parts(entry).map(|(part_key, version)| (part_key, self.build_floor(part_key, version))),
-            );
+            floors.extend(self.build_part_floors(entry));
         }
         self.floors.raise_floors(floors);
+    }
+
+    fn build_part_floors(&self, entry: &Entry) -> Vec<(FileKey, Floor)> {
+        iterate_other_parts(entry).map(|(part_key, version)| (part_key, self.build_floor(part_key, version))).collect()
     }
 
     fn build_floor(&self, file_key: FileKey, version: Version) -> Floor {
@@ -277,14 +324,36 @@ impl Gate {
 
     /// Raises the floor of `file_key` to `entry`, which has passed the gate.
     pub fn record_shown(&self, file_key: FileKey, entry: &Entry) {
-        self.raise_floors(file_key, entry, self.is_version_proven(file_key, entry.version));
+        self.record_exposure(file_key, entry, self.is_version_proven(file_key, entry.version));
+    }
+
+    /// Raises the floors for `entry`, which has passed the gate, and for the transactions before it.
+    fn record_exposure(&self, file_key: FileKey, entry: &Entry, is_proven: bool) {
+        if let Some(range) = self.transactions.find_unshown_range(file_key, entry) {
+            for part in self.transactions.iterate_unshown_parts(range) {
+                self.floors.raise_floors(self.build_part_floors(&part));
+                self.transactions.record_shown(&part);
+            }
+            self.transactions.record_range_shown(range);
+        }
+        self.raise_floors(file_key, entry, is_proven);
         self.transactions.record_shown(entry);
     }
 
-    /// Keeps what `head` proves about its transaction, and returns the newest version of `previous_head`.
-    pub fn observe_head(&self, head: &Record, previous_head: Option<&Record>) -> Version {
+    /// Keeps what `head` proves about its transaction, and the part that it supersedes. Returns the local intents
+    /// that take effect through it.
+    pub fn observe_head(&self, head: &Record, previous_head: Option<&Record>) -> Vec<(FileKey, Version)> {
         let previous_entry = previous_head.and_then(|previous_head| self.transactions.get_decided_entry(previous_head));
-        head.entry.iter().for_each(|entry| self.transactions.record_outcome(entry, true));
-        previous_entry.map_or(0, |entry| entry.version)
+        if let Some((file_key, previous_entry)) = head.get_file_key().zip(previous_entry)
+            && previous_entry.version < get_highest_version(head)
+        {
+            self.context.store_past_part(file_key, previous_entry);
+        }
+        let is_intent = |&(part_key, version): &(FileKey, Version)| {
+            let part_head = self.context.heads.get_head(LogId::File(part_key));
+            part_head.is_some_and(|head| head.get_intent().is_some_and(|intent| intent.entry.version == version))
+        };
+        let new_part = head.entry.iter().filter(|entry| self.transactions.record_outcome(entry, true));
+        new_part.flat_map(iterate_other_parts).filter(is_intent).collect()
     }
 }

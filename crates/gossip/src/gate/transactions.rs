@@ -17,7 +17,7 @@ const OUTCOMES: Table = Table(44);
 /// Has a row for each transaction that has passed the gate and raised the floors of all its parts.
 const SHOWN_TRANSACTIONS: Table = Table(47);
 /// Most quorum reads in flight for one read's missing parts.
-const MAX_CONCURRENT_FETCHES: usize = 64;
+pub(super) const MAX_CONCURRENT_FETCHES: usize = 64;
 
 /// Returns the versions that the transaction of `entry` adds to other logs.
 pub(crate) fn iterate_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
@@ -51,11 +51,13 @@ impl Transactions {
         self.context.environment.database.get_value(OUTCOMES, &entry.transaction.as_ref()?.id.0)
     }
 
-    /// Stores the outcome of the transaction of `entry`, if it has one.
-    pub fn record_outcome(&self, entry: &Entry, is_committed: bool) {
-        if let Some(transaction) = entry.transaction.as_ref().filter(|_| self.read_outcome(entry).is_none()) {
-            self.context.environment.database.put_value(OUTCOMES, transaction.id.0, &is_committed);
-        }
+    /// Stores the outcome of the transaction of `entry`, if it has one. Returns whether the outcome was unknown.
+    pub fn record_outcome(&self, entry: &Entry, is_committed: bool) -> bool {
+        let Some(transaction) = entry.transaction.as_ref().filter(|_| self.read_outcome(entry).is_none()) else {
+            return false;
+        };
+        self.context.environment.database.put_value(OUTCOMES, transaction.id.0, &is_committed);
+        true
     }
 
     /// Returns the ID of the transaction of `entry`, unless it has none or this peer has shown it.
@@ -111,7 +113,7 @@ impl Transactions {
             LocalOutcome::Pending | LocalOutcome::Overwritten => {
                 let timeout = self.context.environment.get_remaining_time(read.deadline);
                 let outcome = self.context.consensus.read_intent_outcome(intent, timeout).await.ok()?;
-                Some(outcome.inspect(|&is_committed| self.record_outcome(&intent.entry, is_committed)).unwrap_or(false))
+                Some(outcome.inspect(|&is_committed| _ = self.record_outcome(&intent.entry, is_committed)).unwrap_or(false))
             }
         }
     }

@@ -17,7 +17,10 @@ use super::coverage::CoverageMarks;
 use super::polling::Poller;
 use crate::context::Context;
 use crate::hedging::HedgeTiming;
-use crate::messages::{FilesReply, HeadQuery, LookUpFiles, QueryHeads, QueryReply, SUBSCRIPTION_LIFETIME};
+use crate::messages::{
+    FilesReply, HeadQuery, LookUpFiles, QueryHeads, QueryPastParts, QueryReply, SUBSCRIPTION_LIFETIME,
+};
+use crate::past_parts::PartRange;
 use crate::source::{Coverage, CoveredPage};
 
 /// Bounds the memory for subscriptions at about 400 KB. Reaching it drops them all, which only costs lookups.
@@ -162,14 +165,30 @@ impl LookupClient {
         HeadQuery::Page { directory, after, limit, known_slots }
     }
 
+    /// Returns the connected servers, the nearest first.
+    fn list_nearest_servers(&self) -> Vec<PeerId> {
+        let mut servers: Vec<PeerId> =
+            self.poller.attachments.lock().list_sessions().iter().map(|session| session.0).collect();
+        servers.sort_by_cached_key(|&server| self.context.liveness.estimate_round_trip(server));
+        servers
+    }
+
+    /// Stores the newest parts of `range` from the first connected server that has any.
+    pub async fn query_past_parts(&self, range: PartRange, timeout: Duration) {
+        let (servers, request) = (self.list_nearest_servers(), QueryPastParts(range));
+        let timing = HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout };
+        let reply = self.context.hedger.call_any(servers, &request, timing, |parts| !parts.is_empty()).await;
+        for part in reply.into_iter().flat_map(|(_, parts)| parts) {
+            self.context.store_past_part(range.file_key, &part);
+        }
+    }
+
     /// Stores the heads that the nearest connected server finds for `query`.
     ///
     /// With `sync_timeout`, the server first runs a quorum sync, for which this call waits at most that long.
     pub async fn query_heads(&self, query: HeadQuery, sync_timeout: Option<Duration>) -> Option<CoveredPage> {
-        let Context { environment, liveness, hedger, .. } = &*self.context;
-        let mut servers: Vec<PeerId> =
-            self.poller.attachments.lock().list_sessions().iter().map(|session| session.0).collect();
-        servers.sort_by_cached_key(|&server| liveness.estimate_round_trip(server));
+        let Context { environment, hedger, .. } = &*self.context;
+        let servers = self.list_nearest_servers();
         let timing = match sync_timeout {
             Some(timeout) => HedgeTiming { service_time: SYNC_SERVICE_TIME, timeout },
             None => {

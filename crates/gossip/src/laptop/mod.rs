@@ -22,6 +22,7 @@ use crate::ReadError;
 use crate::context::Context;
 use crate::events::ChangeFeed;
 use crate::messages::{Change, HeadQuery, MAX_LOOKUP_LENGTH};
+use crate::past_parts::PartRange;
 use crate::policy::Read;
 use crate::source::{Coverage, CoveredPage, HeadSource};
 
@@ -123,6 +124,10 @@ impl HeadSource for LaptopSource {
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {
         let ask_servers = || self.query_heads(HeadQuery::DirectoryLogs(directory), read);
         self.retry_request(read, ask_servers, || None).await.map(drop)
+    }
+
+    async fn refresh_past_parts(&self, range: PartRange, read: Read) {
+        self.lookups.query_past_parts(range, self.context.environment.get_remaining_time(read.deadline)).await;
     }
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage {

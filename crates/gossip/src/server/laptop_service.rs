@@ -7,6 +7,7 @@ use std::sync::Arc;
 use event_listener::EventListener;
 use futures::future::select_all;
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, Slot};
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
@@ -14,10 +15,9 @@ use parking_lot::Mutex;
 use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
 use super::session::{SESSION_TIMEOUT, Session};
 use crate::context::Context;
-use crate::gate::iterate_other_parts;
 use crate::messages::{
     ByteBudget, Change, FilesReply, HeadQuery, LookUpFiles, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH, POLL_HOLD_TIME, Poll,
-    PollReply, QueryHeads, QueryReply, SessionCursor, SessionId,
+    PollReply, QueryHeads, QueryPastParts, QueryReply, SessionCursor, SessionId,
 };
 use crate::source::Coverage;
 
@@ -41,6 +41,7 @@ impl LaptopService {
         let environment = &service.context.environment;
         environment.serve(&service, |service, laptop, request| async move { service.look_up_files(laptop, request) });
         environment.serve(&service, Self::query_heads);
+        environment.serve(&service, Self::query_past_parts);
         environment.serve(&service, Self::hold_poll);
         environment.spawn(service.clone().expire_sessions());
         service
@@ -90,11 +91,11 @@ impl LaptopService {
         });
     }
 
-    /// Returns the directories above the file and above the other parts of its transaction, or `None` if the record
+    /// Returns the directories above the file and above the intents that it commits, or `None` if the record
     /// of one has not arrived yet.
     fn collect_ancestors(&self, file_key: FileKey, change: &Change) -> Option<BTreeSet<DirectoryId>> {
-        let other_parts = change.head.entry.iter().flat_map(iterate_other_parts);
-        let mut unvisited: Vec<FileKey> = other_parts.map(|(part_key, _)| part_key).chain([file_key]).collect();
+        let part_keys = change.committed_intents.iter().map(|&(part_key, _)| part_key);
+        let mut unvisited: Vec<FileKey> = part_keys.chain([file_key]).collect();
         let mut ancestors = BTreeSet::from([DirectoryId::ROOT, DirectoryId::INTERNAL]);
         while let Some(FileKey { directory, .. }) = unvisited.pop() {
             if ancestors.insert(directory) {
@@ -154,6 +155,19 @@ impl LaptopService {
             }
         };
         QueryReply { coverage, heads, end }
+    }
+
+    /// Fetches what this server lacks, so that the site still has it after losing its link.
+    async fn query_past_parts(self: Arc<Self>, _: PeerId, QueryPastParts(range): QueryPastParts) -> Vec<Entry> {
+        let context = &self.context;
+        let head = context.heads.get_head(LogId::File(range.file_key));
+        if head.is_some_and(|head| head.get_version() >= range.last_version)
+            && context.iterate_past_parts(range).next().is_none()
+        {
+            context.fetch_part_history(range, SYNC_TIMEOUT).await;
+        }
+        let mut budget = ByteBudget::new();
+        context.iterate_past_parts(range).take_while(|part| budget.admit_record(part)).collect()
     }
 
     /// Returns the heads of one page that are newer than `known_slots`, and the end of the page.

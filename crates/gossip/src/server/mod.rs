@@ -17,6 +17,7 @@ use crate::ReadError;
 use crate::context::Context;
 use crate::events::ChangeFeed;
 use crate::messages::Change;
+use crate::past_parts::PartRange;
 use crate::policy::Read;
 use crate::source::{Coverage, CoveredPage, HeadSource};
 
@@ -87,6 +88,9 @@ impl HeadSource for ServerSource {
     async fn refresh_directory_logs(&self, _: DirectoryId, read: Read) -> Result<(), ReadError> {
         self.refresh_shards(&self.context.list_shards(), read).await.map(drop)
     }
+
+    /// A server asks the acceptors directly.
+    async fn refresh_past_parts(&self, _: PartRange, _: Read) {}
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage {
         self.sync.get_coverage(self.context.get_shard(file_key.directory), FIRST_ROUND)

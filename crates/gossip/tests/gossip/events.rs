@@ -127,3 +127,44 @@ fn server_that_is_ahead_of_the_stream_causes_no_gap() {
     leading_server.add_verified_record(third_head);
     assert_eq!(watcher.collect_events(&cluster), [(file_key, 2), (file_key, 3)]);
 }
+
+#[test]
+fn later_version_does_not_skip_the_event_of_a_blocked_transaction() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        cluster.set_available(pair.secondary.0, 2, false);
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.write_file(pair.primary.0);
+        assert_eq!(watcher.collect_events(&cluster), [pair.primary, (pair.primary.0, 3)]);
+        cluster.set_available(pair.secondary.0, 2, true);
+        assert_eq!(watcher.collect_events(&cluster), [pair.secondary]);
+    }
+}
+
+#[test]
+fn stream_ends_when_skipped_versions_cannot_be_fetched() {
+    let (cluster, file_key, server) = (Cluster::start(), create_root_key("file"), get_server(SLOW_SITE, 0));
+    let mut watcher = Watcher::start(&cluster, server, DirectoryId::ROOT);
+    cluster.isolate_site(SLOW_SITE);
+    while cluster.write_file(file_key) < 2 {}
+    let head = cluster.get_peer(WRITER).heads.get_head(LogId::File(file_key)).unwrap();
+    cluster.get_peer(server).heads.add_verified_record(head);
+    cluster.run_for(SECOND * 70);
+    assert_eq!(watcher.collect_events(&cluster), []);
+    assert!(watcher.0.is_done());
+}
+
+#[test]
+fn stream_that_begins_between_an_intent_and_its_commit_has_both_parts() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.commit_intent(&pair);
+        cluster.run_for(SECOND);
+        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        cluster.commit_primary(&pair);
+        let events = watcher.collect_events(&cluster);
+        assert!(events == [pair.primary, pair.secondary] || events == [pair.secondary, pair.primary], "{events:?}");
+    }
+}

@@ -158,3 +158,53 @@ fn part_in_a_directory_that_no_log_has_blocks_nothing() {
         cluster.wait_for_version(reader, pair.primary.0, 2);
     }
 }
+
+#[test]
+fn later_version_of_one_part_needs_the_other() {
+    for (reader, is_transaction) in list_readers().into_iter().flat_map(|reader| [(reader, false), (reader, true)]) {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.drop_gossip();
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.run_for(VISIBILITY_LIMIT);
+        cluster.drop_messages(|message| message.method == COMPARE_SHARDS);
+        if is_transaction {
+            let later_pair =
+                FilePair { primary: (pair.primary.0, 3), primary_slot: 3, secondary: (create_root_key("map.prj"), 1) };
+            cluster.commit_intent(&later_pair);
+            cluster.commit_primary(&later_pair);
+        }
+        while cluster.write_file(pair.primary.0) < 4 {}
+        cluster.run_for(SECOND);
+        cluster.isolate_site(SLOW_SITE);
+        assert_eq!(cluster.read_version(reader, pair.primary.0, LOCAL), Ok(1));
+        cluster.heal_network();
+        assert_versions(&cluster, reader, &pair, [4, 2]);
+    }
+}
+
+#[test]
+fn later_version_passes_without_the_content_of_the_other_part_but_raises_its_floor() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.set_available(pair.secondary.0, 2, false);
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.wait_for_version(reader, pair.primary.0, cluster.write_file(pair.primary.0));
+        assert!(matches!(cluster.read_version(reader, pair.secondary.0, LOCAL), Err(ReadError::Unavailable(_))));
+    }
+}
+
+#[test]
+fn isolated_site_shows_later_versions_of_a_transaction_that_it_received() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.write_file(pair.secondary.0);
+        cluster.write_file(pair.primary.0);
+        cluster.run_for(SECOND);
+        cluster.isolate_site(SLOW_SITE);
+        assert_versions(&cluster, reader, &pair, [3, 3]);
+    }
+}

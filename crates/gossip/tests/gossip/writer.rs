@@ -53,6 +53,7 @@ fn build_file(
         directory_id: None,
         content: Some(Content { root, holders: holders.into() }),
         transaction: None,
+        previous_part_version: context.entry.as_ref().map_or(0, Entry::get_last_part_version),
         manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
     };
     (entry, holders.map(sign_receipt).into())

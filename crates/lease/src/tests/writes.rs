@@ -49,6 +49,7 @@ pub fn create_entry(context: &BuildContext, author: PeerId, request_id: RequestI
         directory_id: None,
         content: None,
         transaction: None,
+        previous_part_version: 0,
         manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
     }
 }
