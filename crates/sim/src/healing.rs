@@ -33,6 +33,8 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
     let roster = cluster.find_newest_roster();
     roster.peers.iter().filter(|peer| peer.removed_at.is_some()).for_each(|peer| cluster.decommission_peer(peer.id));
     wait_until(cluster, async || check_readiness(cluster)).await?;
+    // This precedes the reads of every file, which could fetch a version that a stream has missed.
+    wait_until(cluster, async || cluster.checker.lock_model().check_last_events()).await?;
     wait_until(cluster, async || check_convergence(cluster, &roster).await).await?;
     wait_until(cluster, async || check_history(cluster, &roster).await).await?;
     wait_until(cluster, async || check_readiness(cluster).and_then(|()| check_acceptor_sets(cluster))).await?;

@@ -113,7 +113,11 @@ impl Transactions {
             LocalOutcome::Pending | LocalOutcome::Overwritten => {
                 let timeout = self.context.environment.get_remaining_time(read.deadline);
                 let outcome = self.context.consensus.read_intent_outcome(intent, timeout).await.ok()?;
-                Some(outcome.inspect(|&is_committed| _ = self.record_outcome(&intent.entry, is_committed)).unwrap_or(false))
+                Some(
+                    outcome
+                        .inspect(|&is_committed| _ = self.record_outcome(&intent.entry, is_committed))
+                        .unwrap_or(false),
+                )
             }
         }
     }

@@ -3,12 +3,13 @@
 //! It shares no logic with the protocol crates: it counts quorums, settles intents and orders versions itself.
 
 mod ballots;
+mod events;
 mod reads;
 mod requests;
 mod versions;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 use futures::task::AtomicWaker;
@@ -54,6 +55,8 @@ pub enum Rule {
     ShownVersionsAreReadable,
     /// P4: reads on one peer never go backward, and `latest` reads are linearizable.
     ReadsAreMonotonic,
+    /// An open event stream has every version that the gate does not block.
+    EventsAreComplete,
     /// All parts of a move or file set take effect, and are exposed, together.
     TransactionsAreAtomic,
     /// No directory is its own ancestor or has two names.
@@ -107,6 +110,7 @@ pub struct Model {
     files: BTreeMap<FileKey, versions::File>,
     requests: requests::Requests,
     floors: reads::Floors,
+    streams: Vec<Weak<events::StreamProgress>>,
     statistics: Statistics,
 }
 
@@ -124,8 +128,9 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(world: World, peers: Vec<PeerId>) -> Arc<Self> {
-        let (logs, incarnations, files, requests, floors, statistics) = Default::default();
-        let model = Mutex::new(Model { world, peers, logs, incarnations, files, requests, floors, statistics });
+        let (logs, incarnations, files, requests, floors, streams, statistics) = Default::default();
+        let model =
+            Mutex::new(Model { world, peers, logs, incarnations, files, requests, floors, streams, statistics });
         Arc::new(Self { model, violation: Mutex::default(), violation_waker: AtomicWaker::new() })
     }
 

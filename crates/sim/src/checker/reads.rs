@@ -1,4 +1,4 @@
-//! Checks what reads, listings and events show.
+//! Checks what reads and listings show.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -64,6 +64,10 @@ impl Model {
         }
     }
 
+    fn get_entries_through(&self, file_key: FileKey, version: Version) -> &[Entry] {
+        &self.get_entries(file_key)[..version as usize]
+    }
+
     pub fn check_decided_entry(&self, file_key: FileKey, entry: &Entry) -> CheckResult {
         let is_decided = self.get_entry(file_key, entry.version) == Some(entry);
         ensure!(
@@ -76,7 +80,7 @@ impl Model {
     }
 
     /// Checks a version that has passed the gate since `start_time`.
-    fn check_exposure(
+    pub(super) fn check_exposure(
         &mut self,
         services: &Services,
         start_time: Duration,
@@ -92,7 +96,10 @@ impl Model {
             ShownVersionsAreReadable,
             "peer {peer} shows but cannot read version {version} of {file_key:?}"
         );
-        self.raise_floors(&services.environment, file_key, entry);
+        // A version builds on all before it, so it reveals their transactions too.
+        for revealed in self.get_entries_through(file_key, version).to_vec() {
+            self.raise_floors(&services.environment, file_key, &revealed);
+        }
         self.count_event("shown versions");
         Ok(())
     }
@@ -108,31 +115,6 @@ impl Model {
         start.check_version(services, file_key, entry.map_or(0, |entry| entry.version))
     }
 
-    /// Checks the event of `entry`, which follows that of `previous_version` in the same stream.
-    pub fn check_event(
-        &mut self,
-        services: &Services,
-        previous_version: Option<Version>,
-        file_key: FileKey,
-        entry: &Entry,
-    ) -> CheckResult {
-        // A stream may begin while the gate is already checking its first versions.
-        self.check_exposure(services, Duration::ZERO, file_key, entry)?;
-        let (version, previous) = (entry.version, previous_version.unwrap_or(entry.version - 1));
-        let may_have_been_blocked = |skipped: &Entry| {
-            skipped.transaction.is_some()
-                || skipped.content.iter().any(|content| services.content.was_denied(content.root))
-        };
-        let mut skipped_entries = (previous + 1..version).filter_map(|version| self.get_entry(file_key, version));
-        let is_next = previous < version && skipped_entries.all(may_have_been_blocked);
-        ensure!(
-            is_next,
-            ReadsAreMonotonic,
-            "the event of version {version} of {file_key:?} follows that of {previous}"
-        );
-        Ok(())
-    }
-
     /// Checks a complete `listing`. It must show the parts of a transaction together.
     pub fn check_listing(
         &mut self,
@@ -143,7 +125,9 @@ impl Model {
     ) -> CheckResult {
         for listed in listing.iter().filter(|listed| listed.is_available) {
             self.check_exposure(services, start.time, listed.file_key, &listed.entry)?;
-            raise_bounds(&mut start.lower_bounds, listed.file_key, &listed.entry);
+            for revealed in self.get_entries_through(listed.file_key, listed.entry.version) {
+                raise_bounds(&mut start.lower_bounds, listed.file_key, revealed);
+            }
         }
         for &file_key in self.files.keys().filter(|file_key| file_key.directory == directory) {
             let last_tombstone = self.get_entries(file_key).iter().rfind(|entry| entry.kind == EntryKind::Tombstone);

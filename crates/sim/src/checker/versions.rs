@@ -195,12 +195,14 @@ impl Model {
         Ok(parents)
     }
 
+    pub(super) fn has_directory(&self, directory: DirectoryId) -> bool {
+        let is_link = |entry: &Entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory);
+        directory == DirectoryId::ROOT || self.iterate_newest_entries().any(|(_, entry)| is_link(entry))
+    }
+
     /// Returns a file or directory whose parent does not exist.
     pub fn find_orphan(&self) -> Option<FileKey> {
-        let parents = self.find_directory_parents().ok()?;
         let existing = self.iterate_newest_entries().filter(|(_, entry)| entry.kind != EntryKind::Tombstone);
-        existing
-            .map(|(file_key, _)| file_key)
-            .find(|file_key| file_key.directory != DirectoryId::ROOT && !parents.contains_key(&file_key.directory))
+        existing.map(|(file_key, _)| file_key).find(|file_key| !self.has_directory(file_key.directory))
     }
 }

@@ -1,6 +1,5 @@
 //! Reads, listings, history and events.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -111,18 +110,20 @@ impl Client {
         .await
     }
 
+    /// Opens a stream that stays open until the peer ends it or stops.
     pub(super) async fn watch_events(&self) {
-        let (world, timeout) = (&self.cluster.world, self.timeout);
-        let end = world.sleep(self.cluster.plan.workload_deadline.saturating_sub(world.get_time()));
+        let (peer, timeout) = (self.peer, self.timeout);
         self.run_read(async move |services, checker| {
-            let events = services.catalog.watch_tree(DirectoryId::ROOT, Exposure::Newest, timeout).await.ok()?;
+            let mut events = services.catalog.watch_tree(DirectoryId::ROOT, Exposure::Newest, timeout).await.ok()?;
             tracing::info!("watch begins");
-            let (mut events, mut last_versions) = (events.take_until(end), BTreeMap::new());
-            while let Some((file_key, entry)) = events.next().await {
-                let (version, previous) = (entry.version, last_versions.insert(file_key, entry.version));
-                tracing::info!(?file_key, version, "event");
-                checker.check(|model| model.check_event(&services, previous, file_key, &entry));
-            }
+            let stream = checker.lock_model().begin_stream(peer);
+            services.environment.clone().spawn(async move {
+                while let Some((file_key, entry)) = events.next().await {
+                    tracing::info!(?file_key, entry.version, "event");
+                    checker.check(|model| model.check_event(&services, &stream, file_key, &entry));
+                }
+                tracing::info!("watch ends");
+            });
             Some(())
         })
         .await;
