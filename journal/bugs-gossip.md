@@ -11,3 +11,4 @@
 | Reading the code | A peer that had missed pushes showed a later version of one part of a move or file set, and another part as it was before. | Only the part itself named its transaction. | Each version links to the file's previous part; see [gossip.md](gossip.md#versions-after-a-transaction). | `later_version_of_one_part_needs_the_other` |
 | Simulator, after its event rule was made strict | The event of a part was lost when a later version passed first. | The part waited for another part's content, and the later version dropped it. | The later version proves that all parts are known, so the part's event goes first. | `later_version_does_not_skip_the_event_of_a_blocked_transaction` |
 | Reading the code | A stream went on with a gap when the skipped versions could not be fetched for 60 s, or were more than 1,000. | Deliberate, but against the documentation. | The stream ends. | `stream_ends_when_skipped_versions_cannot_be_fetched` |
+| Simulator with the strict event rules, 1 schedule in 3,000 | A laptop's stream lost a version when its servers changed. | A new session counted as continuous once an old one was drained. But the new server had the version before its session began, and the old one did not have it yet. | The old server first runs a quorum sync. Until then the new session's changes are held. | `new_session_does_not_hide_a_version_that_the_old_one_lacks` |

@@ -219,9 +219,9 @@ impl Catalog {
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
-        self.source.wait_for_feed(deadline).await?;
+        self.source.wait_for_feed(None, deadline).await?;
         let stream = self.feed.add_watcher(directory, exposure)?;
-        self.source.wait_for_feed(deadline).await?;
+        self.source.wait_for_feed(Some(directory), deadline).await?;
         Ok(stream)
     }
 

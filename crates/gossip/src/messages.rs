@@ -190,6 +190,8 @@ pub(crate) struct SessionCursor {
     pub change_count: u64,
     pub liveness_revision: u64,
     pub unsynced_shard_count: usize,
+    /// The [`Poll::sync_request`] whose quorum sync has ended and whose changes are all counted, or 0.
+    pub completed_sync_request: u64,
 }
 
 /// A laptop's long poll. The server replies when it has something beyond `cursor`, or after [`POLL_HOLD_TIME`].
@@ -201,6 +203,8 @@ pub(crate) struct Poll {
     pub cursor: Option<SessionCursor>,
     pub watched_trees: BTreeSet<DirectoryId>,
     pub may_hold: bool,
+    /// A higher value than before asks for a new quorum sync.
+    pub sync_request: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -64,8 +64,9 @@ pub(crate) trait HeadSource: Send + Sync {
     /// Receives each change of a local head, under the shard's lock.
     fn handle_change(&self, file_key: FileKey, change: &Change);
 
-    /// Waits until every later change in the watched trees will reach the [`crate::events::ChangeFeed`].
-    async fn wait_for_feed(&self, deadline: MonotonicTime) -> Result<(), ReadError>;
+    /// Waits until every later change in `tree`, which is watched, will reach the [`crate::events::ChangeFeed`].
+    /// Without a tree, it waits only for the catch-up.
+    async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError>;
 
     fn list_unsynced_shards(&self) -> Vec<ShardId>;
 }

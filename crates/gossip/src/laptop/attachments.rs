@@ -7,7 +7,7 @@ use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{BootId, DirectoryId, PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
 
-use crate::messages::{Poll, PollReply, SessionCursor, SessionId};
+use crate::messages::{Change, Poll, PollReply, SessionCursor, SessionId};
 use crate::topology::Topology;
 
 /// A laptop polls this many servers, so that any 2 failures delay nothing.
@@ -18,6 +18,8 @@ const MAX_RETURN_DELAY: Duration = Duration::from_secs(60);
 
 /// After this long without a synced server, a laptop distrusts its servers' view and tries others.
 const SYNC_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond this, a session that is not continuous yet drops its changes and needs a new quorum sync.
+const MAX_HELD_CHANGES: usize = 4096;
 
 /// A laptop's side of its session with one server.
 #[derive(Default)]
@@ -33,15 +35,33 @@ struct Attachment {
     last_failure: Option<(MonotonicTime, Option<BootId>)>,
     cursor: Option<SessionCursor>,
     unsynced_shards: Vec<ShardId>,
-    /// The last poll sent to any server before this session reported all shards as synced.
-    synced_at_sequence: Option<u64>,
+    /// The [`Poll::sync_request`] that was drawn when this session had all trees and all shards synced.
+    sync_request: Option<u64>,
+    /// The watched changes that it has delivered without being continuous.
+    held_changes: Vec<Change>,
     watched_trees: BTreeSet<DirectoryId>,
+}
+
+impl Attachment {
+    fn has_tree(&self, tree: Option<DirectoryId>) -> bool {
+        tree.is_none_or(|tree| self.watched_trees.contains(&tree))
+    }
+}
+
+/// What a poll's reply means for the watchers.
+pub(super) enum Delivery {
+    Changes(Vec<Change>),
+    /// They may have missed a change.
+    Gap,
 }
 
 #[derive(Default)]
 pub(super) struct Attachments {
     servers: BTreeMap<PeerId, Attachment>,
     poll_sequence: u64,
+    /// The last poll that was built before the newest tree was added.
+    outdated_poll_sequence: u64,
+    sync_request_count: u64,
     /// Since when no connected server has had all shards synced.
     unsynced_since: Option<MonotonicTime>,
     /// Rises whenever a session begins or ends, which voids the subscriptions.
@@ -77,10 +97,13 @@ impl Attachments {
         self.unsynced_since.is_some_and(|since| now >= since + SYNC_WAIT_TIMEOUT)
     }
 
-    /// Returns whether a session delivers every change in `trees`.
-    pub fn is_watching(&self, trees: &BTreeSet<DirectoryId>) -> bool {
-        self.iterate_connected()
-            .any(|attachment| attachment.is_continuous && attachment.watched_trees.is_superset(trees))
+    /// Returns whether a session delivers every change in `tree`.
+    pub fn is_watching(&self, tree: Option<DirectoryId>) -> bool {
+        self.iterate_connected().any(|attachment| attachment.is_continuous && attachment.has_tree(tree))
+    }
+
+    pub fn are_all_watching(&self, tree: Option<DirectoryId>) -> bool {
+        self.iterate_connected().all(|attachment| attachment.has_tree(tree))
     }
 
     /// Claims the nearest server that looks reachable, or else one that failed long ago.
@@ -126,7 +149,8 @@ impl Attachments {
     }
 
     pub fn release_server(&mut self, server: PeerId) {
-        self.disconnect_server(server).is_claimed = false;
+        let attachment = self.disconnect_server(server);
+        (attachment.is_claimed, attachment.sync_request, attachment.held_changes) = (false, None, Vec::new());
     }
 
     fn disconnect_server(&mut self, server: PeerId) -> &mut Attachment {
@@ -151,42 +175,65 @@ impl Attachments {
         let attachment = self.servers.entry(server).or_default();
         let may_hold = attachment.is_connected && attachment.watched_trees.is_superset(&watched_trees);
         attachment.watched_trees.retain(|tree| watched_trees.contains(tree));
-        Poll { boot_id, sequence: self.poll_sequence, cursor: attachment.cursor, watched_trees, may_hold }
+        let (cursor, is_continuous) = (attachment.cursor, attachment.is_continuous);
+        let waiting = self.iterate_connected().filter(|other| is_continuous && !other.is_continuous);
+        let sync_request = waiting.filter_map(|other| other.sync_request).max().unwrap_or(0);
+        Poll { boot_id, sequence: self.poll_sequence, cursor, watched_trees, may_hold, sync_request }
     }
 
-    /// Records that the changes in `reply` were delivered. Returns whether the watchers may have missed a change.
+    /// Records a reply whose heads are stored, and returns what the watchers get.
     ///
-    /// A new session is continuous once it has overlapped with a continuous one: that one has been drained by a poll
-    /// that was sent after the new one began to queue changes.
-    pub fn record_reply(&mut self, server: PeerId, poll: Poll, reply: &PollReply) -> bool {
+    /// A new session lacks the versions that its server had before, and the other servers may not have those yet. So it
+    /// is continuous only once a continuous one has delivered a quorum sync that began after the new one did.
+    pub fn record_reply(&mut self, server: PeerId, poll: Poll, reply: PollReply) -> Delivery {
         let attachment = self.servers.entry(server).or_default();
         let is_same_session = attachment.cursor.is_some_and(|cursor| cursor.session_id == reply.cursor.session_id);
         self.epoch += u64::from(!(is_same_session && attachment.is_connected));
-        let is_synced = reply.unsynced_shards.is_empty();
-        let is_continuous = is_same_session && attachment.is_continuous;
-        let synced_at_sequence = attachment.synced_at_sequence.filter(|_| is_same_session);
+        let Attachment { is_continuous: was_continuous, mut sync_request, mut held_changes, .. } =
+            if is_same_session { std::mem::take(attachment) } else { Attachment::default() };
+        held_changes.extend(reply.changes.into_iter().filter_map(|(change, is_watched)| is_watched.then_some(change)));
+        if !was_continuous && held_changes.len() > MAX_HELD_CHANGES {
+            (sync_request, held_changes) = (None, Vec::new());
+        }
+        let is_complete = reply.unsynced_shards.is_empty() && poll.sequence > self.outdated_poll_sequence;
+        if is_complete && sync_request.is_none() {
+            self.sync_request_count += 1;
+            sync_request = Some(self.sync_request_count);
+        }
+        // These precede the held changes of other sessions, which may build on them.
+        let mut changes = if was_continuous { std::mem::take(&mut held_changes) } else { Vec::new() };
         *attachment = Attachment {
             is_claimed: true,
             is_connected: true,
-            is_continuous: is_continuous || (is_synced && poll.watched_trees.is_empty()),
+            is_continuous: was_continuous || (is_complete && poll.watched_trees.is_empty()),
             failure_count: 0,
             last_failure: None,
             cursor: Some(reply.cursor),
-            unsynced_shards: reply.unsynced_shards.clone(),
-            synced_at_sequence: synced_at_sequence.or(is_synced.then_some(self.poll_sequence)),
+            unsynced_shards: reply.unsynced_shards,
+            sync_request,
+            held_changes,
             watched_trees: poll.watched_trees,
         };
         // A session that was lost a moment ago is still claimed, and may resume.
-        let has_gap = is_synced && !self.servers.values().any(|other| other.is_claimed && other.is_continuous);
+        let has_gap = is_complete && !self.servers.values().any(|other| other.is_claimed && other.is_continuous);
+        let is_covered = |request| has_gap || (was_continuous && request <= reply.cursor.completed_sync_request);
         for other in self.servers.values_mut().filter(|other| other.is_connected) {
-            let has_overlapped = |sequence| has_gap || (is_continuous && sequence < poll.sequence);
-            other.is_continuous |= other.synced_at_sequence.is_some_and(has_overlapped);
+            other.is_continuous |= other.sync_request.is_some_and(is_covered);
+            if other.is_continuous {
+                changes.extend(std::mem::take(&mut other.held_changes));
+            }
         }
-        has_gap
+        if has_gap { Delivery::Gap } else { Delivery::Changes(changes) }
     }
 
-    /// Records that a tree was added. The sessions that do not learn of it now cannot resume without a gap.
     pub fn record_new_tree(&mut self) {
-        self.servers.values_mut().for_each(|attachment| attachment.is_continuous &= attachment.is_connected);
+        self.outdated_poll_sequence = self.poll_sequence;
+    }
+
+    /// Records that a stream of `tree` begins now. The sessions that have not confirmed it may miss its first changes.
+    pub fn demote_sessions_without(&mut self, tree: Option<DirectoryId>) {
+        for attachment in self.servers.values_mut().filter(|attachment| !attachment.has_tree(tree)) {
+            (attachment.is_continuous, attachment.sync_request) = (false, None);
+        }
     }
 }

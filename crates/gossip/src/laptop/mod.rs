@@ -28,10 +28,11 @@ use crate::source::{Coverage, CoveredPage, HeadSource};
 
 /// Time between a read's requests while no session changes.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the other servers get to confirm a new tree after the first has. One that takes longer costs a quorum sync.
+const STANDBY_WATCH_TIMEOUT: Duration = Duration::from_millis(150);
 
 pub(crate) struct LaptopSource {
     context: Arc<Context>,
-    feed: Arc<ChangeFeed>,
     marks: Arc<CoverageMarks>,
     poller: Arc<Poller>,
     lookups: Arc<LookupClient>,
@@ -41,9 +42,9 @@ pub(crate) struct LaptopSource {
 impl LaptopSource {
     pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>) -> Arc<Self> {
         let marks = Arc::new(CoverageMarks::new(context.environment.clone()));
-        let poller = Poller::start(context.clone(), feed.clone(), marks.clone());
+        let poller = Poller::start(context.clone(), feed, marks.clone());
         let lookups = LookupClient::new(context.clone(), poller.clone(), marks.clone());
-        let source = Arc::new(Self { context, feed, marks, poller, lookups, is_caught_up: AtomicBool::new(false) });
+        let source = Arc::new(Self { context, marks, poller, lookups, is_caught_up: AtomicBool::new(false) });
         source.context.environment.spawn(source.clone().catch_up());
         source
     }
@@ -141,13 +142,21 @@ impl HeadSource for LaptopSource {
     /// A laptop's heads also advance when it looks up an old version, so its events come from its servers instead.
     fn handle_change(&self, _: FileKey, _: &Change) {}
 
-    async fn wait_for_feed(&self, deadline: MonotonicTime) -> Result<(), ReadError> {
-        let is_watching = || self.poller.attachments.lock().is_watching(&self.feed.list_watched_trees());
+    async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError> {
+        let (attachments, session_changes) = (&self.poller.attachments, &self.poller.session_changes);
+        let is_watching = || attachments.lock().is_watching(tree);
         if !is_watching() {
             self.poller.announce_trees();
         }
-        let has_feed = self.context.wait_for_condition(&self.poller.session_changes, deadline, is_watching).await;
-        has_feed.then_some(()).ok_or_else(|| self.describe_failure())
+        if !self.context.wait_for_condition(session_changes, deadline, is_watching).await {
+            return Err(self.describe_failure());
+        }
+        let standby_deadline = deadline.min(self.context.environment.get_time() + STANDBY_WATCH_TIMEOUT);
+        self.context
+            .wait_for_condition(session_changes, standby_deadline, || attachments.lock().are_all_watching(tree))
+            .await;
+        attachments.lock().demote_sessions_without(tree);
+        Ok(())
     }
 
     fn list_unsynced_shards(&self) -> Vec<ShardId> {

@@ -14,11 +14,11 @@ use meshdrive_core::liveness::Liveness;
 use meshdrive_heads::HeadError;
 use parking_lot::Mutex;
 
-use super::attachments::{ATTACHMENT_COUNT, Attachments};
+use super::attachments::{ATTACHMENT_COUNT, Attachments, Delivery};
 use super::coverage::CoverageMarks;
 use crate::context::Context;
 use crate::events::ChangeFeed;
-use crate::messages::{POLL_HOLD_TIME, PollReply};
+use crate::messages::{POLL_HOLD_TIME, PollReply, SessionCursor};
 use crate::source::Coverage;
 
 /// How late a reply may be, besides the round trips.
@@ -132,21 +132,21 @@ impl Poller {
                 break (poll, reply?);
             }
         };
-        self.deliver_changes(server, &reply).await?;
+        self.store_changes(server, &reply).await?;
         if let Some(view) = reply.live_servers.take()
             && let Some(&boot_id) = view.get(&server)
         {
             liveness.record_contact(server, boot_id, Some(view));
         }
-        let is_session_unchanged = poll.may_hold
-            && poll.cursor.is_some_and(|cursor| {
-                (cursor.session_id, cursor.unsynced_shard_count)
-                    == (reply.cursor.session_id, reply.unsynced_shards.len())
-            });
+        let get_state =
+            |cursor: SessionCursor| (cursor.session_id, cursor.unsynced_shard_count, cursor.completed_sync_request);
+        let is_session_unchanged = poll.may_hold && poll.cursor.map(get_state) == Some(get_state(reply.cursor));
         let mut attachments = self.attachments.lock();
-        let has_gap = attachments.record_reply(server, poll, &reply);
-        if has_gap {
-            self.feed.end_streams();
+        let delivery = attachments.record_reply(server, poll, reply);
+        let has_gap = matches!(delivery, Delivery::Gap);
+        match delivery {
+            Delivery::Changes(changes) => changes.iter().for_each(|change| self.feed.push_change(change)),
+            Delivery::Gap => self.feed.end_streams(),
         }
         if has_gap || !is_session_unchanged {
             self.session_changes.notify(usize::MAX);
@@ -154,7 +154,7 @@ impl Poller {
         Ok(())
     }
 
-    async fn deliver_changes(&self, server: PeerId, reply: &PollReply) -> Result<(), HeadError> {
+    async fn store_changes(&self, server: PeerId, reply: &PollReply) -> Result<(), HeadError> {
         let heads: Vec<_> = reply.changes.iter().map(|(change, _)| change.head.clone()).collect();
         self.context.add_records(&heads, server).await?;
         for (change, _) in reply.changes.iter().filter(|(_, is_watched)| *is_watched) {
@@ -164,7 +164,6 @@ impl Poller {
             }
             if let Some(file_key) = change.head.get_file_key() {
                 self.marks.record_file(file_key, Coverage::Current);
-                self.feed.push_change(change);
             }
         }
         Ok(())

@@ -201,6 +201,9 @@ impl LaptopService {
         let (required_round, (mut reply, mut listeners)) =
             self.access_session(laptop, poll.boot_id, |session, round| {
                 session.apply_poll(&poll);
+                if poll.sync_request > session.sync_request.0 {
+                    session.sync_request = (poll.sync_request, self.sync.request_round());
+                }
                 (round, read_session(session, round))
             });
         while poll.may_hold && Some(reply.cursor) == poll.cursor {
@@ -224,8 +227,19 @@ impl LaptopService {
         let has_view = known_cursor
             .is_some_and(|cursor| (cursor.session_id, cursor.liveness_revision) == (session.id, liveness_revision));
         let unsynced_shard_count = unsynced_shards.len();
+        let (sync_request, round) = session.sync_request;
+        let is_sync_delivered = sync_request > 0
+            && changes.len() == session.count_queued_changes()
+            && self.sync.list_unsynced_shards(round).is_empty();
+        let completed_sync_request = if is_sync_delivered { sync_request } else { 0 };
         PollReply {
-            cursor: SessionCursor { session_id: session.id, change_count, liveness_revision, unsynced_shard_count },
+            cursor: SessionCursor {
+                session_id: session.id,
+                change_count,
+                liveness_revision,
+                unsynced_shard_count,
+                completed_sync_request,
+            },
             changes,
             live_servers: (!has_view).then(|| self.context.liveness.get_view()),
             unsynced_shards,

@@ -104,7 +104,7 @@ impl HeadSource for ServerSource {
         self.feed.push_change(change);
     }
 
-    async fn wait_for_feed(&self, deadline: MonotonicTime) -> Result<(), ReadError> {
+    async fn wait_for_feed(&self, _: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError> {
         let is_synced = || self.list_unsynced_shards().is_empty();
         let has_synced = self.context.wait_for_condition(&self.sync.progress, deadline, is_synced).await;
         has_synced.then_some(()).ok_or_else(|| self.describe_catch_up())

@@ -7,6 +7,7 @@ use event_listener::Event;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, Slot};
 
+use super::quorum_sync::Round;
 use crate::messages::{ByteBudget, Change, MAX_WATCHED_TREES, Poll, SUBSCRIPTION_LIFETIME, SessionId};
 
 /// Beyond this, a laptop asks for each read instead of subscribing.
@@ -28,6 +29,8 @@ pub(super) struct Session {
     pub last_request_time: MonotonicTime,
     pub poll_sequence: u64,
     pub watched_trees: BTreeSet<DirectoryId>,
+    /// The highest [`Poll::sync_request`], and the first round that began after it.
+    pub sync_request: (u64, Round),
     /// Wakes the poll that the server holds.
     pub updates: Event,
     subscriptions: BTreeMap<FileKey, Subscription>,
@@ -42,6 +45,7 @@ impl Session {
             last_request_time: MonotonicTime::ZERO,
             poll_sequence: 0,
             watched_trees: BTreeSet::new(),
+            sync_request: (0, 0),
             updates: Event::new(),
             subscriptions: BTreeMap::new(),
             acknowledged_count: 0,
@@ -91,6 +95,10 @@ impl Session {
             self.acknowledged_count += 1;
         }
         self.updates.notify(usize::MAX);
+    }
+
+    pub fn count_queued_changes(&self) -> usize {
+        self.queue.len()
     }
 
     /// Returns the oldest unacknowledged changes, and the count that acknowledges them.

@@ -168,3 +168,17 @@ fn stream_that_begins_between_an_intent_and_its_commit_has_both_parts() {
         assert!(events == [pair.primary, pair.secondary] || events == [pair.secondary, pair.primary], "{events:?}");
     }
 }
+
+#[test]
+fn new_session_does_not_hide_a_version_that_the_old_one_lacks() {
+    let (mut cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(SLOW_SITE));
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    cluster.drop_gossip();
+    cluster.write_file(file_key);
+    for server in (0..SERVERS_PER_SITE).map(|index| get_server(SLOW_SITE, index)) {
+        cluster.wipe_disk(server);
+        cluster.restart_peer(server);
+        cluster.run_for(SECOND * 15);
+    }
+    assert_eq!(watcher.collect_events(&cluster), [(file_key, 1)]);
+}
