@@ -52,6 +52,11 @@ impl Content {
         u64::from(self.count_cells()) * CELL_BYTES
     }
 
+    /// Returns the write of each extent.
+    pub fn list_writes(&self) -> Vec<WriteId> {
+        self.0.iter().map(|extent| extent.write).collect()
+    }
+
     /// Returns the cells in `range`, which may extend past the end.
     pub fn slice_cells(&self, range: Range<u32>) -> Self {
         let mut position = 0;

@@ -65,6 +65,10 @@ pub enum Entry {
     Fault(Fault),
     /// The load has stopped and all faults are healed. Later calls belong to the final audit.
     AuditStart(Timestamp),
+    /// The drive's retention period, if versions can expire during the run.
+    Retention(Duration),
+    /// The record's load moves directories, so a path does not identify a file.
+    DirectoryWorkload,
 }
 
 /// A fault, from its injection until the affected peers were ready again.
@@ -78,6 +82,18 @@ pub struct Fault {
     pub kind: String,
     /// The names of the affected peers.
     pub peers: Vec<String>,
+}
+
+impl Fault {
+    /// Returns whether `peer` can have lost state or its membership through this fault between `start` and `end`.
+    pub(crate) fn resets_peer(&self, peer: &str, start: Timestamp, end: Timestamp) -> bool {
+        let is_in_range = match self.kind.as_str() {
+            "Wipe" | "OldDisk" => self.start <= end && start <= self.end,
+            "Removal" => self.start <= end,
+            _ => false,
+        };
+        is_in_range && self.peers.iter().any(|name| name == peer)
+    }
 }
 
 /// One HTTP call.
@@ -117,6 +133,10 @@ pub enum Request {
     ReleaseLease { path: String, lease_epoch: u64 },
     Remove { member: Option<String>, peers: Vec<String> },
     ReceiveEvent,
+    RemoveDirectory { directory: String },
+    AddPin { directory: String },
+    Lock { path: String, client_id: u32 },
+    Unlock { path: String, lock_token: String },
 }
 
 /// Which version a read asks for.
@@ -131,6 +151,10 @@ pub enum ReadMode {
     MinVersion(u64),
     /// `version=N`.
     Version(u64),
+    /// `consistency=offline&prefer_pinned=true`.
+    Pinned,
+    /// A WebDAV `GET` by the client with this number.
+    WebDav(u32),
 }
 
 /// Which bytes a read asks for.
@@ -190,6 +214,21 @@ pub enum Change {
     Delete,
     /// The target of a move, with the content that the source had.
     Move(Content),
+    /// Save this version again, which has this content.
+    Restore(u64, Content),
+    /// Overwrite through WebDAV. No etag is sent: the base is the version that the client has read.
+    WebDavSave(WebDavSave, Content),
+}
+
+/// How a WebDAV client saves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WebDavSave {
+    /// Determines the `User-Agent`.
+    pub client_id: u32,
+    /// The file that is written first and then moved over the target, if there is one.
+    pub temporary_path: Option<String>,
+    /// The target's `Lock-Token`, if the client has locked it.
+    pub lock_token: Option<String>,
 }
 
 /// The outcome of a call.
@@ -207,6 +246,10 @@ pub enum Reply {
     Lease(Lease),
     /// A completed removal.
     Rotation { key_version: u64 },
+    /// The `Lock-Token` of a granted WebDAV lock.
+    Lock(String),
+    /// The state of a pin.
+    Pin { complete: bool },
     /// A success without a result.
     Done,
     /// An error status.

@@ -20,9 +20,13 @@ pub(super) fn attribute_versions(index: &mut Index<'_>, violations: &mut Violati
 
 /// Returns the version that a successful `attempt` gave to `part`.
 fn get_saved_version(attempt: &Call, part: &WritePart) -> Option<u64> {
-    let Reply::Versions(versions) = &attempt.reply else { return None };
+    let versions = match &attempt.reply {
+        Reply::Versions(versions) => &versions[..],
+        Reply::Done => &[],
+        _ => return None,
+    };
     let reported = versions.iter().find(|version| version.path == part.path).map(|version| version.version);
-    // The reply to a move omits the source's tombstone.
+    // The reply to a move omits the source's tombstone, and a WebDAV reply has no version.
     reported.or(part.base.as_ref().map(|base| base.version + 1))
 }
 
@@ -78,9 +82,9 @@ fn replay_writes(path: &str, file: &mut FileLog<'_>, violations: &mut Violations
 fn apply_change(previous: Option<&FileState>, change: &Change) -> Option<FileState> {
     let content = match (change, previous) {
         (Change::Delete, _) => return Some(FileState::Absent),
-        (Change::Put(content) | Change::Move(content), _) | (Change::Append(content), Some(FileState::Absent)) => {
-            content.clone()
-        }
+        (Change::Put(content) | Change::Move(content), _)
+        | (Change::Restore(_, content) | Change::WebDavSave(_, content), _)
+        | (Change::Append(content), Some(FileState::Absent)) => content.clone(),
         (Change::Append(suffix), Some(FileState::Present(content))) => content.apply_append(suffix),
         (Change::Patch(offset, patch), Some(FileState::Present(content))) => content.apply_patch(*offset, patch),
         _ => return None,

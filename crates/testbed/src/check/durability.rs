@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::index::{FileLog, FileState, Index, WriteLog};
 use super::{Requirements, Rule, Violations};
-use crate::record::{ReadPart, Reply, Request};
+use crate::record::{Call, ReadMode, ReadPart, Reply, Request};
 
 const REPLICA_COUNT: usize = 3;
 
@@ -44,9 +44,17 @@ fn check_audit_coverage(index: &Index<'_>, path: &str, file: &FileLog<'_>, viola
         let calls = version.observations.iter().map(|observation| observation.call);
         let requests: Vec<_> = calls.clone().filter(|call| index.is_audit(call)).map(|call| &call.request).collect();
         let is_listed = requests.iter().any(|request| matches!(request, Request::History { .. }));
+        let is_last_request = |call: &&&Call| match call.request {
+            Request::Read { mode, .. } => mode == ReadMode::Version(*number),
+            _ => matches!(call.request, Request::History { .. }),
+        };
+        let is_expired = || {
+            let last_request = file.calls.iter().rfind(is_last_request);
+            last_request.is_some_and(|call| index.may_be_expired(file, *number, call.end))
+        };
         let is_read = version.state == Some(FileState::Absent)
             || requests.iter().any(|request| matches!(request, Request::Read { part: ReadPart::Whole, .. }));
-        if !(is_listed && is_read) {
+        if !(is_listed && (is_read || is_expired())) {
             let problem = if is_listed { "could not be read" } else { "was not in the history" };
             let last_failure =
                 file.calls.iter().copied().rfind(|call| index.is_audit(call) && !call.reply.is_success());

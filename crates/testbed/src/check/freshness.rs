@@ -39,7 +39,7 @@ pub(super) fn check_freshness(index: &Index<'_>, violations: &mut Violations) {
         let listings = listings.get(directory).map_or(&[][..], Vec::as_slice);
         let mut observations = implied.remove(path.as_str()).unwrap_or_default();
         observations.extend(file.iter_observations());
-        check_reads(path, file, observations, listings, violations);
+        check_reads(index, path, file, observations, listings, violations);
         check_convergence(index, path, file, listings, violations);
     }
 }
@@ -87,6 +87,7 @@ fn get_presented_version(path: &str, file: &FileLog<'_>, call: &Call) -> Option<
 }
 
 fn check_reads<'a>(
+    index: &Index<'_>,
     path: &str,
     file: &FileLog<'a>,
     mut observations: Vec<Observation<'a>>,
@@ -111,7 +112,10 @@ fn check_reads<'a>(
         let shown = peer_floors.get(call.peer.as_str()).and_then(|floor| floor.get_before(call.start));
         let known = global_floor.get_before(call.start);
         let is_as_requested = match mode {
-            ReadMode::Local => true,
+            ReadMode::Local | ReadMode::WebDav(_) => true,
+            // An offline read may precede the peer's catch-up, so `pins` checks it.
+            ReadMode::Pinned => continue,
+            ReadMode::Version(exact) if !call.reply.is_success() && index.may_be_expired(file, exact, call.end) => true,
             ReadMode::Latest => known.is_none_or(|known| known.version <= presented),
             ReadMode::MinVersion(minimum) => minimum <= presented,
             // A partitioned peer may not know the version yet.

@@ -1,6 +1,7 @@
 //! A record, grouped by write and by file.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::client::Version;
 use crate::content::{Content, WriteId};
@@ -113,7 +114,7 @@ impl<'a> VersionLog<'a> {
 /// Everything known about one path.
 #[derive(Default)]
 pub(super) struct FileLog<'a> {
-    /// Reads, history requests and lease calls that name the path.
+    /// Reads, history requests, and lease and lock calls that name the path.
     pub calls: Vec<&'a Call>,
     pub writes: Vec<(&'a WriteLog<'a>, &'a WritePart)>,
     pub versions: BTreeMap<u64, VersionLog<'a>>,
@@ -132,6 +133,8 @@ pub(super) struct Index<'a> {
     pub writes: &'a BTreeMap<WriteId, WriteLog<'a>>,
     pub files: BTreeMap<String, FileLog<'a>>,
     pub audit_start: Option<Timestamp>,
+    /// `None` if no version expires during the run.
+    pub retention: Option<Duration>,
 }
 
 /// Groups the write calls of `entries` by write ID.
@@ -148,13 +151,21 @@ pub(super) fn group_writes(entries: &[Entry]) -> BTreeMap<WriteId, WriteLog<'_>>
 
 impl<'a> Index<'a> {
     pub fn new(entries: &'a [Entry], writes: &'a BTreeMap<WriteId, WriteLog<'a>>) -> Self {
-        let mut index =
-            Self { calls: Vec::new(), faults: Vec::new(), writes, files: BTreeMap::new(), audit_start: None };
+        let mut index = Self {
+            calls: Vec::new(),
+            faults: Vec::new(),
+            writes,
+            files: BTreeMap::new(),
+            audit_start: None,
+            retention: None,
+        };
         for entry in entries {
             match entry {
                 Entry::Call(call) => index.add_call(call),
                 Entry::Fault(fault) => index.faults.push(fault),
                 Entry::AuditStart(time) => index.audit_start = Some(*time),
+                Entry::Retention(retention) => index.retention = Some(*retention),
+                Entry::DirectoryWorkload => {}
             }
         }
         for log in writes.values() {
@@ -169,6 +180,13 @@ impl<'a> Index<'a> {
         self.audit_start.is_some_and(|audit_start| call.start >= audit_start)
     }
 
+    /// Returns whether the write that superseded `version` can have begun a retention period before `time`.
+    pub fn may_be_expired(&self, file: &FileLog<'_>, version: u64, time: Timestamp) -> bool {
+        self.retention.zip(file.versions.get(&(version + 1))).is_some_and(|(retention, successor)| {
+            successor.candidates.iter().any(|(write, _)| write.get_start() + retention <= time)
+        })
+    }
+
     fn get_file_mut(&mut self, path: &str) -> &mut FileLog<'a> {
         self.files.entry(path.to_owned()).or_default()
     }
@@ -181,6 +199,8 @@ impl<'a> Index<'a> {
         self.calls.push(call);
         if let Request::Read { path, .. }
         | Request::History { path, .. }
+        | Request::Lock { path, .. }
+        | Request::Unlock { path, .. }
         | Request::AcquireLease { path, .. }
         | Request::RenewLease { path, .. }
         | Request::ReleaseLease { path, .. } = &call.request
@@ -193,6 +213,11 @@ impl<'a> Index<'a> {
             (_, Reply::Versions(versions)) => {
                 for version in versions {
                     self.add_observation(&version.path, Observation::from_version(call, version));
+                }
+            }
+            (Request::Write(Write { parts, .. }), Reply::Done) => {
+                for (path, base) in parts.iter().filter_map(|part| Some((&part.path, part.base.as_ref()?))) {
+                    self.add_observation(path, observe_present(base.version + 1, None));
                 }
             }
             (Request::Read { path, .. }, Reply::File { version, etag, key_version, .. }) => {

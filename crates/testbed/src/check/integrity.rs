@@ -20,10 +20,13 @@ const EXPECTED_PROBLEMS: [(u16, &str); 12] = [
     (507, "no_space"),
 ];
 
-pub(super) fn check_integrity(index: &Index<'_>, violations: &mut Violations) {
+pub(super) fn check_reply_formats(index: &Index<'_>, violations: &mut Violations) {
     for &call in index.calls.iter().filter(|call| !is_well_formed(call)) {
         violations.add(Rule::ReplyFormat, "a valid request got a corrupt or undocumented reply".to_owned(), [call]);
     }
+}
+
+pub(super) fn check_integrity(index: &Index<'_>, violations: &mut Violations) {
     for (path, file) in &index.files {
         for (number, version) in &file.versions {
             let Some(state) = &version.state else { continue };

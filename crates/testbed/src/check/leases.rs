@@ -6,7 +6,10 @@ use std::time::Duration;
 use super::index::{FileLog, Index};
 use super::{Rule, Violations};
 use crate::client::Lease;
-use crate::record::{Call, Reply, Request, Timestamp};
+use crate::record::{Call, Change, Reply, Request, Timestamp};
+
+/// The duration of the lease behind a WebDAV lock. A fault can prevent its renewal.
+const LOCK_LEASE_TTL: Duration = Duration::from_secs(10);
 
 /// A version's lease epoch, with a call that showed it.
 struct VersionEpoch<'a> {
@@ -48,6 +51,28 @@ pub(super) fn check_leases(index: &Index<'_>, violations: &mut Violations) {
             }
         }
         check_epoch_sequence(path, file, &epochs, &grant_by_epoch, violations);
+        check_locks(path, file, violations);
+    }
+}
+
+/// Checks that no write without a WebDAV lock's token is sent and saved while that lock's first lease is live.
+fn check_locks(path: &str, file: &FileLog<'_>, violations: &mut Violations) {
+    for &lock in &file.calls {
+        let Reply::Lock(token) = &lock.reply else { continue };
+        let is_unlock =
+            |call: &&&Call| matches!(&call.request, Request::Unlock { lock_token, .. } if lock_token == token);
+        let expiry =
+            file.calls.iter().filter(is_unlock).fold(lock.start + LOCK_LEASE_TTL, |end, call| end.min(call.start));
+        for (log, part) in &file.writes {
+            let is_holder =
+                matches!(&part.change, Change::WebDavSave(save, _) if save.lock_token.as_ref() == Some(token));
+            if let Some(save) = log.find_success().filter(|save| log.get_start() > lock.end && save.end < expiry)
+                && !is_holder
+            {
+                let message = format!("{path}: write {} was saved during a lock, before {expiry}", log.write.id);
+                violations.add(Rule::LeaseExclusion, message, [lock, save]);
+            }
+        }
     }
 }
 

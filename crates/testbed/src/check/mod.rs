@@ -4,14 +4,17 @@
 //! each other module checks one promise.
 
 mod attribution;
+mod directories;
 mod durability;
 mod freshness;
 mod index;
 mod integrity;
 mod leases;
 mod linear_history;
+mod pins;
 mod progress;
 mod removal;
+mod retention;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +26,7 @@ use serde::Serialize;
 use crate::record::{Call, Entry};
 use crate::statistics::Percentiles;
 use index::Index;
+pub(crate) use retention::list_expired_versions;
 
 /// One bug tends to cause many violations of a rule; the first few identify it.
 const MAX_PRINTED_PER_RULE: usize = 4;
@@ -34,6 +38,12 @@ pub enum Rule {
     Replication,
     /// P1: the final audit lists and reads every version that any client saw.
     Durability,
+    /// P1: a superseded version stays readable for the retention period, and is then collected.
+    Retention,
+    /// P1: a saved file is at exactly one path, whichever directories were moved or removed.
+    Reachability,
+    /// P3: once a pin is complete, its files can be read on that peer whatever happens to the others.
+    OfflineReads,
     /// P2: each version comes from exactly one write that was not refused, and each write makes at most one.
     ExactlyOnce,
     /// P2: a version follows the base that its write named, and every version seen before that write began.
@@ -113,15 +123,22 @@ pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckRepor
     let mut violations = Violations::default();
     let writes = index::group_writes(entries);
     let mut index = Index::new(entries, &writes);
-    attribution::attribute_versions(&mut index, &mut violations);
-
-    durability::check_durability(&index, requirements, &mut violations);
-    linear_history::check_linear_history(&index, &mut violations);
-    leases::check_leases(&index, &mut violations);
-    integrity::check_integrity(&index, &mut violations);
-    freshness::check_freshness(&index, &mut violations);
-    removal::check_removals(&index, &mut violations);
-    progress::check_progress(&index, &mut violations);
+    integrity::check_reply_formats(&index, &mut violations);
+    if entries.iter().any(|entry| matches!(entry, Entry::DirectoryWorkload)) {
+        directories::check_directories(&index, &mut violations);
+        progress::check_each_kind_succeeds(&index, &mut violations);
+    } else {
+        attribution::attribute_versions(&mut index, &mut violations);
+        durability::check_durability(&index, requirements, &mut violations);
+        retention::check_retention(&index, &mut violations);
+        linear_history::check_linear_history(&index, &mut violations);
+        leases::check_leases(&index, &mut violations);
+        integrity::check_integrity(&index, &mut violations);
+        pins::check_pins(&index, &mut violations);
+        freshness::check_freshness(&index, &mut violations);
+        removal::check_removals(&index, &mut violations);
+        progress::check_progress(&index, &mut violations);
+    }
     let visibility_ms = progress::check_visibility(&index, &mut violations);
 
     let mut fault_counts = BTreeMap::new();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::index::Index;
 use super::{Rule, Violations};
-use crate::record::{Call, ReadMode, ReadPart, Request};
+use crate::record::{Call, Change, ReadMode, ReadPart, Request};
 use crate::statistics::Percentiles;
 
 /// The share of writes that must be saved, and of reads that must be answered. It allows for deliberate conflicts,
@@ -17,19 +17,37 @@ const VISIBILITY_BOUND: Duration = Duration::from_secs(5);
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// A smaller sample has no 99th percentile.
 const MIN_VISIBILITY_SAMPLES: usize = 100;
+/// Larger writes are counted apart.
+const MAX_SMALL_WRITE_BYTES: u64 = 2 << 20;
+/// With fewer calls of one kind, faults and conflicts alone can make all of them fail.
+const MIN_CALLS_FOR_A_SUCCESS: usize = 50;
 
 pub(super) fn count_replies(index: &Index<'_>) -> BTreeMap<&'static str, BTreeMap<String, usize>> {
     let mut counts: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
     for call in index.calls.iter().filter(|call| !index.is_audit(call)) {
         let kind = match &call.request {
             Request::Write(write) if write.parts.len() > 1 => "multi-file write",
-            Request::Write(_) => "write",
+            Request::Write(write) => match &write.parts[0].change {
+                Change::Restore(..) => "restore",
+                Change::WebDavSave(..) => "WebDAV save",
+                Change::Put(content) | Change::Append(content) | Change::Patch(_, content)
+                    if content.count_bytes() > MAX_SMALL_WRITE_BYTES =>
+                {
+                    "large write"
+                }
+                _ => "write",
+            },
+            Request::Read { mode: ReadMode::Pinned, .. } => "pinned read",
+            Request::Read { mode: ReadMode::WebDav(_), .. } => "WebDAV read",
             Request::Read { .. } => "read",
             Request::List { .. } => "listing",
             Request::History { .. } => "history",
             Request::AcquireLease { .. } | Request::RenewLease { .. } | Request::ReleaseLease { .. } => "lease",
             Request::Remove { .. } => "removal",
             Request::ReceiveEvent => "event",
+            Request::RemoveDirectory { .. } => "directory removal",
+            Request::AddPin { .. } => "pin",
+            Request::Lock { .. } | Request::Unlock { .. } => "WebDAV lock",
         };
         *counts.entry(kind).or_default().entry(call.reply.get_code().to_owned()).or_default() += 1;
     }
@@ -49,12 +67,21 @@ pub(super) fn check_progress(index: &Index<'_>, violations: &mut Violations) {
             violations.add(Rule::Progress, format!("only {success_count} of {} {kind} succeeded", outcomes.len()), []);
         }
     }
+    check_each_kind_succeeds(index, violations);
     for (path, file) in &index.files {
         if let Some((log, _)) = file.writes.last()
             && index.is_audit(log.attempts[0])
             && log.find_success().is_none()
         {
             violations.add(Rule::Progress, format!("{path}: not writable after healing"), log.attempts.last().copied());
+        }
+    }
+}
+
+pub(super) fn check_each_kind_succeeds(index: &Index<'_>, violations: &mut Violations) {
+    for (kind, counts) in count_replies(index) {
+        if counts.values().sum::<usize>() >= MIN_CALLS_FOR_A_SUCCESS && !counts.contains_key("ok") {
+            violations.add(Rule::Progress, format!("no {kind} succeeded: {counts:?}"), []);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The final audit. It only makes and records calls; the checker judges them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,8 +10,11 @@ use meshdrive_wan::LinkClass;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use super::additional::{AdditionalWorkloads, WorkloadKind};
 use super::injector::Injector;
 use super::workload::{RETRY_INTERVAL, Workload};
+use super::{FaultOptions, pins};
+use crate::check::list_expired_versions;
 use crate::deployment::Endpoint;
 use crate::load::{Recorder, WriteKind};
 use crate::record::{Entry, ReadMode, ReadPart, Reply, Request, Timestamp, split_path};
@@ -30,25 +33,50 @@ struct Auditor<'a> {
     recorder: &'a Recorder,
     endpoints: Vec<&'a Endpoint>,
     last_success: Mutex<Timestamp>,
+    has_expiring_versions: bool,
 }
 
 /// Appends to every file, has every peer list directories, destroys two servers, and reads every version of every file.
-pub(super) async fn run_audit(workload: &Workload, injector: &mut Injector<'_>, max_lost_peers: usize) -> Result<()> {
-    let endpoints = find_ready_endpoints(workload.list_active_endpoints(), max_lost_peers).await?;
+pub(super) async fn run_audit(
+    workload: &Workload,
+    additional: &AdditionalWorkloads,
+    injector: &mut Injector<'_>,
+    options: &FaultOptions,
+) -> Result<()> {
+    let endpoints = find_ready_endpoints(workload.list_active_endpoints(), options.max_lost_peers).await?;
     let start = Timestamp::now();
     eprintln!("{start} final audit");
     workload.recorder.append_entry(&Entry::AuditStart(start));
-    let mut auditor = Auditor { recorder: &workload.recorder, endpoints, last_success: Mutex::new(start) };
+    let mut auditor = Auditor {
+        recorder: &workload.recorder,
+        endpoints,
+        last_success: Mutex::new(start),
+        has_expiring_versions: options.retention.is_some(),
+    };
+    if options.retention.is_some() {
+        // Most of the superseded versions that are still retained expire before the end of the audit.
+        auditor.read_every_version().await?;
+    }
     auditor.append_to_every_file().await;
+    let collection_end = Timestamp::now() + options.retention.map_or(Duration::ZERO, get_collection_delay);
     auditor.list_until_converged().await;
+    tokio::time::sleep(collection_end - Timestamp::now()).await;
     let destroyed = injector.destroy_servers().await?;
     eprintln!("{} reading every version, without {destroyed:?}", Timestamp::now());
     auditor.endpoints.retain(|endpoint| !destroyed.contains(&endpoint.name.as_str()));
-    // Reading the whole history over slow links would take longer than the load did.
-    let best_link = auditor.endpoints.iter().map(|endpoint| endpoint.link).min().unwrap_or(LinkClass::Fibre);
-    auditor.endpoints.retain(|endpoint| endpoint.link == best_link);
-    auditor.read_every_version().await;
+    auditor.read_every_version().await?;
+    if let Some(directories) = &additional.directories {
+        directories.run_audit(&auditor.list_fastest_endpoints()).await?;
+    }
+    if options.workloads.contains(&WorkloadKind::Pins) {
+        pins::run_audit(workload, &auditor.endpoints).await?;
+    }
     Ok(())
+}
+
+/// Returns a time in which collectors notice that a version is superseded, wait for `retention`, and release it.
+fn get_collection_delay(retention: Duration) -> Duration {
+    2 * retention
 }
 
 async fn find_ready_endpoints(endpoints: Vec<&Endpoint>, max_lost_peers: usize) -> Result<Vec<&Endpoint>> {
@@ -125,22 +153,40 @@ impl Auditor<'_> {
         run_concurrently(listings).await;
     }
 
-    async fn read_every_version(&self) {
+    /// Reading the whole history over slow links would take longer than the load did.
+    fn list_fastest_endpoints(&self) -> Vec<&Endpoint> {
+        let best_link = self.endpoints.iter().map(|endpoint| endpoint.link).min().unwrap_or(LinkClass::Fibre);
+        self.endpoints.iter().copied().filter(|endpoint| endpoint.link == best_link).collect()
+    }
+
+    /// Reads every retained version, and tries a sample of the expired ones once.
+    async fn read_every_version(&self) -> Result<()> {
+        let endpoints = self.list_fastest_endpoints();
+        let expired = match self.has_expiring_versions {
+            true => list_expired_versions(&self.recorder.read_entries()?, Timestamp::now()),
+            false => HashSet::new(),
+        };
         self.restart_progress_timeout();
+        let paths = self.recorder.list_known_files().into_keys();
         let histories =
-            self.recorder.list_known_files().into_keys().map(|path| {
-                self.send_until(&self.endpoints, Request::History { path, is_latest: true }, Reply::is_answer)
-            });
+            paths.map(|path| self.send_until(&endpoints, Request::History { path, is_latest: true }, Reply::is_answer));
         let versions = run_concurrently(histories).await.into_iter().flat_map(|reply| match reply {
             Some(Reply::Versions(versions)) => versions,
             _ => Vec::new(),
         });
-        let reads = versions.filter(|version| !version.deleted).map(|version| {
-            let request =
-                Request::Read { path: version.path, mode: ReadMode::Version(version.version), part: ReadPart::Whole };
-            self.send_until(&self.endpoints, request, Reply::is_success)
-        });
+        let versions = versions.filter(|version| !version.deleted).map(|version| (version.path, version.version));
+        let (expired, retained): (Vec<_>, Vec<_>) = versions.partition(|version| expired.contains(version));
+        let build_read =
+            |(path, version)| Request::Read { path, mode: ReadMode::Version(version), part: ReadPart::Whole };
+        // A version can expire during the audit. The checker knows whether a 404 came too early.
+        let is_expected = if self.has_expiring_versions { Reply::is_answer } else { Reply::is_success };
         self.restart_progress_timeout();
-        run_concurrently(reads).await;
+        run_concurrently(
+            retained.into_iter().map(|version| self.send_until(&endpoints, build_read(version), is_expected)),
+        )
+        .await;
+        let sample = expired.into_iter().sample(&mut rand::rng(), CONCURRENCY).into_iter();
+        run_concurrently(sample.map(|version| self.send_until(&endpoints, build_read(version), |_| true))).await;
+        Ok(())
     }
 }

@@ -1,9 +1,15 @@
 //! The fault test: a recorded load under random faults, a final audit, and the check of the record.
 
+mod additional;
 mod audit;
+mod directories;
 mod injector;
+mod large_files;
 mod membership;
+mod pins;
 mod plan;
+mod restores;
+mod webdav;
 mod workload;
 
 use std::sync::Arc;
@@ -17,7 +23,8 @@ use crate::Fleet;
 use crate::check::Requirements;
 use crate::deployment::{Deployment, DeploymentOptions};
 use crate::load::run_open_loop;
-use crate::record::Timestamp;
+use crate::record::{Entry, Timestamp};
+use additional::{AdditionalWorkloads, WorkloadKind};
 use injector::Injector;
 use plan::FaultKind;
 use workload::Workload;
@@ -44,6 +51,13 @@ pub struct FaultOptions {
     /// Inject only these faults. Default: all that the profile supports.
     #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "inventory")]
     only: Vec<FaultKind>,
+    /// Run these workloads beside the main one.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    workloads: Vec<WorkloadKind>,
+    /// Let versions expire after this time. Use a small --cache-quota, or caches hide what is collected too early. With
+    /// --inventory it must be the drive's setting.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
     /// With --inventory: how many peers may stay down for good without failing the run.
     #[arg(long, default_value_t = 0, requires = "inventory")]
     max_lost_peers: usize,
@@ -62,6 +76,7 @@ pub async fn run_faults_within(
 ) -> Result<()> {
     let mut deployment = options.deployment.clone();
     deployment.fleet.settings.splice(..0, DEFAULT_SETTINGS.map(String::from));
+    deployment.fleet.settings.extend(options.retention.map(|retention| format!("retention={}", retention.as_secs())));
     deployment.spare_count = SPARE_SERVER_COUNT;
     let run_test = async |deployment: Arc<Deployment>| {
         run(deployment.fleet.as_ref(), options.duration, Box::pin(test_deployment(options, deployment.clone()))).await
@@ -71,6 +86,10 @@ pub async fn run_faults_within(
 
 async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) -> Result<()> {
     let workload = Arc::new(Workload::new(deployment)?);
+    if let Some(retention) = options.retention {
+        workload.recorder.append_entry(&Entry::Retention(Duration::from_secs(retention.as_secs())));
+    }
+    let additional = AdditionalWorkloads::prepare(workload.clone(), &options.workloads).await?;
     let mut watchers = workload.spawn_watchers();
     let has_failed = Arc::new(AtomicBool::new(false));
     let load = run_open_loop(options.rate, options.duration, options.deployment.seed, {
@@ -83,18 +102,23 @@ async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) ->
         let result = injector.inject_until(Timestamp::now() + options.duration).await;
         result.inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
     };
-    let (load_result, injection_result) = tokio::join!(load, inject_faults);
-    load_result?;
+    let additional_load = additional.run_load(options.duration, options.deployment.seed, &has_failed);
+    let (load_result, additional_result, injection_result) = tokio::join!(load, additional_load, inject_faults);
+    load_result.and(additional_result)?;
     watchers.shutdown().await;
 
     // The record is checked even if the fleet did not recover, since its violations often show why.
     let audit_result = match injection_result {
-        Ok(()) => audit::run_audit(&workload, &mut injector, options.max_lost_peers).await,
+        Ok(()) => audit::run_audit(&workload, &additional, &mut injector, options).await,
         Err(error) => Err(error),
     };
-    let report = workload.recorder.check_record(Requirements { needs_audit: true })?;
-    println!("{report}");
+    let mut is_clean = true;
+    for recorder in additional.directories.iter().map(|load| &load.recorder).chain([&workload.recorder]) {
+        let report = recorder.check_record(Requirements { needs_audit: true })?;
+        println!("{report}");
+        is_clean &= report.is_clean();
+    }
     audit_result?;
-    ensure!(report.is_clean(), "the checker found violations");
+    ensure!(is_clean, "the checker found violations");
     Ok(())
 }

@@ -32,7 +32,7 @@ const FIRST_LEASED_RANK: usize = 16;
 const FILE_SET_SIZE: usize = 3;
 const LEASE_TTL: Duration = Duration::from_secs(4);
 /// Longer than a pause and the peer's timeout together.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(40);
+pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(40);
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A write that is unsettled after this long stays indeterminate in the record.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -101,7 +101,7 @@ impl Workload {
         self.deployment.endpoints.iter().filter(|endpoint| self.is_active(&endpoint.name)).collect()
     }
 
-    fn sample_endpoint(&self, rng: &mut SmallRng) -> &Endpoint {
+    pub fn sample_endpoint(&self, rng: &mut SmallRng) -> &Endpoint {
         self.list_active_endpoints().into_iter().choose(rng).expect("the admin is never removed")
     }
 
@@ -111,7 +111,7 @@ impl Workload {
         siblings.choose(rng).unwrap_or(endpoint)
     }
 
-    fn get_generation(&self) -> u64 {
+    pub fn get_generation(&self) -> u64 {
         (Timestamp::now() - self.start).as_secs() / GENERATION_DURATION.as_secs()
     }
 
@@ -189,19 +189,31 @@ impl Workload {
         self.recorder.send_call(endpoint, Request::Read { path: path.to_owned(), mode, part }).await
     }
 
-    /// Sends `write`, retries it while its outcome is unknown, and reads what it saved.
-    async fn run_write(&self, rng: &mut SmallRng, writer: &Endpoint, write: Write) {
-        let request = Request::Write(write.clone());
-        let mut reply = self.send_first_attempt(rng, writer, request.clone()).await;
+    /// Sends `write` through `recorder`, and retries it while its outcome is unknown.
+    pub async fn settle_write(
+        &self,
+        recorder: &Recorder,
+        rng: &mut SmallRng,
+        writer: &Endpoint,
+        write: Write,
+    ) -> Reply {
+        let request = Request::Write(write);
+        let mut reply = self.send_first_attempt(recorder, rng, writer, request.clone()).await;
         if reply.is_indeterminate() {
             let deadline = Timestamp::now() + SETTLE_TIMEOUT;
             while !(reply.is_success() || reply.is_conflict() || reply.get_code() == "forbidden")
                 && Timestamp::now() < deadline
             {
                 sleep(sample_delay(rng)).await;
-                reply = self.recorder.send_call(self.sample_sibling(rng, writer), request.clone()).await;
+                reply = recorder.send_call(self.sample_sibling(rng, writer), request.clone()).await;
             }
         }
+        reply
+    }
+
+    /// Settles `write`, and reads what it saved.
+    pub async fn run_write(&self, rng: &mut SmallRng, writer: &Endpoint, write: Write) {
+        let reply = self.settle_write(&self.recorder, rng, writer, write.clone()).await;
         if let Reply::Versions(versions) = &reply
             && let Some(saved) = versions.iter().choose(rng)
         {
@@ -219,20 +231,26 @@ impl Workload {
         }
     }
 
-    async fn send_first_attempt(&self, rng: &mut SmallRng, writer: &Endpoint, request: Request) -> Reply {
+    async fn send_first_attempt(
+        &self,
+        recorder: &Recorder,
+        rng: &mut SmallRng,
+        writer: &Endpoint,
+        request: Request,
+    ) -> Reply {
         let delay = sample_delay(rng);
         let send_delayed = |endpoint, request| async move {
             sleep(delay).await;
-            self.recorder.send_call(endpoint, request).await
+            recorder.send_call(endpoint, request).await
         };
         match sample_weighted(rng, &DELIVERY_MIX) {
-            Delivery::Normal => self.recorder.send_call(writer, request).await,
+            Delivery::Normal => recorder.send_call(writer, request).await,
             Delivery::Delayed => send_delayed(writer, request).await,
-            Delivery::ShortTimeout => self.recorder.send_call_with_timeouts(writer, request, Some(delay), None).await,
-            Delivery::Disconnected => self.recorder.send_call_with_timeouts(writer, request, None, Some(delay)).await,
+            Delivery::ShortTimeout => recorder.send_call_with_timeouts(writer, request, Some(delay), None).await,
+            Delivery::Disconnected => recorder.send_call_with_timeouts(writer, request, None, Some(delay)).await,
             Delivery::Duplicated => {
                 let duplicate = send_delayed(self.sample_sibling(rng, writer), request.clone());
-                tokio::join!(self.recorder.send_call(writer, request), duplicate).0
+                tokio::join!(recorder.send_call(writer, request), duplicate).0
             }
         }
     }

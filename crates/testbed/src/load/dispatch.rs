@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::client::{Call, Client, ClientError, Consistency, FileContent, Version};
+use super::webdav;
+use crate::client::{Call, Client, ClientError, Consistency, FileContent, Method, Version};
 use crate::content::{CELL_BYTES, Content};
 use crate::record::{Change, ReadMode, ReadPart, Reply, Request, Write, WritePart};
 
@@ -12,7 +13,15 @@ const MAX_INLINE_BYTES: u64 = 256 * 1024;
 /// Sends `request` with `timeout_ms` set to `timeout`. `run_name` makes idempotency keys unique among runs.
 pub(super) async fn send_request(client: &Client, request: &Request, run_name: &str, timeout: Duration) -> Reply {
     let result = match request {
-        Request::Write(write) => send_write(client, write, run_name, timeout).await.map(Reply::Versions),
+        Request::Write(write) => match &write.parts[..] {
+            [WritePart { path, change: Change::WebDavSave(save, content), .. }] => {
+                webdav::save_file(client, path, save, generate_body(content)).await
+            }
+            _ => send_write(client, write, run_name, timeout).await.map(Reply::Versions),
+        },
+        Request::Read { path, mode: ReadMode::WebDav(client_id), .. } => {
+            webdav::read_file(client, path, *client_id).await.and_then(verify_file)
+        }
         Request::Read { path, mode, part } => {
             build_read(client, path, *mode, part).with_timeout(timeout).await.and_then(verify_file)
         }
@@ -39,6 +48,14 @@ pub(super) async fn send_request(client: &Client, request: &Request, run_name: &
             let rotation = call.with_timeout(timeout).await;
             rotation.map(|rotation| Reply::Rotation { key_version: rotation.key_version })
         }
+        Request::RemoveDirectory { directory } => {
+            client.remove_directory(directory).with_timeout(timeout).await.map(|_| Reply::Done)
+        }
+        Request::AddPin { directory } => {
+            client.add_pin(directory).await.map(|pin| Reply::Pin { complete: pin["complete"] == true })
+        }
+        Request::Lock { path, client_id } => webdav::lock_file(client, path, *client_id).await,
+        Request::Unlock { path, lock_token } => webdav::unlock_file(client, path, lock_token).await,
         Request::ReceiveEvent => unreachable!("events are pushed by the peer"),
     };
     result.unwrap_or_else(Reply::from)
@@ -82,7 +99,10 @@ fn build_single_write(client: &Client, part: &WritePart) -> Call<Version> {
             client.patch(path, etag, u64::from(*offset) * CELL_BYTES, generate_body(content))
         }
         Change::Delete => client.delete(path, etag),
-        Change::Move(_) => unreachable!("a move has two parts"),
+        Change::Restore(version, _) => {
+            client.build_call(Method::POST, &format!("/v1/restores/{path}")).with_version(*version).with_base(etag)
+        }
+        Change::Move(_) | Change::WebDavSave(..) => unreachable!("a move or WebDAV save is not a single API write"),
     }
 }
 
@@ -99,6 +119,8 @@ fn build_read(client: &Client, path: &str, mode: ReadMode, part: &ReadPart) -> C
         ReadMode::Latest => call.with_consistency(Consistency::Latest),
         ReadMode::MinVersion(version) => call.with_min_version(version),
         ReadMode::Version(version) => call.with_version(version),
+        ReadMode::Pinned => call.with_consistency(Consistency::Offline).with_query("prefer_pinned", true),
+        ReadMode::WebDav(_) => unreachable!("a WebDAV read is not an API call"),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod recorder;
+mod webdav;
 
 use std::time::Duration;
 

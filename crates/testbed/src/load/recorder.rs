@@ -183,9 +183,14 @@ impl Recorder {
 
     /// Reads the record back and checks it.
     pub fn check_record(&self, requirements: Requirements) -> Result<CheckReport> {
+        Ok(check_record(&self.read_entries()?, requirements))
+    }
+
+    /// Reads the record back. No call may be in progress.
+    pub fn read_entries(&self) -> Result<Vec<Entry>> {
         if let Err(error) = &*self.record_file.lock() {
             anyhow::bail!("cannot write {}: {error}", self.record_path.display());
         }
-        Ok(check_record(&read_record(&self.record_path)?, requirements))
+        read_record(&self.record_path)
     }
 }

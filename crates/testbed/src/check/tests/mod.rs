@@ -1,6 +1,8 @@
 //! Each test plants one violation in a valid record, or adds behaviour that looks suspicious but is allowed.
 
+mod additional;
 mod builder;
+mod directories;
 
 use std::time::Duration;
 

@@ -1,0 +1,98 @@
+//! Workloads that run beside the main one, each on its own files and with its own schedule.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use rand::rngs::SmallRng;
+
+use super::directories::DirectoryWorkload;
+use super::workload::Workload;
+use super::{large_files, pins, restores, webdav};
+use crate::load::{WriteKind, run_open_loop};
+use crate::record::Request;
+use crate::retry_until_ok;
+
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum WorkloadKind {
+    /// Moves and removals of directories, which race writes in them.
+    Directories,
+    /// Writes of 2 to 8 MiB.
+    LargeFiles,
+    /// Offline reads of pinned files that other peers change.
+    Pins,
+    /// Restores of old versions, which race their collection under --retention.
+    Restores,
+    /// WebDAV clients that save without etags: in place, by rename and under a lock.
+    Webdav,
+}
+
+impl WorkloadKind {
+    /// Returns the operations a second.
+    fn get_rate(self) -> f64 {
+        match self {
+            Self::Directories | Self::Pins => 6.0,
+            // A tenth of these writes stays within half of a geostationary uplink.
+            Self::LargeFiles => 0.3,
+            Self::Restores | Self::Webdav => 3.0,
+        }
+    }
+}
+
+pub(super) struct AdditionalWorkloads {
+    workload: Arc<Workload>,
+    kinds: Vec<WorkloadKind>,
+    pub directories: Option<DirectoryWorkload>,
+}
+
+impl AdditionalWorkloads {
+    /// Creates the files that `kinds` expect to exist.
+    pub async fn prepare(workload: Arc<Workload>, kinds: &[WorkloadKind]) -> Result<Arc<Self>> {
+        let paths = kinds.iter().flat_map(|kind| match kind {
+            WorkloadKind::Pins => pins::list_paths(&workload),
+            WorkloadKind::Webdav => webdav::list_paths(&workload),
+            _ => Vec::new(),
+        });
+        try_join_all(paths.map(|path| create_file(&workload, path))).await?;
+        let directories = kinds.contains(&WorkloadKind::Directories).then(|| DirectoryWorkload::new(workload.clone()));
+        Ok(Arc::new(Self { workload, kinds: kinds.to_vec(), directories: directories.transpose()? }))
+    }
+
+    /// Runs each workload for `duration`, or until `has_failed` is set.
+    pub async fn run_load(self: &Arc<Self>, duration: Duration, seed: u64, has_failed: &Arc<AtomicBool>) -> Result<()> {
+        let loads = self.kinds.iter().map(|&kind| {
+            let (workloads, has_failed) = (self.clone(), has_failed.clone());
+            // The main workload uses `seed` itself.
+            run_open_loop(kind.get_rate(), duration, seed ^ ((kind as u64 + 1) << 32), move |_, rng| {
+                (!has_failed.load(Ordering::Relaxed)).then(|| workloads.clone().run_operation(kind, rng))
+            })
+        });
+        try_join_all(loads).await.map(drop)
+    }
+
+    async fn run_operation(self: Arc<Self>, kind: WorkloadKind, mut rng: SmallRng) {
+        match kind {
+            WorkloadKind::Directories => {
+                self.directories.as_ref().expect("each kind was prepared").run_operation(&mut rng).await;
+            }
+            WorkloadKind::LargeFiles => large_files::run_operation(&self.workload, &mut rng).await,
+            WorkloadKind::Pins => pins::run_operation(&self.workload, &mut rng).await,
+            WorkloadKind::Restores => restores::run_operation(&self.workload, &mut rng).await,
+            WorkloadKind::Webdav => webdav::run_operation(&self.workload, &mut rng).await,
+        }
+    }
+}
+
+async fn create_file(workload: &Workload, path: String) -> Result<()> {
+    let request = Request::Write(workload.recorder.build_write(path.clone(), WriteKind::Create, 0));
+    retry_until_ok(SETUP_TIMEOUT, async || {
+        let reply = workload.recorder.send_call(&workload.deployment.endpoints[0], request.clone()).await;
+        ensure!(reply.is_success(), "cannot create {path}: {reply:?}");
+        Ok(())
+    })
+    .await
+}
