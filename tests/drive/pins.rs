@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_drive::{Administration, Consistency, Drive, DriveError, MoveRequest, WriteOptions};
 use meshdrive_testbed::client::sum_metric;
 use meshdrive_testbed::{FleetSpec, Peer, retry_until_ok};
 
 use crate::support::{
-    LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file,
+    LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file, set_config_value,
 };
 
 async fn wait_for_pinned_bytes(drive: &HttpDrive, expected_bytes: u64) -> Result<()> {
@@ -101,5 +101,39 @@ async fn superseded_version_stops_spreading_while_a_running_read_finishes() -> R
     };
     tokio::try_join!(supersede, read)?;
     assert!(count_received_bytes(&fleet.peers[4]).await? < LENGTH as f64 / 2.0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn pinned_file_that_is_saved_faster_than_it_downloads_becomes_readable_offline() -> Result<()> {
+    // One version takes 2 s to download.
+    const LENGTH: usize = 200_000;
+    let (fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let (writer, laptop) = (&drives[1], &drives[4]);
+    fleet.kill_all()?;
+    set_config_value(&fleet.peers[4].data_directory, "download_limit", LENGTH as i64 / 2)?;
+    fleet.start_all().await?;
+    laptop.add_pin(&parse_path("scan.las")).await?;
+    let save_continuously = async {
+        let mut base = None;
+        loop {
+            base = Some(save_file(writer, "scan.las", base.as_ref(), &build_content(1, LENGTH)).await?);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // Downloads of one file are sequential, so this much includes a whole version unless they are abandoned.
+    let downloads = retry_until_ok(LONG_TIMEOUT, async || {
+        let stored_bytes = laptop.get_status().await?.stored_bytes;
+        ensure!(stored_bytes >= 2 * LENGTH as u64, "{stored_bytes} bytes are stored");
+        Ok(())
+    });
+    tokio::select! {
+        result = save_continuously => return result,
+        result = downloads => result?,
+    }
+    fleet.kill_all()?;
+    fleet.peers[4].start()?;
+    retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
+    assert!(read_file(laptop, "scan.las", build_read_options(Consistency::Offline)).await? == build_content(1, LENGTH));
     Ok(())
 }

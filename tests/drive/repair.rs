@@ -7,7 +7,7 @@ use meshdrive_client::HttpDrive;
 use meshdrive_drive::{Administration, DriveError, ReadOptions, RemovalRequest};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
-use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file};
+use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file, set_config_value};
 
 const FILE_COUNT: usize = 12;
 
@@ -42,12 +42,7 @@ async fn check_files(drive: &HttpDrive) -> Result<()> {
 /// Restarts the fleet with almost no cache, so that only replicas keep content.
 async fn shrink_caches(fleet: &Fleet) -> Result<()> {
     fleet.kill_all()?;
-    for peer in &fleet.peers {
-        let path = peer.data_directory.join("config.toml");
-        let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
-        config.insert("cache_quota".to_owned(), 1.into());
-        std::fs::write(path, config.to_string())?;
-    }
+    fleet.peers.iter().try_for_each(|peer| set_config_value(&peer.data_directory, "cache_quota", 1))?;
     fleet.start_all().await
 }
 

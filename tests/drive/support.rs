@@ -1,5 +1,6 @@
 //! Short forms of the calls that the tests share.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,6 +19,14 @@ pub async fn launch_drives(spec: FleetSpec) -> Result<(Fleet, Vec<HttpDrive>)> {
     let drives = fleet.peers.iter().map(|peer| HttpDrive::from_data_directory(&peer.data_directory));
     let drives = drives.collect::<Result<_, _>>()?;
     Ok((fleet, drives))
+}
+
+/// Changes the setting `key` of the peer in `data_directory`, for its next start.
+pub fn set_config_value(data_directory: &Path, key: &str, value: i64) -> Result<()> {
+    let path = data_directory.join("config.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
+    config.insert(key.to_owned(), value.into());
+    Ok(std::fs::write(path, config.to_string())?)
 }
 
 pub fn parse_path(path: &str) -> DrivePath {

@@ -11,6 +11,8 @@ mod reviews;
 mod scrub;
 mod server_view;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

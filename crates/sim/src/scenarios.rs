@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use meshdrive_core::ids::PeerId;
-use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, MoveRequest, WriteOptions};
-use meshdrive_gossip::ReadPolicy;
+use meshdrive_drive::{DEFAULT_TIMEOUT, DriveError, DrivePath, MoveRequest, WriteOptions};
 use meshdrive_namespace::BaseRule;
 use meshdrive_simenv::Simulation;
 
@@ -55,9 +54,7 @@ fn create_orphan_behind_move(simulation: &Simulation, cluster: &Cluster) {
 
 fn assert_orphan_is_recovered(simulation: &Simulation, cluster: &Cluster) {
     simulation.run_for(DEFAULT_TIMEOUT);
-    let (reader, policy) =
-        (cluster.get_services(SERVER).unwrap(), ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT));
-    assert_eq!(simulation.block_on(reader.namespace.get_info(&parse_path("y/f"), None, policy)).unwrap().version, 1);
+    assert_eq!(cluster.checker.lock_model().find_orphan(), None);
     assert_eq!(cluster.checker.take_results().0, None);
 }
 

@@ -13,9 +13,7 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Method, Priority, Request};
 use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId};
 use meshdrive_drive::{DEFAULT_TIMEOUT, DriveResult, WriteMode};
-use meshdrive_namespace::{
-    AppendBuilder, AppendOrigin, FileVersion, Namespace, PendingWrite, PreparedContent, SavedAppends,
-};
+use meshdrive_namespace::{AppendBuilder, AppendOrigin, FileVersion, Namespace, PreparedContent, SavedAppends};
 use meshdrive_swarm::UploadOptions;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,29 +41,28 @@ pub(super) struct ForwardedAppend {
 }
 
 impl ForwardedAppend {
-    /// Encrypts `body` under the drive key with `key_version`.
+    /// Encrypts `body` under `drive_key`, which has `key_version`.
     pub fn seal(
-        namespace: &Namespace,
-        write: &PendingWrite<'_>,
+        file_key: FileKey,
+        request_id: RequestId,
         key_version: KeyVersion,
+        drive_key: &SecretKey,
         body: &[u8],
-    ) -> DriveResult<Self> {
-        let (file_key, request_id) = (write.get_file_key(), write.get_request_id());
+    ) -> Self {
         let request = Self { file_key, request_id, key_version, salt: rand::random(), encrypted_body: Bytes::new() };
         let mut buffer = body.to_vec();
-        request.derive_body_key(namespace)?.encrypt_once(&[], &mut buffer);
-        Ok(Self { encrypted_body: buffer.into(), ..request })
+        request.derive_body_key(drive_key).encrypt_once(&[], &mut buffer);
+        Self { encrypted_body: buffer.into(), ..request }
     }
 
-    fn open_body(&self, namespace: &Namespace) -> Option<Bytes> {
+    fn open_body(&self, drive_key: &SecretKey) -> Option<Bytes> {
         let mut buffer = self.encrypted_body.to_vec();
-        self.derive_body_key(namespace).ok()?.decrypt(&[], &mut buffer).ok()?;
+        self.derive_body_key(drive_key).decrypt(&[], &mut buffer).ok()?;
         Some(buffer.into())
     }
 
-    fn derive_body_key(&self, namespace: &Namespace) -> DriveResult<SecretKey> {
-        let context = (self.file_key, self.request_id, self.salt);
-        Ok(namespace.get_drive_key(self.key_version)?.derive_key("forwarded append", &context))
+    fn derive_body_key(&self, drive_key: &SecretKey) -> SecretKey {
+        drive_key.derive_key("forwarded append", &(self.file_key, self.request_id, self.salt))
     }
 }
 
@@ -107,7 +104,7 @@ impl AppendBatcher {
         author: PeerId,
         request: ForwardedAppend,
     ) -> Option<(Entry, Arc<CertifiedRecord>)> {
-        let body = request.open_body(&self.namespace)?;
+        let body = request.open_body(&self.namespace.get_drive_key(request.key_version).ok()?)?;
         let ForwardedAppend { file_key, request_id, .. } = request;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
         let saved = self.enqueue_append(file_key, AppendOrigin { author, request_id }, body).recv().await.ok()?;
@@ -186,5 +183,22 @@ impl AppendBuilder for BatchContents<'_> {
             receipts.push(async move { collect_receipts(&upload, tree, base.entry.content.as_ref()).await });
         }
         try_join_all(receipts).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshdrive_core::codec::encode;
+
+    use super::*;
+
+    #[test]
+    fn forwarded_append_is_readable_only_with_the_drive_key() {
+        let ([drive_key, old_key], body) = ([[1; 32], [2; 32]].map(SecretKey::from_bytes), b"easting,northing");
+        let request = ForwardedAppend::seal(FileKey::from_bytes([3; 32]), RequestId([4; 16]), 2, &drive_key, body);
+        assert!(!encode(&request).windows(body.len()).any(|window| window == body));
+        assert_eq!(request.open_body(&old_key), None);
+        assert_eq!(request.open_body(&drive_key).unwrap(), body[..]);
+        assert_eq!(ForwardedAppend { request_id: RequestId([5; 16]), ..request }.open_body(&drive_key), None);
     }
 }

@@ -58,8 +58,7 @@ impl FileSaver {
                 let is_unleased = write.prepare_forwarding().await?;
                 let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
                 if let Some(batcher) = batcher {
-                    let request =
-                        ForwardedAppend::seal(&self.namespace, write, self.roster.get_roster().key_version, &body)?;
+                    let request = self.seal_append(write, &body)?;
                     is_forwarded = true;
                     match self.forward_append(write, batcher, &request, timeout).await {
                         Forwarding::Saved(info) => return Ok(*info),
@@ -76,6 +75,12 @@ impl FileSaver {
         };
         // A forwarded request may still be applied, so no failure is certain after one.
         attempts.await.map_err(|error| if is_forwarded { DriveError::OutcomeUnknown } else { error })
+    }
+
+    fn seal_append(&self, write: &PendingWrite<'_>, body: &[u8]) -> DriveResult<ForwardedAppend> {
+        let key_version = self.roster.get_roster().key_version;
+        let drive_key = self.namespace.get_drive_key(key_version)?;
+        Ok(ForwardedAppend::seal(write.get_file_key(), write.get_request_id(), key_version, &drive_key, body))
     }
 
     /// Commits the append from this peer. With `leaves_queue`, it returns `None` if other writers are ahead for too long.

@@ -1,0 +1,189 @@
+//! Repair and collection on virtual time, where a test can stop a peer between two commits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use meshdrive_content::{Edit, ObjectSink, apply_edits, encrypt_chunk};
+use meshdrive_core::content::{Content, REPLICA_COUNT};
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, Slot};
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::PeerKind;
+use meshdrive_core::signing::Signer;
+use meshdrive_drive::{DriveResult, WriteOptions};
+use meshdrive_gossip::{Catalog, ServerLiveness};
+use meshdrive_heads::HeadStore;
+use meshdrive_lease::Consensus;
+use meshdrive_namespace::{BaseRule, ContentBuilder, ContentCopier, FileVersion, Namespace, PreparedContent};
+use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
+use meshdrive_roster::{DriveSpec, Genesis, RosterStore};
+use meshdrive_simenv::{FakeSigner, Simulation};
+use meshdrive_store::{ChunkStore, ChunkStoreOptions};
+use meshdrive_swarm::{Swarm, UploadOptions};
+use tempfile::TempDir;
+
+use crate::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
+
+/// The only laptop. The servers precede it.
+const WRITER: PeerId = PeerId(6);
+const CHUNK_SIZE: u32 = 4096;
+
+struct Cluster {
+    peers: Vec<(Arc<Repair>, Arc<Namespace>)>,
+    simulation: Simulation,
+    genesis: Genesis,
+    directory: TempDir,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let describe_peer = |id| {
+            let kind = if id == WRITER.0 { PeerKind::Laptop } else { PeerKind::Server };
+            (id as u16 % 3, kind, FakeSigner::new(PeerId(id)).get_public_key())
+        };
+        let spec = create_test_spec(&(0..=WRITER.0).map(describe_peer).collect::<Vec<_>>(), 1);
+        let genesis = create_test_genesis(&DriveSpec { chunk_size: CHUNK_SIZE, repair_delay_seconds: 1, ..spec });
+        let mut cluster =
+            Self { peers: Vec::new(), simulation: Simulation::new(1), genesis, directory: TempDir::new().unwrap() };
+        cluster.peers = (0..=WRITER.0).map(|id| cluster.start_peer(PeerId(id))).collect();
+        cluster.simulation.run_for(STEP_TIMEOUT);
+        cluster
+    }
+
+    fn start_peer(&self, peer: PeerId) -> (Arc<Repair>, Arc<Namespace>) {
+        let environment = self.simulation.start_peer(peer);
+        let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(peer)).unwrap();
+        let heads = HeadStore::start(environment.clone(), roster.clone());
+        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone());
+        let liveness = ServerLiveness::start(environment.clone(), roster.clone());
+        let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
+        let directory = self.directory.path().join(peer.to_string());
+        let store = ChunkStore::open_synchronous(&directory, environment.database.clone(), options).unwrap();
+        let swarm = Swarm::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
+        let catalog = Catalog::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            liveness.clone(),
+            swarm.clone(),
+        );
+        let namespace = Namespace::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            catalog,
+            Arc::new(UnusedCopier),
+        );
+        (Repair::start(environment, roster, heads, consensus, liveness, swarm, store), namespace)
+    }
+
+    /// Saves a set of two files and crashes the writer before it settles the intent. Returns the key of the intent's log.
+    fn save_unsettled_file_set(&self) -> FileKey {
+        let (repair, namespace) = &self.peers[WRITER.0 as usize];
+        let paths = ["primary", "secondary"].map(|path| path.parse().unwrap());
+        let writes = paths.iter().map(|path| namespace.begin_write(path, BaseRule::Optional, WriteOptions::default()));
+        let writes = self.simulation.block_on(try_join_all(writes)).unwrap();
+        let mut contents: Vec<_> =
+            writes.iter().map(|write| NewContent { swarm: &repair.swarm, file_key: write.get_file_key() }).collect();
+        self.simulation.block_on(namespace.commit_file_set(&writes, &mut contents)).unwrap();
+        self.simulation.crash_peer(WRITER);
+        writes[1].get_file_key()
+    }
+
+    /// A small save also goes to spare servers. This leaves only the holds that the intent of `file_key` names.
+    fn release_surplus_holds(&self, file_key: FileKey) {
+        let head = self.peers[WRITER.0 as usize].0.heads.get_head(LogId::File(file_key)).unwrap();
+        let content = head.get_intent().unwrap().entry.content.as_ref().unwrap();
+        for (repair, _) in &self.peers {
+            let is_named = content.holders.iter().any(|holder| holder.peer == repair.environment.peer_id);
+            if let Some(hold) = repair.swarm.get_hold(file_key, content.root).filter(|_| !is_named) {
+                assert!(self.simulation.block_on(repair.swarm.release_hold(&hold)));
+            }
+        }
+    }
+
+    fn list_running_holders(&self, file_key: FileKey) -> Vec<PeerId> {
+        let has_hold = |peer: &PeerId| {
+            self.peers[peer.0 as usize]
+                .0
+                .swarm
+                .list_holds(None, PAGE_LENGTH)
+                .iter()
+                .any(|hold| hold.file_key == file_key)
+        };
+        (0..WRITER.0).map(PeerId).filter(|&peer| self.simulation.is_running(peer)).filter(has_hold).collect()
+    }
+}
+
+/// Two chunks below one index page.
+struct NewContent<'a> {
+    swarm: &'a Arc<Swarm>,
+    file_key: FileKey,
+}
+
+#[async_trait]
+impl ContentBuilder for NewContent<'_> {
+    async fn build_content(&mut self, _: Option<&FileVersion>, _: KeyVersion, _: Slot) -> DriveResult<PreparedContent> {
+        let (file_key, size, timeout) = (self.file_key, 2 * u64::from(CHUNK_SIZE), STEP_TIMEOUT);
+        let options =
+            UploadOptions { file_key, author: None, path_hashes: Vec::new(), base: None, length: Some(size), timeout };
+        let (upload, mut chunks) = (self.swarm.begin_upload(options), Vec::new());
+        for byte in [1, 2] {
+            let (chunk, object) = encrypt_chunk(vec![byte; CHUNK_SIZE as usize]);
+            upload.put_object(chunk.root, object).await.unwrap();
+            chunks.push(chunk);
+        }
+        let local_content = Content { root: chunks[0].root, holders: Vec::new() };
+        let source = self.swarm.begin_download(file_key, local_content, Priority::Interactive, timeout);
+        let tree = apply_edits(None, &[Edit { offset: 0, chunks }], size, &source, &upload).await.unwrap().unwrap();
+        let (content, receipts) = upload.collect_receipts(&tree, None).await.unwrap();
+        Ok(PreparedContent { size, content: Some(content), content_key: None, receipts })
+    }
+}
+
+struct UnusedCopier;
+
+#[async_trait]
+impl ContentCopier for UnusedCopier {
+    async fn copy_content(
+        &self,
+        _: &FileVersion,
+        _: FileKey,
+        _: KeyVersion,
+        _: Duration,
+    ) -> DriveResult<PreparedContent> {
+        unreachable!("no test moves or copies a file")
+    }
+}
+
+#[test]
+fn version_that_only_an_unsettled_intent_names_is_repaired() {
+    let cluster = Cluster::start();
+    let file_key = cluster.save_unsettled_file_set();
+    cluster.release_surplus_holds(file_key);
+    cluster.simulation.crash_peer(cluster.list_running_holders(file_key)[0]);
+    assert_eq!(cluster.list_running_holders(file_key).len(), REPLICA_COUNT - 1);
+    cluster.simulation.run_for(Duration::from_secs(60));
+    assert!(cluster.list_running_holders(file_key).len() >= REPLICA_COUNT);
+}
+
+#[test]
+fn sweep_releases_nothing_while_an_index_page_is_unreadable() {
+    let cluster = Cluster::start();
+    let holder = cluster.list_running_holders(cluster.save_unsettled_file_set())[0];
+    // After a restart no pack is open, and a file in place of the directory makes each `open` fail with ENOTDIR.
+    let (repair, _) = cluster.start_peer(holder);
+    let pack_directory = cluster.directory.path().join(holder.to_string());
+    std::fs::rename(&pack_directory, pack_directory.with_extension("moved")).unwrap();
+    std::fs::write(&pack_directory, []).unwrap();
+
+    let expected_usage = repair.store.get_usage();
+    assert!(expected_usage.retained_bytes > 0);
+    repair.request_sweep();
+    cluster.simulation.block_on(repair.sweep_objects());
+    assert_eq!(repair.store.get_usage(), expected_usage);
+}
