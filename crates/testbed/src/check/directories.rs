@@ -47,6 +47,10 @@ fn is_refused(log: &WriteLog<'_>) -> bool {
     log.find_success().is_none() && !log.is_indeterminate()
 }
 
+fn is_final_refusal(call: &Call) -> bool {
+    matches!(call.reply, Reply::Problem { status: 404 | 409 | 412 | 428, .. })
+}
+
 /// Checks that a retry after a success is neither refused for good nor saved as another version.
 fn check_retries(log: &WriteLog<'_>, violations: &mut Violations) {
     let Some(success) = log.find_success() else { return };
@@ -55,9 +59,7 @@ fn check_retries(log: &WriteLog<'_>, violations: &mut Violations) {
             (Reply::Versions(versions), Reply::Versions(first)) if versions[0].etag != first[0].etag => {
                 Rule::ExactlyOnce
             }
-            (Reply::Problem { status: 404 | 409 | 412 | 428, .. }, _) if success.end <= call.start => {
-                Rule::JustifiedRefusal
-            }
+            _ if is_final_refusal(call) && success.end <= call.start => Rule::JustifiedRefusal,
             _ => continue,
         };
         violations.add(
@@ -81,6 +83,15 @@ fn check_moves(
         if let Some(listing) = listings.first().filter(|_| is_refused(log)) {
             let evidence = log.attempts.iter().chain([listing]).copied();
             violations.add(Rule::ExactlyOnce, format!("move {id} was refused, but applied"), evidence);
+        }
+        if let Some(listing) = listings.first()
+            && let Some(retry) = log.attempts.iter().find(|call| call.start >= listing.end && is_final_refusal(call))
+        {
+            violations.add(
+                Rule::JustifiedRefusal,
+                format!("move {id} was applied, and its retry refused"),
+                [*listing, *retry],
+            );
         }
         let Some(success) = log.find_success() else { continue };
         let source_etag = log.write.parts[0].base.as_ref().map(|base| &base.etag);

@@ -75,3 +75,10 @@ fn a_retry_must_return_the_first_result() {
         add_walk(RecordBuilder::new().add_write(build_append(2), reply), &[1, 2], &[]).assert_violations(expected);
     }
 }
+
+#[test]
+fn the_retry_of_a_listed_move_must_not_be_refused() {
+    let mut record = RecordBuilder::new();
+    add_walk(record.add_write(build_move(3, 0), build_problem(504, "outcome_unknown")), &[1, 2], &[3]);
+    record.add_write(build_move(3, 0), build_problem(404, "not_found")).assert_violations(&[Rule::JustifiedRefusal]);
+}
