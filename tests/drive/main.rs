@@ -4,5 +4,6 @@ mod appends;
 mod moves;
 mod pins;
 mod repair;
+mod slow_links;
 mod stored_format;
 mod support;

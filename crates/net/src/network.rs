@@ -248,7 +248,7 @@ impl Network {
         let payload_io = &self.payload_io;
         let read_reply = |mut reply: Reply| async move {
             let Reply { stream: Some(stream), header, .. } = &mut reply else { return Ok(Bytes::new()) };
-            payload_io.read_payload(stream, priority, header.length).await
+            payload_io.read_reply(destination, stream, priority, header.length).await
         };
         self.deliver_message(&message, read_reply).await
     }
@@ -323,5 +323,9 @@ impl Transport for Network {
         let site = self.get_topology().roster.get_peer(peer)?.site;
         let link = self.lock_neighbor(peer).get_best_link().cloned();
         link.map(|link| link.get_round_trip()).or_else(|| self.relayed_round_trips.lock().get(&site).copied())
+    }
+
+    fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {
+        self.payload_io.get_reply_idle_time(peer)
     }
 }

@@ -1,7 +1,12 @@
 //! Reads and writes payloads under the rate limits.
 
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
 use bytes::{BufMut, Bytes, BytesMut};
 use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::PeerId;
+use parking_lot::Mutex;
 use quinn::{RecvStream, SendStream};
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
@@ -44,13 +49,15 @@ impl Payload {
 pub(crate) struct PayloadIo {
     upload_limiter: RateLimiter,
     download_limiter: RateLimiter,
+    /// When bytes of a reply with content last arrived from each peer.
+    reply_times: Mutex<HashMap<PeerId, Instant>>,
     metrics: Metrics,
 }
 
 impl PayloadIo {
     pub(crate) fn new(upload_limit: Option<u64>, download_limit: Option<u64>, metrics: Metrics) -> Self {
         let [upload_limiter, download_limiter] = [upload_limit, download_limit].map(RateLimiter::new);
-        Self { upload_limiter, download_limiter, metrics }
+        Self { upload_limiter, download_limiter, reply_times: Mutex::default(), metrics }
     }
 
     /// Writes `header` and `payload`, and finishes `stream`.
@@ -89,6 +96,26 @@ impl PayloadIo {
         length: usize,
     ) -> Result<Bytes, Failure> {
         self.read_slices(stream, priority, length, |_| ()).await
+    }
+
+    /// Like `read_payload`, for a reply from `peer`.
+    pub(crate) async fn read_reply(
+        &self,
+        peer: PeerId,
+        stream: &mut RecvStream,
+        priority: Priority,
+        length: usize,
+    ) -> Result<Bytes, Failure> {
+        let record_arrival = |_: &mut BytesMut| {
+            if priority != Priority::Control {
+                self.reply_times.lock().insert(peer, Instant::now());
+            }
+        };
+        self.read_slices(stream, priority, length, record_arrival).await
+    }
+
+    pub(crate) fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {
+        self.reply_times.lock().get(&peer).map(Instant::elapsed)
     }
 
     /// Returns a payload for forwarding, and the future that fills it from `stream`.

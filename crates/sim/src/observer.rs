@@ -105,4 +105,8 @@ impl Transport for Observer {
     fn get_round_trip_time(&self, peer: PeerId) -> Option<Duration> {
         self.inner.get_round_trip_time(peer)
     }
+
+    fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {
+        self.inner.get_reply_idle_time(peer)
+    }
 }

@@ -76,7 +76,7 @@ pub enum Verdict {
     Deliver,
     /// Loses it.
     Drop,
-    /// Sends it with this additional delay.
+    /// Sends it with this additional delay, during which a reply counts as arriving slowly.
     Delay(Duration),
     /// Keeps it until [`World::release_held_messages`].
     Hold,
@@ -112,6 +112,8 @@ pub(crate) struct Network {
     faults: NetworkFaults,
     filter: Option<MessageFilter>,
     held_packets: Vec<Packet>,
+    /// For each source and destination, when the last reply with a [`Verdict::Delay`] is complete.
+    slow_reply_ends: BTreeMap<(PeerId, PeerId), Duration>,
     message_count: u64,
 }
 
@@ -145,11 +147,17 @@ impl World {
     fn send_packet(&self, packet: Packet) {
         let filter = self.lock().network.filter.clone();
         let verdict = filter.map_or(Verdict::Deliver, |filter| filter.lock()(&packet.message));
-        let mut state = self.lock();
+        let (now, mut state) = (self.get_time(), self.lock());
         state.network.message_count += 1;
         match verdict {
             Verdict::Deliver => state.transmit_packet(packet, Duration::ZERO),
-            Verdict::Delay(delay) => state.transmit_packet(packet, delay),
+            Verdict::Delay(delay) => {
+                if let Message { source, destination, is_reply: true, .. } = packet.message {
+                    let end = state.network.slow_reply_ends.entry((source, destination)).or_default();
+                    *end = (now + delay).max(*end);
+                }
+                state.transmit_packet(packet, delay);
+            }
             Verdict::Hold => state.network.held_packets.push(packet),
             Verdict::Drop => {}
         }
@@ -297,5 +305,10 @@ impl Transport for Process {
 
     fn get_round_trip_time(&self, peer: PeerId) -> Option<Duration> {
         Some(2 * self.world.lock().network.get_latency(self.peer, peer))
+    }
+
+    fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {
+        let end = *self.world.lock().network.slow_reply_ends.get(&(peer, self.peer))?;
+        Some(self.world.get_time().saturating_sub(end))
     }
 }

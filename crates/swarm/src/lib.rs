@@ -14,6 +14,7 @@ mod messages;
 mod metrics;
 mod monitor;
 mod policy;
+mod progress;
 mod push;
 mod service;
 mod tree_walk;

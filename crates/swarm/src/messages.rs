@@ -43,6 +43,7 @@ define_request!(PushRequest, 606, (), |request| request.priority);
 define_request!(SubscribeRequest, 607, BootId, |_| Priority::Control);
 define_request!(AnnounceRequest, 608, (), |_| Priority::Interactive);
 define_request!(InterestRequest, 609, (), |_| Priority::Bulk);
+define_request!(ProgressRequest, 610, ProgressReply, |_| Priority::Control);
 
 /// Tells a slow peer from a dead or paused one.
 #[derive(Serialize, Deserialize)]
@@ -124,6 +125,25 @@ pub enum FetchMode {
     Neighbour { scope: Scope, pattern: Pattern, ticket: Ticket },
     /// It fetches missing objects in `scope`.
     Proxy { origin: Origin, scope: Scope, pattern: Pattern, is_page: bool, timeout: Duration },
+}
+
+/// Asks why a [`FetchRequest`] has no reply yet.
+#[derive(Serialize, Deserialize)]
+pub struct ProgressRequest {
+    pub ids: Vec<ObjectId>,
+    /// How recently bytes must have moved.
+    pub period: Duration,
+    /// How many more times the request may be passed upstream.
+    pub proxy_limit: u8,
+}
+
+/// The state of the objects of a [`ProgressRequest`] on its receiver.
+#[derive(Serialize, Deserialize)]
+pub struct ProgressReply {
+    /// Whether it has one of them.
+    pub is_stored: bool,
+    /// Whether its own fetch of one of them is progressing.
+    pub is_receiving: bool,
 }
 
 /// Registers the sender at a tracker as a downloader of `ids`.

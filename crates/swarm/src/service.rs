@@ -19,6 +19,7 @@ use crate::metrics::TrafficCounter;
 use crate::monitor::{ActivityTable, Tolerance};
 use crate::policy::token_bucket::TokenBucket;
 use crate::policy::topology::{Health, Topology};
+use crate::progress::OpenRequests;
 use crate::push::Interests;
 
 /// Stores, serves and fetches encrypted content. Every peer runs one.
@@ -31,6 +32,7 @@ pub struct Swarm {
     pub(crate) downloads: DownloadState,
     pub(crate) holder: HolderState,
     pub(crate) interests: Interests,
+    pub(crate) open_requests: OpenRequests,
     /// Limits the saves of this peer that spend extra bandwidth to cut latency.
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
     roster: Arc<RosterStore>,
@@ -58,6 +60,7 @@ impl Swarm {
             downloads: DownloadState::default(),
             holder: HolderState::default(),
             interests: Interests::default(),
+            open_requests: OpenRequests::default(),
             eager_save_budget: Mutex::default(),
             sent_bytes: TrafficCounter::default(),
             received_bytes: TrafficCounter::default(),
@@ -71,6 +74,7 @@ impl Swarm {
         environment.serve(&swarm, Self::handle_interest);
         environment.serve(&swarm, Self::handle_subscribe);
         environment.serve(&swarm, Self::handle_announce);
+        environment.serve(&swarm, Self::handle_progress);
         swarm.register_fetch_handler();
         swarm
     }

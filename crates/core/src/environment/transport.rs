@@ -77,6 +77,9 @@ pub trait Transport: Send + Sync {
 
     /// Returns the estimated round-trip time to `peer`, if one is known.
     fn get_round_trip_time(&self, peer: PeerId) -> Option<Duration>;
+
+    /// Returns the time since bytes of a reply below [`Priority::Control`] last arrived from `peer`, if any have.
+    fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration>;
 }
 
 /// A message type and the type of its reply.

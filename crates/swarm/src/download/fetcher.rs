@@ -4,9 +4,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, ready, select, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select, try_join_all};
 use meshdrive_content::ContentError;
 use meshdrive_core::content::StripeSet;
 use meshdrive_core::environment::{MonotonicTime, Priority, StorageError};
@@ -26,8 +25,8 @@ use crate::service::Swarm;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The longest such pause.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Progress shows only when a whole chunk has arrived, which on a shared slow link can take this many timeouts.
-const SLOW_LINK_TIMEOUT_FACTOR: u32 = 3;
+/// A stalled fetch checks its progress this often. The first answer arrives before a hedge, at half the timeout.
+const PROGRESS_CHECKS_PER_TIMEOUT: u32 = 3;
 
 /// An object and its approximate length, which decides how many share a request.
 #[derive(Clone, Copy)]
@@ -98,7 +97,7 @@ impl Fetcher {
                 delay = (delay * 2).min(MAX_RETRY_DELAY);
             }
         };
-        match select(pin!(attempts), pin!(self.wait_for_timeout())).await {
+        match select(pin!(attempts), pin!(self.wait_until_stalled(self.timeout, self.timeout))).await {
             Either::Left((result, _)) => result,
             Either::Right(_) => {
                 Err(ContentError::Unavailable(format!("no holder has delivered any content for {:?}", self.timeout)))
@@ -110,7 +109,7 @@ impl Fetcher {
     pub fn attempt_fetch<'a>(&'a self, objects: &'a [SizedObject]) -> BoxFuture<'a, Result<(), StorageError>> {
         let route = Route::Fetch(self.scope, self.pattern);
         let claim = self.swarm.claim_missing(route, objects.iter().map(|object| object.id));
-        async move {
+        let fetch = async move {
             let owned = objects.iter().copied().filter(|object| claim.is_owner(object.id)).collect();
             // The objects may arrive by another route first, such as a push.
             if let Either::Right((result, _)) =
@@ -120,6 +119,10 @@ impl Fetcher {
             }
             claim.wait_for_joined().await;
             Ok(())
+        };
+        async move {
+            let Either::Left((result, _)) = select(pin!(fetch), pin!(self.watch_progress(objects))).await;
+            result
         }
         .boxed()
     }
@@ -138,26 +141,16 @@ impl Fetcher {
         }
     }
 
-    /// Completes when the fetch has timed out. At a slow site that takes longer while a holder confirms the content.
-    async fn wait_for_timeout(&self) {
-        let half = self.timeout / 2;
-        self.wait_until_stalled(half, half).await;
-        let mut timeout = pin!(self.wait_until_stalled(self.timeout, half));
-        if let (true, Some(root)) = (self.is_at_slow_site(), self.origin.root) {
-            let tree = [(self.origin.file_key, root)];
-            let topology = self.swarm.get_topology();
-            let holders = self.origin.placement.iterate_peers().filter(|&holder| !topology.is_local(holder));
-            let replies: FuturesUnordered<_> = holders.map(|holder| self.swarm.confirm_holds(holder, &tree)).collect();
-            let is_confirmed = replies.any(|reply| ready(reply.is_some_and(|holders| holders[0].stripes.0 != 0)));
-            match select(is_confirmed, &mut timeout).await {
-                Either::Left((true, _)) => {
-                    return self.wait_until_stalled(self.timeout * SLOW_LINK_TIMEOUT_FACTOR, half).await;
-                }
-                Either::Left((false, _)) => {}
-                Either::Right(_) => return,
+    /// Postpones the timeout and the hedges for as long as some of `objects` are on their way, however slowly.
+    async fn watch_progress(&self, objects: &[SizedObject]) -> ! {
+        let period = self.timeout / PROGRESS_CHECKS_PER_TIMEOUT;
+        loop {
+            self.wait_until_stalled(period, period.max(MIN_RETRY_DELAY)).await;
+            let missing = objects.iter().map(|object| object.id).filter(|&id| !self.swarm.store.contains(id));
+            if self.swarm.is_receiving(missing.collect(), period).await {
+                self.record_progress();
             }
         }
-        timeout.await;
     }
 
     async fn fetch_claimed(&self, claim: &Claim<'_>, mut objects: Vec<SizedObject>) -> Result<(), StorageError> {

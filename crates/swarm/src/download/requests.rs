@@ -82,24 +82,14 @@ impl Fetcher {
     /// Completes when the source after `source` should be asked as well, and never if `source` is `None`.
     async fn wait_for_hedge(&self, source: Option<Source>, is_eager: bool) {
         let Some(peer) = source.and_then(Source::get_peer) else { return pending().await };
-        // A source that answers pings can still be stuck. At a slow site, the likelier cause is the site's own link.
-        let stall_period = match source {
-            Some(Source::Gateway(_)) if self.is_at_slow_site() => self.timeout * 2,
-            Some(Source::Supplier(_) | Source::Holder(_)) if self.is_at_slow_site() => self.timeout * 3 / 5,
-            _ => self.timeout / 2,
-        };
-        // Once the download has stalled, several further sources must fit in what is left of the timeout.
-        let stall = pin!(self.wait_until_stalled(stall_period, self.timeout / 20));
+        // A source that answers pings can still be stuck. Once the download has stalled, several further sources must
+        // fit in what is left of the timeout.
+        let stall = pin!(self.wait_until_stalled(self.timeout / 2, self.timeout / 20));
         if is_eager {
             select(stall, pin!(self.swarm.wait_until_unresponsive(peer, Tolerance::Low))).await;
         } else {
             stall.await;
         }
-    }
-
-    pub(super) fn is_at_slow_site(&self) -> bool {
-        let topology = self.swarm.get_topology();
-        !topology.is_well_connected(topology.local_peer)
     }
 
     /// Asks `source` for as long as it delivers, since a reply has a size limit. Returns whether all `ids` are stored.
@@ -116,25 +106,12 @@ impl Fetcher {
                 Source::Neighbour(peer, ticket) => {
                     self.send_request(peer, &ids, FetchMode::Neighbour { scope, pattern, ticket }).await?;
                 }
-                Source::Gateway(peer) => self.request_from_gateway(peer, &ids).await?,
+                Source::Gateway(peer) => self.send_request(peer, &ids, self.build_proxy_mode(Scope::Wan)).await?,
                 Source::Supplier(peer) => self.send_request(peer, &ids, self.build_proxy_mode(Scope::Lan)).await?,
                 Source::Holder(peer) => self.send_request(peer, &ids, self.select_holder_mode(&ids)).await?,
                 Source::OtherSites => Self { scope: Scope::Wan, ..self.clone() }.attempt_batch(&ids).await?,
             }
         }
-    }
-
-    /// At a slow site a stalled request is repeated, in case it was lost. Another gateway would fetch a second copy.
-    async fn request_from_gateway(&self, peer: PeerId, ids: &[ObjectId]) -> Result<(), StorageError> {
-        let mut first = pin!(self.send_request(peer, ids, self.build_proxy_mode(Scope::Wan)));
-        if !self.is_at_slow_site() {
-            return first.await;
-        }
-        let repetition = Box::pin(async {
-            self.wait_until_stalled(self.timeout / 2, self.timeout / 20).await;
-            self.send_request(peer, ids, self.build_proxy_mode(Scope::Wan)).await
-        });
-        select(&mut first, repetition).await.factor_first().0
     }
 
     fn build_proxy_mode(&self, scope: Scope) -> FetchMode {
@@ -162,6 +139,9 @@ impl Fetcher {
 
     async fn send_request(&self, peer: PeerId, ids: &[ObjectId], mode: FetchMode) -> Result<(), StorageError> {
         let subtree_root = if let FetchMode::Subtree { root, .. } = mode { Some(root) } else { None };
+        // A slow neighbour is bypassed, since the gateway may be much faster.
+        let is_neighbour = matches!(mode, FetchMode::Neighbour { .. });
+        let _registration = (!is_neighbour).then(|| self.swarm.open_requests.register_request(peer, ids));
         let request = FetchRequest { ids: ids.to_vec(), priority: self.priority, mode };
         match self.swarm.call_while_responsive(peer, request, MAX_FETCH_TIME).await {
             Ok(objects) if objects.is_empty() => tracing::trace!(%peer, "the source has none of the objects"),

@@ -103,14 +103,9 @@ impl<'a> Delivery<'a> {
         self.carrier.as_ref().is_some_and(|carrier| carrier.receivers.contains(&peer))
     }
 
-    /// Returns whether the objects are on their way to a carrier that answers pings.
-    pub fn is_exporting(&self) -> bool {
-        self.carrier.is_some()
-    }
-
     /// Returns whether `peer` can be asked now. During an export, a new remote holder would fetch a second copy.
     pub fn is_ready_for(&self, peer: PeerId) -> bool {
-        !self.is_exporting() || self.is_awaiting_push(peer) || self.upload.swarm.get_topology().is_local(peer)
+        self.carrier.is_none() || self.is_awaiting_push(peer) || self.upload.swarm.get_topology().is_local(peer)
     }
 
     /// Returns a request for each of `assignments`, to be sent in that order. With `pushes_to_sites`, their servers

@@ -29,8 +29,9 @@ const EAGER_SAVES_PER_SECOND: f64 = 100.0;
 const EAGER_BYTES_PER_SECOND: f64 = 8e6;
 /// A slow site sends more than this to a second carrier only when the first has clearly failed.
 const MAX_HEDGED_EXPORT_BYTES: usize = 16 << 10;
-/// An export counts as progress for this long, since a shared slow uplink can take longer than the save's timeout.
-const EXPORT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A server answers soon after a request has arrived. So objects sent to one that only answers pings are in transit,
+/// which counts as progress for this long.
+const TRANSIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 enum Event<'a> {
     Replied(Assignment, Result<ReceiptReply, TransportError>),
@@ -49,6 +50,8 @@ pub struct ReceiptCollector<'a> {
     placement: Placement,
     /// What the servers of `placement` have been asked for.
     requested: Placement,
+    /// The responsive servers that have not answered a request with objects.
+    in_transit: BTreeSet<PeerId>,
     /// Servers that are unresponsive or failed recently.
     excluded: BTreeSet<PeerId>,
     /// How often a server could not obtain the objects. After a few, no attempt extends the deadline.
@@ -85,6 +88,7 @@ impl<'a> ReceiptCollector<'a> {
             delivery,
             placement: streamed_placement.unwrap_or(sources),
             requested: Placement::default(),
+            in_transit: BTreeSet::new(),
             excluded: BTreeSet::new(),
             stall_count: 0,
             exclusion_count: 0,
@@ -126,7 +130,7 @@ impl<'a> ReceiptCollector<'a> {
                 planner.add_local_spare(&mut self.placement, &self.excluded);
             }
             self.send_requests(false);
-            let timeout = swarm.environment.get_remaining_time(self.deadline + self.get_export_allowance());
+            let timeout = swarm.environment.get_remaining_time(self.deadline + self.get_transit_allowance());
             match swarm.environment.run_with_timeout(timeout, self.events.next()).await {
                 Ok(Some(event)) => self.handle_event(event),
                 Ok(None) | Err(_) => return Err(self.build_error(planner.describe_shortage(&signed))),
@@ -139,9 +143,9 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     /// A save that has met more failures than it has spares gets no allowance, so that a site that is cut off fails in time.
-    fn get_export_allowance(&self) -> Duration {
+    fn get_transit_allowance(&self) -> Duration {
         let is_healthy = self.exclusion_count <= SPARE_COUNT;
-        if self.delivery.is_exporting() && is_healthy { EXPORT_TIMEOUT } else { Duration::ZERO }
+        if !self.in_transit.is_empty() && is_healthy { TRANSIT_TIMEOUT } else { Duration::ZERO }
     }
 
     fn get_tolerance(&self) -> Tolerance {
@@ -174,7 +178,7 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     fn handle_reply(&mut self, Assignment { peer, stripes }: Assignment, reply: ReceiptReply) {
-        if self.delivery.is_carrier(peer) && self.exclusion_count <= SPARE_COUNT {
+        if self.in_transit.remove(&peer) && self.exclusion_count <= SPARE_COUNT {
             self.extend_deadline();
         }
         match reply {
@@ -229,6 +233,7 @@ impl<'a> ReceiptCollector<'a> {
 
     fn exclude_server(&mut self, peer: PeerId) {
         self.exclusion_count += usize::from(self.excluded.insert(peer));
+        self.in_transit.remove(&peer);
         self.placement.remove_peer(peer);
         self.requested.remove_peer(peer);
         // Those that waited for a failed carrier are asked again, and one of them becomes the carrier.
@@ -247,6 +252,7 @@ impl<'a> ReceiptCollector<'a> {
             self.delivery.build_requests(&assignments, pushes_to_sites).into_iter().zip(assignments)
         {
             self.requested.add_stripes(assignment.peer, assignment.stripes);
+            self.in_transit.extend((!request.objects.is_empty()).then_some(assignment.peer));
             self.swarm.record_sent(assignment.peer, &request.objects);
             self.send_request(assignment, request);
         }
@@ -255,7 +261,7 @@ impl<'a> ReceiptCollector<'a> {
     /// The call runs in its own task, because a spare must still receive and push the objects after others have won.
     fn send_request(&mut self, assignment: Assignment, request: ReceiptRequest) {
         let (swarm, tolerance, timeout) =
-            (self.swarm, self.get_tolerance(), self.upload.options.timeout + self.get_export_allowance());
+            (self.swarm, self.get_tolerance(), self.upload.options.timeout + self.get_transit_allowance());
         let (caller, (sender, receiver)) = (self.upload.swarm.clone(), oneshot::channel());
         let mut call =
             async move { drop(sender.send(caller.call_peer(assignment.peer, request, timeout).await)) }.boxed();
