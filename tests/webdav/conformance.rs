@@ -45,7 +45,11 @@ fn run_rclone(
 async fn rclone_syncs_a_tree_that_checks_out_at_another_site() {
     let drive = TestDrive::start_fleet().await;
     let tree = drive.fleet.directory.join("tree");
-    run_command(Command::new("cp").arg("-r").arg(concat!(env!("CARGO_MANIFEST_DIR"), "/crates")).arg(&tree)).unwrap();
+    fs::create_dir(&tree).unwrap();
+    // rclone sends at most 100 requests a second, and `node_modules` has thousands of files after the web page's check.
+    let mut copy = Command::new("sh");
+    copy.args(["-c", r#"tar -c --exclude node_modules . | tar -x -C "$0""#]).arg(&tree);
+    run_command(copy.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/crates"))).unwrap();
     fs::write(tree.join("größe #1 100%.las"), Vec::from_iter((0..5_000_000).map(|index| (index % 251) as u8))).unwrap();
     run_rclone(&drive, 4, &["sync", "--retries", "1"], &tree).unwrap();
     fs::write(tree.join("core/Cargo.toml"), "").unwrap();
