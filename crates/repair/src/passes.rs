@@ -58,15 +58,22 @@ impl Repair {
         }
     }
 
+    /// Iterates over this server's holds, in pages that are read on demand.
+    pub(crate) fn iterate_hold_pages(&self) -> impl Iterator<Item = Vec<Hold>> {
+        let mut cursor = None;
+        std::iter::from_fn(move || {
+            let page = self.swarm.list_holds(cursor.as_ref(), PAGE_LENGTH);
+            cursor = Some(*page.last()?);
+            Some(page)
+        })
+    }
+
     async fn run_pass(&self, checks_local_copies: bool) -> PassReport {
-        let first_page = self.swarm.list_holds(None, PAGE_LENGTH);
-        let pages = std::iter::successors(Some(first_page), |page| {
-            Some(self.swarm.list_holds(Some(page.last()?), PAGE_LENGTH))
-        });
         let report = Mutex::new(PassReport::default());
-        stream::iter(pages)
+        stream::iter(self.iterate_hold_pages())
             .for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, checks_local_copies, &report))
             .await;
+        self.reviews.store_uptime();
         self.sweep_objects().await;
         report.into_inner()
     }

@@ -8,7 +8,7 @@ use meshdrive_core::ids::ObjectId;
 use meshdrive_store::Retention;
 use serde::{Deserialize, Serialize};
 
-use crate::{PAGE_LENGTH, Repair};
+use crate::Repair;
 
 /// One row: the [`ScrubPosition`].
 const SCRUB_POSITION: Table = Table(93);
@@ -41,14 +41,12 @@ impl Repair {
     /// Verifies every replica on this server, continuing a scrub that a restart interrupted.
     pub async fn scrub_replicas(&self) {
         let mut position = self.load_scrub_position();
-        while let page @ [.., last] =
-            self.store.list_retained(Retention::Replica, position.cursor, PAGE_LENGTH).as_slice()
-        {
-            for &id in page {
+        for page in self.store.iterate_retained_pages(Retention::Replica, position.cursor) {
+            for &id in &page {
                 let length = self.store.read_from_disk(id).await.map_or(0, |object| object.len());
                 self.environment.sleep(Duration::from_secs_f64(length as f64 / SCRUB_BYTES_PER_SECOND)).await;
             }
-            position.cursor = Some(*last);
+            position.cursor = page.last().copied();
             self.environment.database.put_value(SCRUB_POSITION, [], &position);
         }
         let position = ScrubPosition { last_end: self.reviews.get_uptime(), cursor: None };

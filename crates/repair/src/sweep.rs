@@ -7,7 +7,7 @@ use meshdrive_core::ids::ObjectId;
 use meshdrive_store::Retention;
 use meshdrive_swarm::Hold;
 
-use crate::{PAGE_LENGTH, Repair};
+use crate::Repair;
 
 /// Has one row from the release of a hold until the end of the next sweep, so that a crash does not skip that sweep.
 const SWEEP_REQUEST: Table = Table(92);
@@ -24,10 +24,9 @@ impl Repair {
         }
         let sweep = self.swarm.begin_sweep().await;
         let Some(marked) = self.mark_objects().await else { return };
-        let mut cursor = None;
-        while let page @ [.., last] = self.store.list_retained(Retention::Replica, cursor, PAGE_LENGTH).as_slice() {
-            cursor = Some(*last);
-            sweep.release_objects(&page.iter().copied().filter(|id| !marked.contains(id)).collect::<Vec<_>>());
+        for mut page in self.store.iterate_retained_pages(Retention::Replica, None) {
+            page.retain(|id| !marked.contains(id));
+            sweep.release_objects(&page);
             self.yield_to_clients().await;
         }
         self.environment.database.delete_value(SWEEP_REQUEST, []);
@@ -36,10 +35,9 @@ impl Repair {
     /// Returns `None` if an index page cannot be read now, because its children would look unused.
     async fn mark_objects(&self) -> Option<HashSet<ObjectId>> {
         let mut marked = HashSet::new();
-        let (mut cursor, mut last_marked): (Option<Hold>, Option<Hold>) = (None, None);
-        while let page @ [.., last] = self.swarm.list_holds(cursor.as_ref(), PAGE_LENGTH).as_slice() {
-            cursor = Some(*last);
-            for hold in page {
+        let mut last_marked: Option<Hold> = None;
+        for page in self.iterate_hold_pages() {
+            for hold in &page {
                 // Versions of one file share most subtrees, which need no second visit.
                 let known =
                     last_marked.filter(|other| (other.file_key, other.stripes) == (hold.file_key, hold.stripes));

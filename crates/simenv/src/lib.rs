@@ -27,6 +27,7 @@
 mod clock;
 mod disk;
 mod executor;
+mod mutation;
 mod network;
 mod process;
 mod signer;

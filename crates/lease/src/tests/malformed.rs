@@ -133,22 +133,6 @@ fn record_requests(cluster: &mut Cluster) -> Vec<Vec<Message>> {
     requests.lock().values().cloned().collect()
 }
 
-fn mutate_payload(cluster: &Cluster, payload: &mut Vec<u8>) {
-    const MAX_U64: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
-    const MAX_U32: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0x0f];
-    const MAX_U16: &[u8] = &[0xff, 0xff, 0x03];
-    let start = cluster.draw_range(0..=payload.len());
-    let random_byte = [cluster.draw_range(0..=u8::MAX)];
-    // Replacing a whole variable-length integer keeps most messages decodable, so they reach the handlers.
-    let integer_end = payload[start..].iter().position(|&byte| byte < 0x80).map_or(start, |length| start + length + 1);
-    let (end, replacement) = match cluster.draw_range(0..10) {
-        0 => (payload.len(), &[][..]),
-        1..=4 => (payload.len().min(start + 1), &random_byte[..]),
-        choice => (integer_end, [MAX_U64, MAX_U32, MAX_U16, &[0], &[1]][choice - 5]),
-    };
-    payload.splice(start..end, replacement.iter().copied());
-}
-
 #[test]
 fn mutated_requests_neither_panic_nor_change_the_log_nor_block_it() {
     for seed in 0..4 {
@@ -158,7 +142,7 @@ fn mutated_requests_neither_panic_nor_change_the_log_nor_block_it() {
         for messages in requests.iter().cycle().take(METHOD_COUNT * 1500) {
             let message = &messages[cluster.draw_range(0..messages.len())];
             let mut payload = message.payload.to_vec();
-            (0..cluster.draw_range(1..3)).for_each(|_| mutate_payload(&cluster, &mut payload));
+            (0..cluster.draw_range(1..3)).for_each(|_| payload = cluster.mutate_payload(&payload));
             let (transport, destination) =
                 (&cluster.get_peer(message.source).environment.transport, cluster.draw_range(0..6));
             transport.notify(PeerId(destination), message.method, Priority::Control, payload.into());

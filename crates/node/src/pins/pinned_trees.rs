@@ -15,7 +15,6 @@ use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
 
 /// Maps a pin's path hash and a file key to a [`PinnedFile`].
 const PINNED_FILES: Table = Table(101);
-const PAGE_LENGTH: usize = 1024;
 /// Lets one sweep serve many replaced versions.
 const SWEEP_DELAY: Duration = Duration::from_secs(5);
 /// A sweep reads every pinned index page. The pause after it is this many times its duration.
@@ -115,13 +114,10 @@ impl PinnedTrees {
         for file in self.iterate_rows(Vec::new()) {
             marked.extend(self.list_objects(file.root).await?);
         }
-        let mut cursor = None;
-        loop {
-            let mut page = self.store.list_retained(Retention::Pin, cursor, PAGE_LENGTH);
-            let Some(&last) = page.last() else { return Ok(()) };
-            cursor = Some(last);
+        for mut page in self.store.iterate_retained_pages(Retention::Pin, None) {
             page.retain(|id| !marked.contains(id));
             self.store.release(Retention::Pin, &page);
         }
+        Ok(())
     }
 }

@@ -183,6 +183,19 @@ impl ChunkStore {
         }
     }
 
+    /// Iterates over the IDs with `retention` that are greater than `after`, in non-empty pages that are read on demand.
+    pub fn iterate_retained_pages(
+        &self,
+        retention: Retention,
+        mut after: Option<ObjectId>,
+    ) -> impl Iterator<Item = Vec<ObjectId>> {
+        std::iter::from_fn(move || {
+            let page = self.list_retained(retention, after, SCAN_ROW_COUNT);
+            after = Some(*page.last()?);
+            Some(page)
+        })
+    }
+
     /// Returns, in order, the first `limit` IDs with `retention` that are greater than `after`.
     pub fn list_retained(&self, retention: Retention, after: Option<ObjectId>, limit: usize) -> Vec<ObjectId> {
         let table = if retention == Retention::Pin { PINNED_LOCATIONS } else { LOCATIONS };

@@ -39,14 +39,8 @@ fn mutated_requests_cause_no_panic_and_no_data_loss() {
     for messages in requests.lock().values() {
         for _ in 0..MUTATIONS_PER_METHOD {
             let message = &messages[simulation.draw_range(0..messages.len())];
-            let mut payload = message.payload.to_vec();
             // The fields come before the objects.
-            let index = simulation.draw_range(0..payload.len().min(200));
-            match simulation.draw_range(0..4) {
-                0 => payload.truncate(index),
-                1 => drop(payload.splice(index..index, [0xff; 4])),
-                _ => payload[index] = simulation.draw_range(0..=u8::MAX),
-            }
+            let payload = simulation.mutate_payload_prefix(&message.payload, 200);
             let transport = &cluster.get_peer(message.source).environment.transport;
             transport.notify(message.destination, message.method, Priority::Bulk, payload.into());
         }
