@@ -8,6 +8,7 @@ use crate::codec::encode;
 
 /// Bytes that encryption adds to a plaintext.
 pub const TAG_LENGTH: usize = 16;
+const SALT_LENGTH: usize = 32;
 
 /// The ciphertext, the key or the associated data is not the one used for encryption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +59,20 @@ impl SecretKey {
         let length = cipher.open_in_place(nonce, Aad::from(associated_data), buffer).or(Err(DecryptionError))?.len();
         buffer.truncate(length);
         Ok(())
+    }
+
+    /// Encrypts `plaintext` under a key of its own, which derives from `domain` and a random salt that starts the result.
+    pub fn seal_bytes(&self, domain: &str, mut plaintext: Vec<u8>) -> Vec<u8> {
+        let salt: [u8; SALT_LENGTH] = rand::random();
+        self.derive_key(domain, &salt).encrypt_once(&[], &mut plaintext);
+        [&salt[..], &plaintext].concat()
+    }
+
+    /// Decrypts the result of [`SecretKey::seal_bytes`].
+    pub fn open_bytes(&self, domain: &str, sealed: &[u8]) -> Result<Vec<u8>, DecryptionError> {
+        let (salt, ciphertext) = sealed.split_first_chunk::<SALT_LENGTH>().ok_or(DecryptionError)?;
+        let mut buffer = ciphertext.to_vec();
+        self.derive_key(domain, salt).decrypt(&[], &mut buffer).map(|()| buffer)
     }
 
     fn create_cipher(&self) -> (LessSafeKey, Nonce) {

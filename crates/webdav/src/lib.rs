@@ -23,6 +23,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use meshdrive_api::WEBDAV_PREFIX;
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::Database;
 use meshdrive_drive::Drive;
 
@@ -43,12 +44,12 @@ struct WebDav {
 
 /// Builds the routes under `/dav`. They check no token: [`meshdrive_api::ApiServer`] adds that for TCP.
 ///
-/// `database` keeps the versions that clients have opened, and the properties that they have set.
-pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>) -> Router {
+/// `database` keeps the versions that clients have opened, and the properties that they have set, encrypted under `key`.
+pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>, key: SecretKey) -> Router {
     let service = WebDav {
         locks: Arc::new(LockTable::new(drive.clone())),
-        opened_versions: OpenedVersions::new(database.clone()),
-        dead_properties: PathTable::new(database, DEAD_PROPERTIES),
+        opened_versions: OpenedVersions::open(database.clone(), key.clone()),
+        dead_properties: PathTable::open(database, DEAD_PROPERTIES, key),
         drive,
     };
     let add_route = |router: Router<_>, suffix| router.route(&format!("{WEBDAV_PREFIX}{suffix}"), any(handle_request));

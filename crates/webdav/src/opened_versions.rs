@@ -10,14 +10,15 @@ use std::time::{Duration, SystemTime};
 use axum::http::{HeaderMap, header};
 use meshdrive_api::parse_basic_credentials;
 use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table};
 use meshdrive_drive::{DriveError, DrivePath, DriveResult, VersionInfo};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::path_table::PathTable;
+use crate::path_table::{PathTable, TableIds};
 
-const OPENED_VERSIONS: Table = Table(110);
+const OPENED_VERSIONS: TableIds = TableIds { encrypted: Table(112), plaintext: Table(110) };
 /// File system clients, which may download a file again by themselves when its upload fails.
 const FILE_SYSTEM_CLIENT_NAMES: [&str; 4] = ["Microsoft-WebDAV-MiniRedir", "WebDAVFS", "davfs2", "gvfs"];
 /// A file system client's read within this time of a refusal is automatic, and not the user's reload.
@@ -83,8 +84,8 @@ pub(crate) struct OpenedVersions {
 }
 
 impl OpenedVersions {
-    pub(crate) fn new(database: Arc<dyn Database>) -> Self {
-        Self { table: PathTable::new(database, OPENED_VERSIONS), update_lock: Mutex::new(()) }
+    pub(crate) fn open(database: Arc<dyn Database>, key: SecretKey) -> Self {
+        Self { table: PathTable::open(database, OPENED_VERSIONS, key), update_lock: Mutex::new(()) }
     }
 
     /// Durably records that `client` is about to receive the version `info`.

@@ -1,9 +1,14 @@
 //! A database table whose rows belong to paths, and can be moved or deleted with a directory.
+//!
+//! A row's key concatenates keyed hashes of the names in its path, so a directory's key is a prefix of its members' keys.
+//! Values are encrypted, because a property such as `displayname` holds a name too.
 
 use std::ops::Bound;
 use std::sync::Arc;
 
-use meshdrive_core::codec::hash_value;
+use axum::body::Bytes;
+use meshdrive_core::codec::{encode, hash_value, truncate_hash};
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table, WriteBatch, get_prefix_end};
 use meshdrive_core::path::fold_name;
 use meshdrive_drive::{DrivePath, DriveResult};
@@ -12,35 +17,62 @@ use serde::{Serialize, de::DeserializeOwned};
 /// Long enough that no two names in a directory collide.
 const NAME_HASH_BYTES: usize = 12;
 const PAGE_ROW_COUNT: usize = 256;
+const VALUE_DOMAIN: &str = "webdav row";
+
+/// The database tables of one [`PathTable`].
+pub(crate) struct TableIds {
+    pub(crate) encrypted: Table,
+    /// Format 1, with unkeyed hashes and plaintext values. Its rows are converted when the table is opened.
+    pub(crate) plaintext: Table,
+}
 
 pub(crate) struct PathTable {
     database: Arc<dyn Database>,
     table: Table,
+    key: SecretKey,
 }
 
-/// Concatenates the hashes of the names in `path`, so a directory's key is a prefix of its members' keys and the
-/// database holds no name.
-fn build_key(path: &DrivePath, suffix: &[u8]) -> Vec<u8> {
-    let hash_name = |name| hash_value("webdav name", &fold_name(name)).into_iter().take(NAME_HASH_BYTES);
-    path.iterate_names().flat_map(hash_name).chain(suffix.iter().copied()).collect()
+fn hash_names(path: &DrivePath) -> Vec<[u8; NAME_HASH_BYTES]> {
+    path.iterate_names().map(|name| truncate_hash(hash_value("webdav name", &fold_name(name)))).collect()
 }
 
 impl PathTable {
-    pub(crate) fn new(database: Arc<dyn Database>, table: Table) -> Self {
-        Self { database, table }
+    pub(crate) fn open(database: Arc<dyn Database>, tables: TableIds, key: SecretKey) -> Self {
+        let table = Self { database, table: tables.encrypted, key };
+        table.rewrite_rows(tables.plaintext, &[], |batch, old_key, value| {
+            let (name_hashes, suffix) = old_key.as_chunks();
+            let new_value = table.key.seal_bytes(VALUE_DOMAIN, value.into()).into();
+            batch.changes.push((table.table, table.build_hashed_key(name_hashes, suffix), Some(new_value)));
+            batch.delete(tables.plaintext, old_key);
+        });
+        table
     }
 
-    /// `suffix` distinguishes the rows of one path.
+    fn build_key(&self, path: &DrivePath, suffix: &[u8]) -> Vec<u8> {
+        self.build_hashed_key(&hash_names(path), suffix)
+    }
+
+    fn build_hashed_key(&self, name_hashes: &[[u8; NAME_HASH_BYTES]], suffix: &[u8]) -> Vec<u8> {
+        let apply_key = |hash| truncate_hash::<NAME_HASH_BYTES>(self.key.hash_value("webdav name", hash));
+        name_hashes.iter().flat_map(apply_key).chain(suffix.iter().copied()).collect()
+    }
+
+    /// `suffix` distinguishes the rows of one path. It is shorter than [`NAME_HASH_BYTES`].
     pub(crate) fn get_row<T: DeserializeOwned>(&self, path: &DrivePath, suffix: &[u8]) -> Option<T> {
-        self.database.get_value(self.table, &build_key(path, suffix))
+        let value = self.key.open_bytes(VALUE_DOMAIN, &self.database.get(self.table, &self.build_key(path, suffix))?);
+        Some(
+            self.database
+                .decode_value(&value.unwrap_or_else(|error| self.database.report_corruption(&error.to_string()))),
+        )
     }
 
     pub(crate) fn put_row(&self, path: &DrivePath, suffix: &[u8], value: &impl Serialize) {
-        self.database.put_value(self.table, build_key(path, suffix), value);
+        let value = self.key.seal_bytes(VALUE_DOMAIN, encode(value)).into();
+        self.database.write(WriteBatch { changes: vec![(self.table, self.build_key(path, suffix), Some(value))] });
     }
 
     pub(crate) fn delete_row(&self, path: &DrivePath, suffix: &[u8]) {
-        let key = build_key(path, suffix);
+        let key = self.build_key(path, suffix);
         // Most paths have no row, and then need no disk write.
         if self.database.get(self.table, &key).is_some() {
             self.database.delete_value(self.table, key);
@@ -53,20 +85,56 @@ impl PathTable {
 
     /// Moves the rows with `suffix` at and below `source` to `destination`, or deletes them if that is `None`.
     pub(crate) fn move_subtree(&self, source: &DrivePath, destination: Option<&DrivePath>, suffix: &[u8]) {
-        let (prefix, new_prefix) = (build_key(source, &[]), destination.map(|path| build_key(path, &[])));
-        let (mut start, end) = (Bound::Included(prefix.clone()), get_prefix_end(&prefix));
-        loop {
-            let [start_bound, end_bound] = [&start, &end].map(|bound| bound.as_ref().map(Vec::as_slice));
-            let rows = self.database.scan(self.table, start_bound, end_bound, PAGE_ROW_COUNT);
-            let Some((last_key, _)) = rows.last() else { return };
-            start = Bound::Excluded(last_key.clone());
-            let mut batch = WriteBatch::default();
-            for (key, value) in rows.into_iter().filter(|(key, _)| key.ends_with(suffix)) {
+        let (prefix, new_prefix) = (self.build_key(source, &[]), destination.map(|path| self.build_key(path, &[])));
+        self.rewrite_rows(self.table, &prefix, |batch, key, value| {
+            if key.ends_with(suffix) {
                 let new_key = new_prefix.as_ref().map(|new_prefix| [new_prefix, &key[prefix.len()..]].concat());
                 batch.delete(self.table, key);
                 batch.changes.extend(new_key.map(|new_key| (self.table, new_key, Some(value))));
             }
+        });
+    }
+
+    /// Passes the key and the value of each row of `table` under `prefix` to `add_changes`, with one batch for each page.
+    fn rewrite_rows(&self, table: Table, prefix: &[u8], add_changes: impl Fn(&mut WriteBatch, Vec<u8>, Bytes)) {
+        let (mut start, end) = (Bound::Included(prefix.to_vec()), get_prefix_end(prefix));
+        loop {
+            let [start_bound, end_bound] = [&start, &end].map(|bound| bound.as_ref().map(Vec::as_slice));
+            let rows = self.database.scan(table, start_bound, end_bound, PAGE_ROW_COUNT);
+            let Some((last_key, _)) = rows.last() else { return };
+            start = Bound::Excluded(last_key.clone());
+            let mut batch = WriteBatch::default();
+            rows.into_iter().for_each(|(key, value)| add_changes(&mut batch, key, value));
             self.database.write(batch);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshdrive_core::ids::PeerId;
+    use meshdrive_simenv::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn plaintext_rows_are_converted_and_no_row_shows_a_name() {
+        const TABLES: TableIds = TableIds { encrypted: Table(1), plaintext: Table(0) };
+        let simulation = Simulation::new(1);
+        let database = simulation.start_peer(PeerId(0)).database;
+        let path = "site/plan".parse().unwrap();
+        database.put_value(TABLES.plaintext, [&hash_names(&path).concat()[..], b"old"].concat(), "secret-value");
+        let table = PathTable::open(database.clone(), TABLES, SecretKey::generate());
+        table.put_row(&path, b"new", &"secret-value");
+        for suffix in [b"old", b"new"] {
+            assert_eq!(table.get_row::<String>(&path, suffix).as_deref(), Some("secret-value"));
+        }
+        let rows = [TABLES.encrypted, TABLES.plaintext]
+            .map(|table| database.scan(table, Bound::Unbounded, Bound::Unbounded, 9));
+        assert_eq!(rows.each_ref().map(Vec::len), [2, 0]);
+        let secrets = [hash_names(&path), vec![*b"secret-value"]].concat();
+        for bytes in rows[0].iter().flat_map(|(key, value)| [&key[..], value]) {
+            assert!(!bytes.array_windows().any(|window| secrets.contains(window)));
         }
     }
 }

@@ -11,11 +11,12 @@ use tokio::time::Instant;
 
 use crate::WebDav;
 use crate::locks::{Lock, LockScope};
+use crate::path_table::TableIds;
 use crate::request::encode_url_path;
 use crate::xml::{DAV, ElementName};
 
 /// Properties that clients have set. They stay on this peer.
-pub(crate) const DEAD_PROPERTIES: Table = Table(111);
+pub(crate) const DEAD_PROPERTIES: TableIds = TableIds { encrypted: Table(113), plaintext: Table(111) };
 pub(crate) const MULTISTATUS_START: &str = r#"<D:multistatus xmlns:D="DAV:">"#;
 pub(crate) const MULTISTATUS_END: &str = "</D:multistatus>";
 const WRITE_LOCK_TYPE: &str = "<D:locktype><D:write/></D:locktype>";
