@@ -189,3 +189,20 @@ async fn temporary_file_is_kept_if_the_peer_dies_before_its_rename() -> Result<(
     assert_eq!(ana.run_script("cat drive/site/plan").await?, "new\n");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_save_is_refused_after_a_restart_of_the_mount() -> Result<()> {
+    let (_fleet, mut ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("printf old > drive/plan").await?;
+    let editor = r#"perl -e '$| = 1; open F, "drive/plan"; close F; print "opened\n"; <STDIN>;
+        exit !(open(F, ">", "drive/plan") && close F)'"#;
+    let mut stale_editor = ana.spawn_command(editor)?;
+    stale_editor.read_until("opened").await?;
+    ana.restart_mount().await?;
+    ben.run_script("printf ben | meshdrive put --force - plan").await?;
+    ana.retry_script("grep ben drive/plan").await?;
+    assert_eq!(stale_editor.wait_for_exit_code().await?, Some(1));
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest plan").await?, "ben");
+    ana.run_script(editor).await.map(drop)
+}

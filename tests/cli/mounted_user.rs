@@ -9,7 +9,7 @@ use meshdrive_testbed::Fleet;
 use crate::user::{BackgroundCommand, User, launch_drive};
 
 pub struct MountedUser {
-    _mount: BackgroundCommand,
+    mount: BackgroundCommand,
     user: User,
 }
 
@@ -21,10 +21,21 @@ pub async fn launch_mounted_drive() -> Result<(Fleet, MountedUser, MountedUser)>
 
 impl MountedUser {
     pub async fn mount(user: User) -> Result<Self> {
-        let mut mount = user.spawn_command("meshdrive mount drive")?;
-        mount.read_until("is mounted").await?;
-        Ok(Self { _mount: mount, user })
+        Ok(Self { mount: start_mount(&user).await?, user })
     }
+
+    pub async fn restart_mount(&mut self) -> Result<()> {
+        self.run_script("fusermount3 -uz drive").await?;
+        assert_eq!(self.mount.wait_for_exit_code().await?, Some(0));
+        self.mount = start_mount(&self.user).await?;
+        Ok(())
+    }
+}
+
+async fn start_mount(user: &User) -> Result<BackgroundCommand> {
+    let mut mount = user.spawn_command("meshdrive mount drive")?;
+    mount.read_until("is mounted").await?;
+    Ok(mount)
 }
 
 impl Deref for MountedUser {

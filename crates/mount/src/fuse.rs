@@ -109,6 +109,10 @@ impl AsyncFilesystem for FuseAdapter {
             .map_err(|missing| io::Error::other(format!("FUSE lacks {missing:?}")))
     }
 
+    async fn destroy(&self) {
+        self.0.opened_versions.write_snapshot();
+    }
+
     async fn lookup(&self, context: &Context, parent: INodeNo, name: &OsStr) -> Result<EntryResponse> {
         Ok(describe_entry(&*self.0.look_up_path(context.pid(), self.0.get_child_path(parent, name)?).await?))
     }

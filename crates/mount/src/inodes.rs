@@ -239,3 +239,22 @@ fn is_still_valid(inode: &Inode, version: &VersionInfo) -> bool {
             _ => false,
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forgotten_inode_is_resolved_without_the_peer_until_its_absence_is_known() {
+        let version = VersionInfo { path: "plan".parse().unwrap(), etag: "1".to_owned(), ..VersionInfo::default() };
+        let mut table = InodeTable::new(Metadata::from(&version));
+        let inode = table.resolve_version(version.path.clone(), version.clone());
+        table.remove_references(inode.number, 1);
+        let inode = table.resolve_last_known(version.path.clone()).unwrap();
+        assert_eq!(inode.get_saved_version().as_deref(), Some(&version));
+
+        table.remove_references(inode.number, 1);
+        table.record_absence(&version.path, Some(2));
+        assert!(table.resolve_last_known(version.path).is_none());
+    }
+}

@@ -12,6 +12,7 @@ mod error;
 mod fuse;
 mod inodes;
 mod opened_versions;
+mod opened_versions_file;
 mod processes;
 mod recent_drafts;
 mod unsaved;

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use hashlink::LruCache;
 use meshdrive_drive::VersionInfo;
+use serde::{Deserialize, Serialize};
 
 use crate::processes::{Caller, ProcessKey};
 
@@ -15,7 +16,7 @@ const MAX_FILES_PER_OPENER: usize = 16_384;
 /// The openers that have exited are dropped each time this many new ones have appeared.
 const PRUNING_INTERVAL: usize = 64;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Opener {
     Process(ProcessKey),
     /// Any process in this leader's session, such as the steps of a shell script.
@@ -30,7 +31,28 @@ pub struct OpenedVersions {
     opener_count_after_pruning: usize,
 }
 
+/// Each opener's file IDs and etags, least recently used first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Snapshot(Vec<(Opener, Vec<(String, String)>)>);
+
 impl OpenedVersions {
+    pub fn from_snapshot(snapshot: Snapshot) -> Self {
+        let mut versions = Self::default();
+        for (opener, etags) in snapshot.0 {
+            versions.get_etags(opener).extend(etags);
+        }
+        versions
+    }
+
+    pub fn create_snapshot(&self) -> Snapshot {
+        let copy_etags = |etags: &LruCache<String, String>| etags.clone().into_iter().collect();
+        Snapshot(self.etags.iter().map(|(opener, etags)| (*opener, copy_etags(etags))).collect())
+    }
+
+    fn get_etags(&mut self, opener: Opener) -> &mut LruCache<String, String> {
+        self.etags.entry(opener).or_insert_with(|| LruCache::new(MAX_FILES_PER_OPENER))
+    }
+
     pub fn record_read(&mut self, caller: Caller, version: &VersionInfo) {
         for opener in [Opener::Process(caller.process), Opener::Session(caller.session_leader), Opener::AnyProcess] {
             self.record_version(opener, version);
@@ -50,8 +72,7 @@ impl OpenedVersions {
             });
             self.opener_count_after_pruning = self.etags.len();
         }
-        let etags = self.etags.entry(opener).or_insert_with(|| LruCache::new(MAX_FILES_PER_OPENER));
-        etags.insert(version.file_id.clone(), version.etag.clone());
+        self.get_etags(opener).insert(version.file_id.clone(), version.etag.clone());
     }
 
     /// Records that this mount replaced or removed `old_version`. That makes no local program stale: as on a local

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use procfs::ProcResult;
 use procfs::process::{FDPermissions, FDTarget, Process};
+use serde::{Deserialize, Serialize};
 
 /// Parts of `/proc` block while their process is in `execve`, which may in turn be waiting for this mount.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A process ID with the start time that tells it from a later process with the same ID.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProcessKey {
     pub process_id: i32,
     pub start_time: u64,

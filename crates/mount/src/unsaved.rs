@@ -23,9 +23,9 @@ use crate::draft::{Draft, create_body, split_into_blocks};
 use crate::encrypted_file::EncryptedFile;
 
 const CONTENT_FILE: &str = "content-v2";
-/// Holds a salt, and then the encrypted JSON of an [`UnsavedEdit`].
+/// Holds the encrypted JSON of an [`UnsavedEdit`].
 const RECORD_FILE: &str = "edit-v2";
-const SALT_BYTES: usize = 32;
+const RECORD_DOMAIN: &str = "unsaved record";
 /// The files of format 1, which is converted when a store is opened.
 const PLAINTEXT_CONTENT_FILE: &str = "content";
 const PLAINTEXT_RECORD_FILE: &str = "edit-v1.json";
@@ -129,26 +129,17 @@ impl UnsavedStore {
         Ok(EncryptedFile::open_persistent(file, &key, edit.size))
     }
 
-    fn derive_record_key(&self, salt: &[u8; SALT_BYTES]) -> SecretKey {
-        self.key.derive_key("unsaved record", salt)
-    }
-
     fn read_record(&self, record_path: &Path) -> Result<UnsavedEdit> {
-        let bytes = fs::read(record_path)?;
-        let (salt, ciphertext) = bytes.split_first_chunk().context("the file is truncated")?;
-        let mut json = ciphertext.to_vec();
-        self.derive_record_key(salt).decrypt(&[], &mut json).context("it is corrupt, or the key file was replaced")?;
-        Ok(serde_json::from_slice(&json)?)
+        let json = self.key.open_bytes(RECORD_DOMAIN, &fs::read(record_path)?);
+        Ok(serde_json::from_slice(&json.context("it is corrupt, or the key file was replaced")?)?)
     }
 
     fn write_record(&self, edit: &UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
-        let (salt, mut ciphertext) = (rand::random(), serde_json::to_vec(edit)?);
-        self.derive_record_key(&salt).encrypt_once(&[], &mut ciphertext);
         let edit_directory = self.directory.join(&edit.id);
         tokio::task::block_in_place(|| {
             content.sync_all()?;
             let record = tempfile::NamedTempFile::new_in(&edit_directory)?;
-            fs::write(&record, [&salt[..], &ciphertext].concat())?;
+            fs::write(&record, self.key.seal_bytes(RECORD_DOMAIN, serde_json::to_vec(edit)?))?;
             record.as_file().sync_all()?;
             record.persist(edit_directory.join(RECORD_FILE))?;
             [&edit_directory, &self.directory].into_iter().try_for_each(|directory| File::open(directory)?.sync_all())

@@ -34,7 +34,7 @@ use crate::UnsavedStore;
 use crate::block_cache::BlockCache;
 use crate::error::MountResult;
 use crate::inodes::{Inode, InodeTable, Metadata};
-use crate::opened_versions::OpenedVersions;
+use crate::opened_versions_file::OpenedVersionsFile;
 use crate::processes::ProcessKey;
 use crate::recent_drafts::RecentDrafts;
 
@@ -50,7 +50,7 @@ pub struct Volume {
     blocks: BlockCache,
     recent_drafts: RecentDrafts,
     pub inodes: Mutex<InodeTable>,
-    opened_versions: Mutex<OpenedVersions>,
+    pub opened_versions: OpenedVersionsFile,
     open_files: Mutex<HashMap<FileHandle, Arc<OpenFile>>>,
     open_directories: Mutex<HashMap<FileHandle, Arc<tokio::sync::Mutex<DirectoryListing>>>>,
     next_handle: AtomicU64,
@@ -77,7 +77,7 @@ impl Volume {
             blocks: BlockCache::new(drive.clone(), timeout),
             inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755))),
             recent_drafts: RecentDrafts::new(),
-            opened_versions: Mutex::default(),
+            opened_versions: OpenedVersionsFile::load(unsaved.get_directory(), &mount_point),
             open_files: Mutex::default(),
             open_directories: Mutex::default(),
             rename_lock: Default::default(),
