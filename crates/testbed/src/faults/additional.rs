@@ -36,7 +36,7 @@ impl WorkloadKind {
     fn get_rate(self) -> f64 {
         match self {
             Self::Directories | Self::Pins => 6.0,
-            // A tenth of these writes stays within half of a geostationary uplink.
+            // A tenth of these writes stays within half of an LTE uplink.
             Self::LargeFiles => 0.3,
             Self::Restores | Self::Webdav => 3.0,
         }

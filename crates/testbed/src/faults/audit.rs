@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::additional::{AdditionalWorkloads, WorkloadKind};
 use super::injector::Injector;
 use super::workload::{RETRY_INTERVAL, Workload};
-use super::{FaultOptions, pins};
+use super::{FaultOptions, large_files, pins};
 use crate::check::list_expired_versions;
 use crate::deployment::Endpoint;
 use crate::load::{Recorder, WriteKind};
@@ -127,9 +127,12 @@ impl Auditor<'_> {
 
     /// Shows that no file is blocked, and decides every write that was still indeterminate.
     async fn append_to_every_file(&self) {
+        let fastest_endpoints = self.list_fastest_endpoints();
         let appends = self.recorder.list_known_files().into_keys().map(|path| {
+            // After a removal each append uploads its whole file, and slow links cannot carry all large files at once.
+            let endpoints = if large_files::is_large_file(&path) { &fastest_endpoints } else { &self.endpoints };
             let write = self.recorder.build_write(path, WriteKind::Append, 0);
-            self.send_until(&self.endpoints, Request::Write(write), Reply::is_success)
+            self.send_until(endpoints, Request::Write(write), Reply::is_success)
         });
         run_concurrently(appends).await;
     }
