@@ -17,3 +17,6 @@
 | Review | A pinned file that was saved more often than it took to download was never complete. | A superseded download with at most 4 MiB to go finishes. | None |
 | Simulator, seed 2368654 at `d51a0b2` | An orphan stayed unreachable: the unsettled source of its directory's move still looked like a link, and settling it raised no suspicion. | A head's previous directory ID is checked too. | That seed only |
 | Simulator, seed 5139258 | The same, with a source that was never settled. | An intent whose transaction has ended is no link, and the check settles it. | That seed only |
+| Review | A retried deletion returned other `replicas` than the first call: the peers that had just synced the record. | A version without content names none. | `a_retry_through_any_peer_of_the_member_returns_the_first_result` |
+| Review | Waiting behind the peer's own commits to one file counted against `timeout_ms`, although they progressed. | The timeout restarts with each outcome. | `queued_commits_of_one_peer_time_out_only_without_progress` |
+| Outside checker | A retried directory move got `invalid_request` on a peer that still showed the source: the reply looked for the drive-wide log of moves among the parts. Any retried move failed once the source's parent had been moved. | That log is skipped. A refused move looks for its first result with the former parents. | `retried_move_returns_the_first_result_also_after_its_parent_was_moved` |

@@ -1,4 +1,4 @@
-//! Appends apply exactly once: in batches, after a key rotation, and across a move.
+//! Appends and moves apply exactly once: in batches, after a key rotation, and across a directory move.
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -68,5 +68,44 @@ async fn retry_after_a_directory_move_returns_the_first_result() -> Result<()> {
     assert_eq!(list_names(&drives[1], "").await?, ["new"]);
     assert_ne!(append("second").await?.file_id, first.file_id);
     assert_eq!(append("first").await?, first);
+    Ok(())
+}
+
+#[tokio::test]
+async fn retried_move_returns_the_first_result_also_after_its_parent_was_moved() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    let drive = &drives[0];
+    let create_file = async |path: &str| {
+        drive.write_file(&parse_path(path), WriteMode::Append, Bytes::from("x").into(), WriteOptions::default()).await
+    };
+    let send_move = async |request: &MoveRequest| {
+        let options = WriteOptions { idempotency_key: Some(request.from.as_str().into()), ..WriteOptions::default() };
+        drive.move_entry(request.clone(), options).await
+    };
+    try_join_all(["old/file", "old/case", "old/directory/file"].map(create_file)).await?;
+    let mut moves = Vec::new();
+    for (from, to) in [("old/file", "file"), ("old/case", "old/CASE"), ("old/directory", "old/renamed"), ("old", "new")]
+    {
+        let source = drive.get_info(&parse_path(from), Default::default()).await?;
+        let request =
+            MoveRequest { from: source.path, to: parse_path(to), from_etag: Some(source.etag), ..Default::default() };
+        let first = send_move(&request).await?;
+        assert_eq!(send_move(&request).await?, first);
+        moves.push((request, first));
+    }
+    for path in ["unrelated", "old/file"] {
+        create_file(path).await?;
+        for (request, first) in &moves {
+            assert_eq!(&send_move(request).await?, first, "after creating {path}");
+        }
+    }
+    assert_eq!(list_names(drive, "old").await?, ["file"]);
+
+    // Concurrent calls all see a directory at the source.
+    let source = drive.get_info(&parse_path("new"), Default::default()).await?;
+    let request =
+        MoveRequest { from: source.path, to: parse_path("last"), from_etag: Some(source.etag), ..Default::default() };
+    let results = try_join_all([&request; 4].map(send_move)).await?;
+    assert!(results.iter().all(|result| *result == results[0]), "{results:?}");
     Ok(())
 }

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
+use meshdrive_lease::Committed;
 
 use crate::reads::MAX_PAGE_LENGTH;
 use crate::resolution::{Component, Directory, Location, split_path};
 use crate::writes::Probe;
-use crate::{BaseRule, FileVersion, Namespace};
+use crate::{BaseRule, FileVersion, Namespace, PendingWrite};
 
 /// The directories that a path leads to, now and in the past.
 struct PathHistory {
@@ -34,13 +35,46 @@ impl Namespace {
         for id in history.former_ids {
             let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
             let write = self.begin_write_at(location, BaseRule::Optional, options.clone());
-            match write.probe_log().await {
-                Ok(Probe::Decided(_)) => return Ok(Some(write.location)),
-                Ok(Probe::Undecided(_)) | Err(DriveError::LeaseHeld(_) | DriveError::StaleLease(_)) => {}
-                Err(error) => return Err(error),
+            if write.find_commit().await?.is_some() {
+                return Ok(Some(write.location));
             }
         }
         history.current.map(|directory| self.locate_child(&directory, name)).transpose()
+    }
+
+    /// Returns the source and the destination of the saved move with the idempotency key in `options`, if a directory
+    /// above `from` has been moved since.
+    pub(crate) async fn find_saved_move(
+        &self,
+        from: &DrivePath,
+        to: &DrivePath,
+        options: WriteOptions,
+    ) -> DriveResult<Option<(PendingWrite<'_>, PendingWrite<'_>)>> {
+        let ((parent, name), timeout) = (split_path(from)?, options.timeout);
+        let former_ids =
+            self.read_path_history(&parent, ReadPolicy::new(Consistency::Local, timeout)).await?.former_ids;
+        if former_ids.is_empty() {
+            return Ok(None);
+        }
+        let location = match self.locate_idempotent_write(to, &options).await? {
+            None => self.find_location(to, timeout).await?,
+            location => location,
+        };
+        let Some(location) = location else { return Ok(None) };
+        let destination = self.begin_write_at(location, BaseRule::RequiredIfExists, options);
+        let Some(committed) = destination.find_commit().await? else { return Ok(None) };
+        let transaction = destination.find_own_version(&committed)?.entry.transaction;
+        let other_keys = transaction.iter().flat_map(|transaction| &transaction.other_parts).map(|(key, _)| *key);
+        // A move that changes only the spelling has one log.
+        let file_keys: Vec<_> = other_keys.chain([destination.get_file_key()]).collect();
+        for id in former_ids {
+            let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
+            if file_keys.contains(&location.file_key) {
+                let options = WriteOptions { timeout, ..WriteOptions::default() };
+                return Ok(Some((self.begin_write_at(location, BaseRule::Required, options), destination)));
+            }
+        }
+        Ok(None)
     }
 
     /// Without a move of a directory on `path`, it sends no message beyond those that resolve the path.
@@ -75,5 +109,16 @@ impl Namespace {
             ids.extend(history.iter().filter_map(|version| version.entry.directory_id));
         }
         Ok(ids)
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns the commit of an earlier call with this write's request ID.
+    async fn find_commit(&self) -> DriveResult<Option<Committed>> {
+        match self.probe_log().await {
+            Ok(Probe::Decided(committed)) => Ok(Some(committed)),
+            Ok(Probe::Undecided(_)) | Err(DriveError::LeaseHeld(_) | DriveError::StaleLease(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 }

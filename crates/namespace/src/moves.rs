@@ -27,11 +27,22 @@ impl Namespace {
         }
         let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
-        let source = self.begin_write(&from, BaseRule::Required, source_options).await?;
         let idempotency_key = options.idempotency_key;
         let options = WriteOptions { base_etag: to_etag, lease_epoch: to_lease_epoch, idempotency_key, ..defaults };
-        let destination = self.begin_write(&to, BaseRule::RequiredIfExists, options).await?;
-        self.commit_move(source, destination).await
+        let attempt = async {
+            let source = self.begin_write(&from, BaseRule::Required, source_options).await?;
+            self.commit_move(source, self.begin_write(&to, BaseRule::RequiredIfExists, options.clone()).await?).await
+        };
+        match attempt.await {
+            // These are the errors of a retry whose `from` now leads to no log, or to another than it did.
+            Err(error @ (DriveError::NotFound { .. } | DriveError::StaleLease(_) | DriveError::InvalidRequest(_)))
+                if options.idempotency_key.is_some() =>
+            {
+                let (source, destination) = self.find_saved_move(&from, &to, options).await?.ok_or(error)?;
+                self.commit_move(source, destination).await
+            }
+            result => result,
+        }
     }
 
     pub(crate) async fn commit_move(

@@ -137,7 +137,8 @@ impl Namespace {
         let is_part =
             |version: &&FileVersion| version.entry.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
         let known_versions: Vec<&FileVersion> = secondary_versions.iter().chain([&primary]).filter(is_part).collect();
-        let acknowledgements = writes.iter().map(|write| async {
+        let path_writes = writes.iter().filter(|write| write.get_file_key() != FileKey::DIRECTORY_MOVES);
+        let acknowledgements = path_writes.map(|write| async {
             let file_key = write.get_file_key();
             if let Some(version) = known_versions.iter().find(|version| version.file_key == file_key) {
                 return Ok(write.acknowledge_version(version));
