@@ -187,6 +187,9 @@ impl AppendBuilder for BatchContents<'_> {
 }
 
 #[cfg(test)]
+mod fuzz_tests;
+
+#[cfg(test)]
 mod tests {
     use meshdrive_core::codec::encode;
 
