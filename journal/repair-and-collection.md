@@ -33,3 +33,17 @@ good, then 2 more killed; and 20 overwrites at 1 s of retention, after which eac
   5/3 of the planned disk.
 - A hold that no version names costs one search of the file's whole history.
 - A sweep keeps the IDs of all of a server's objects in memory: 32 bytes each, plus the hash table.
+
+## Copies restarted the retention period
+
+A fault run with a retention of 10 s left holds of two expired versions on all 6 servers, and `under_replicated` for as
+long as it was watched. The versions were being copied off a draining server while their other holders released them.
+
+| Cause | Fix |
+| --- | --- |
+| Each copy attempt drew a new nonce, which reset the hold's idle time. Servers that asked each other every 5 s never expired. | A new nonce resets only the fence, unless no version names the tree. |
+| A failed copy left a hold without the sender's idle time. | The review is stored before the copy. |
+| The idle time was cut to the receiver's uptime, so a replacement server kept each old version for a whole new period. | A new uptime clock starts at 100 years. |
+| A superseded tree with a stripe that no server holds counted as a deficit that nothing could repair. | It is not counted. Copies are still requested. |
+
+`failed_copy_does_not_restart_the_retention_period` is the regression test.

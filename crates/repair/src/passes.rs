@@ -68,7 +68,7 @@ impl Repair {
         })
     }
 
-    async fn run_pass(&self, checks_local_copies: bool) -> PassReport {
+    pub(crate) async fn run_pass(&self, checks_local_copies: bool) -> PassReport {
         let report = Mutex::new(PassReport::default());
         stream::iter(self.iterate_hold_pages())
             .for_each_concurrent(CONCURRENT_PAGES, |page| self.process_page(page, checks_local_copies, &report))
@@ -145,7 +145,10 @@ impl Repair {
         let holders = &reviewed.review.holders;
         let lacks_replicas =
             |filter: &dyn Fn(&Holder) -> bool| count_replicas(holders, filter) < view.target_replica_count;
-        report.under_replicated_count += u64::from(lacks_replicas(&|holder| view.is_confirmed(holder)));
+        // Each holder counts retention on its own uptime, so the other stripes of a superseded tree may be gone for good.
+        let has_expired_elsewhere = reviewed.review.idle_since.is_some() && count_replicas(holders, |_| true) == 0;
+        report.under_replicated_count +=
+            u64::from(!has_expired_elsewhere && lacks_replicas(&|holder| view.is_confirmed(holder)));
         // Neither a holder that is briefly absent nor a tree that is lost already holds up a removal.
         let is_source = |holder: &Holder| view.is_counted(holder) || view.get_boot_id(holder.peer).is_some();
         let needs_draining_server = lacks_replicas(&|holder| view.is_counted(holder))

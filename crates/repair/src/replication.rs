@@ -10,7 +10,7 @@ use futures::future::join_all;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot, count_replicas};
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
-use meshdrive_swarm::{Assignment, Placement};
+use meshdrive_swarm::{Assignment, Hold, Placement};
 use serde::{Deserialize, Serialize};
 
 use crate::reviews::ReviewedHold;
@@ -26,14 +26,14 @@ const LARGE_COPY_PERMITS: u32 = 32;
 /// Asks a server to become a holder.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyRequest {
-    file_key: FileKey,
-    root: TreeRoot,
-    stripes: StripeSet,
+    pub file_key: FileKey,
+    pub root: TreeRoot,
+    pub stripes: StripeSet,
     /// The version that names the tree.
-    version: Version,
-    holders: Vec<Holder>,
+    pub version: Version,
+    pub holders: Vec<Holder>,
     /// The part of the retention period that has passed, so that repair does not restart it.
-    idle_duration: Option<Duration>,
+    pub idle_duration: Option<Duration>,
 }
 
 impl Request for CopyRequest {
@@ -140,19 +140,21 @@ impl Repair {
         let CopyRequest { file_key, root, stripes, version, holders, idle_duration } = request;
         let is_large = stripes != StripeSet::ALL;
         let _permits = self.copy_permits.acquire_many(if is_large { LARGE_COPY_PERMITS } else { 1 }).await;
+        let update_review = |own_holder: Option<Holder>| {
+            let hold = self.swarm.get_hold(file_key, root).unwrap_or(Hold { file_key, root, stripes, nonce: 0 });
+            let mut reviewed = self.reviews.load_review(hold);
+            self.reviews.adopt_version(&mut reviewed.review, version, idle_duration);
+            holders.iter().copied().chain(own_holder).for_each(|holder| reviewed.review.set_holder(holder));
+            self.reviews.store_review(&reviewed);
+        };
+        // A failed or interrupted copy leaves a hold too, which must expire with the sender's.
+        update_review(None);
         let acquisition =
             self.swarm.acquire_hold(file_key, root, stripes, Placement::from_holders(&holders), STEP_TIMEOUT);
         acquisition.await.map_err(|error| error.to_string())?;
         let own_holder = Holder { peer: self.environment.peer_id, boot_id: self.environment.boot_id, stripes };
-        let hold = self.swarm.get_hold(file_key, root).ok_or("the hold was released at once")?;
-        let mut reviewed = self.reviews.load_review(hold);
-        if version >= reviewed.review.version {
-            reviewed.review.version = version;
-            reviewed.review.idle_since =
-                idle_duration.map(|duration| self.reviews.get_uptime().saturating_sub(duration));
-        }
-        holders.into_iter().chain([own_holder]).for_each(|holder| reviewed.review.set_holder(holder));
-        self.reviews.store_review(&reviewed);
+        self.swarm.get_hold(file_key, root).ok_or("the hold was released at once")?;
+        update_review(Some(own_holder));
         Ok(own_holder)
     }
 }

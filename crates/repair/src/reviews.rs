@@ -14,10 +14,12 @@ use serde::{Deserialize, Serialize};
 const REVIEWS: Table = Table(90);
 /// One row: the uptime, summed over all starts.
 const UPTIME: Table = Table(91);
+/// A new clock starts here, so that a new server can date a copied tree as idle since before its own first start.
+const INITIAL_UPTIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Review {
-    /// The nonce of the hold that `idle_since` and `fence` apply to. A new receipt changes it.
+    /// The nonce of the hold that `fence` applies to. A new receipt or copy changes it.
     pub nonce: u64,
     /// The newest version known to name the tree, or 0.
     pub version: Version,
@@ -76,11 +78,14 @@ fn build_key(hold: &Hold) -> Vec<u8> {
 
 impl ReviewTable {
     pub fn open(environment: Environment) -> Self {
+        let is_new = environment.database.scan_prefix::<Review>(REVIEWS, &[], None, 1).is_empty();
         let uptime_at_start = environment.database.get_value(UPTIME, &[]).unwrap_or_default();
+        let uptime_at_start = if is_new { INITIAL_UPTIME.max(uptime_at_start) } else { uptime_at_start };
+        environment.database.put_value(UPTIME, [], &uptime_at_start);
         Self { start_time: environment.get_time(), environment, uptime_at_start }
     }
 
-    /// Returns how long this server has run. A crash, a suspend or an old disk can only make it too low.
+    /// Returns how long this server has run, plus a constant. A crash, a suspend or an old disk can only make it too low.
     pub fn get_uptime(&self) -> Duration {
         self.uptime_at_start + (self.environment.get_time() - self.start_time)
     }
@@ -97,7 +102,10 @@ impl ReviewTable {
     pub fn load_review(&self, hold: Hold) -> ReviewedHold {
         let mut review: Review = self.environment.database.get_value(REVIEWS, &build_key(&hold)).unwrap_or_default();
         if review.nonce != hold.nonce {
-            review = Review { nonce: hold.nonce, idle_since: None, fence: None, ..review };
+            // Only a newer version restarts the retention of a version. If copies did, holders that ask each other for
+            // a tree that has expired elsewhere would keep it forever.
+            let idle_since = review.idle_since.filter(|_| review.version > 0);
+            review = Review { nonce: hold.nonce, idle_since, fence: None, ..review };
         }
         ReviewedHold { hold, unchanged_review: review.clone(), review }
     }
@@ -105,6 +113,14 @@ impl ReviewTable {
     pub fn store_review(&self, reviewed: &ReviewedHold) {
         if reviewed.review != reviewed.unchanged_review {
             self.environment.database.put_value(REVIEWS, build_key(&reviewed.hold), &reviewed.review);
+        }
+    }
+
+    /// Takes over what another holder knows: that `version` names the tree, and has been idle for `idle_duration`.
+    pub fn adopt_version(&self, review: &mut Review, version: Version, idle_duration: Option<Duration>) {
+        if version > review.version {
+            review.idle_since = idle_duration.map(|duration| self.get_uptime().saturating_sub(duration));
+            (review.version, review.fence) = (version, None);
         }
     }
 

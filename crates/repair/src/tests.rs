@@ -1,14 +1,15 @@
 //! Repair and collection on virtual time, where a test can stop a peer between two commits.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use meshdrive_content::{Edit, ObjectSink, apply_edits, encrypt_chunk};
-use meshdrive_core::content::{Content, REPLICA_COUNT};
+use meshdrive_core::content::{Content, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::environment::Priority;
-use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, Slot};
+use meshdrive_core::ids::{FileKey, KeyVersion, ObjectId, PeerId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_core::signing::Signer;
@@ -16,14 +17,17 @@ use meshdrive_drive::{DriveResult, WriteOptions};
 use meshdrive_gossip::{Catalog, ServerLiveness};
 use meshdrive_heads::HeadStore;
 use meshdrive_lease::Consensus;
+use meshdrive_membership::ReplicaCensus;
 use meshdrive_namespace::{BaseRule, ContentBuilder, ContentCopier, FileVersion, Namespace, PreparedContent};
 use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
 use meshdrive_roster::{DriveSpec, Genesis, RosterStore};
-use meshdrive_simenv::{FakeSigner, Simulation};
+use meshdrive_simenv::{FakeSigner, Message, Simulation, Verdict};
 use meshdrive_store::{ChunkStore, ChunkStoreOptions};
 use meshdrive_swarm::{Swarm, UploadOptions};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use crate::replication::CopyRequest;
 use crate::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
 
 /// The only laptop. The servers precede it.
@@ -186,4 +190,66 @@ fn sweep_releases_nothing_while_an_index_page_is_unreadable() {
     repair.request_sweep();
     cluster.simulation.block_on(repair.sweep_objects());
     assert_eq!(repair.store.get_usage(), expected_usage);
+}
+
+#[test]
+fn failed_copy_does_not_restart_the_retention_period() {
+    let cluster = Cluster::start();
+    let (file_key, sender) = (cluster.save_unsettled_file_set(), &cluster.peers[0].0);
+    // No server has this tree any more, and at the sender it expires in 30 s.
+    let root = TreeRoot { id: ObjectId([1; 32]), height: 1 };
+    let idle_duration = Some(sender.get_retention() - Duration::from_secs(30));
+    let request =
+        CopyRequest { file_key, root, stripes: StripeSet::ALL, version: 1, holders: Vec::new(), idle_duration };
+    let reply = cluster.simulation.block_on(sender.environment.call(PeerId(1), &request, 6 * STEP_TIMEOUT));
+    assert!(reply.unwrap().is_err());
+    cluster.simulation.run_for(Duration::from_secs(240));
+    for (repair, _) in &cluster.peers[..WRITER.0 as usize] {
+        assert_eq!(cluster.simulation.block_on(repair.list_problems()), []);
+        if let Some(hold) = repair.swarm.get_hold(file_key, root) {
+            assert!(repair.is_expired(&repair.reviews.load_review(hold).review));
+        }
+    }
+}
+
+#[test]
+fn mutated_requests_cause_no_panic_and_release_no_replica() {
+    const MUTATIONS_PER_METHOD: usize = 400;
+    let cluster = Cluster::start();
+    let (simulation, requests) = (&cluster.simulation, Arc::new(Mutex::new(BTreeMap::<u16, Vec<Message>>::new())));
+    let recorded_requests = requests.clone();
+    simulation.set_message_filter(move |message| {
+        if !message.is_reply && (900..1000).contains(&message.method.0) {
+            recorded_requests.lock().entry(message.method.0).or_default().push(message.clone());
+        }
+        Verdict::Deliver
+    });
+    simulation.block_on(cluster.peers[WRITER.0 as usize].0.list_problems());
+    simulation.block_on(cluster.peers[0].0.count_remaining_replicas(&[PeerId(1)], STEP_TIMEOUT));
+    let file_key = cluster.save_unsettled_file_set();
+    cluster.release_surplus_holds(file_key);
+    simulation.crash_peer(cluster.list_running_holders(file_key)[0]);
+    simulation.run_for(Duration::from_secs(60));
+    simulation.clear_message_filter();
+    assert_eq!(requests.lock().keys().copied().collect::<Vec<_>>(), [900, 901, 902, 903]);
+
+    let holders: Vec<_> =
+        cluster.list_running_holders(file_key).iter().map(|peer| &cluster.peers[peer.0 as usize].0).collect();
+    let get_retained_bytes =
+        || holders.iter().map(|holder| holder.store.get_usage().retained_bytes).collect::<Vec<_>>();
+    let expected_bytes = get_retained_bytes();
+    for messages in requests.lock().values() {
+        for _ in 0..MUTATIONS_PER_METHOD {
+            let Message { method, payload, .. } = &messages[simulation.draw_range(0..messages.len())];
+            let (destination, payload) =
+                (PeerId(simulation.draw_range(0..WRITER.0)), simulation.mutate_payload(payload));
+            holders[0].environment.transport.notify(destination, *method, Priority::Control, payload.into());
+        }
+    }
+    simulation.run_for(Duration::from_secs(60));
+    for holder in &holders {
+        holder.request_sweep();
+        simulation.block_on(holder.run_pass(true));
+    }
+    assert_eq!(get_retained_bytes(), expected_bytes);
 }
