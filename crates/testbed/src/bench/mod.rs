@@ -23,7 +23,7 @@ use crate::load::run_open_loop;
 use crate::record::Timestamp;
 use injection::{BenchFault, inject_faults};
 use report::BenchReport;
-use resources::ResourceSnapshot;
+use resources::measure_resources;
 use watchers::Watchers;
 use workload::{Workload, WorkloadKind};
 
@@ -63,9 +63,18 @@ pub struct BenchOptions {
     /// The peers that --fault hits. They get no client requests.
     #[arg(long, value_delimiter = ',', default_value = "server-0,server-1")]
     victims: Vec<String>,
-    /// Subscribe this many peers to the hottest directory's events, and time each success until all have it.
+    /// Subscribe this many peers to events, and time each success until all have it.
     #[arg(long, default_value_t = 0)]
     watchers: usize,
+    /// The popularity rank of the directory that --watchers subscribe to. Rank n gets 1/(n+1) of the saves of rank 0.
+    #[arg(long, default_value_t = 0)]
+    watched_rank: usize,
+    /// Subscribe --watchers to the whole drive instead.
+    #[arg(long, conflicts_with = "watched_rank")]
+    watch_all: bool,
+    /// After the load, wait this long, and then measure the idle peers' resources for as long again.
+    #[arg(long, value_parser = humantime::parse_duration)]
+    idle: Option<Duration>,
     /// Also write the report to this file as JSON.
     #[arg(long)]
     json: Option<PathBuf>,
@@ -90,28 +99,31 @@ pub async fn run_bench(options: &BenchOptions) -> Result<()> {
 
 async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>) -> Result<BenchReport> {
     let workload = Arc::new(Workload::new(options.clone(), deployment.clone())?);
+    eprintln!("creating {} files", options.files);
     workload.create_initial_files().await?;
-    let watchers =
-        Watchers::start(workload.iter_healthy_endpoints().take(options.watchers), &workload.format_directory(0))
-            .await?;
+    let prefix = if options.watch_all { String::new() } else { workload.format_directory(options.watched_rank) + "/" };
+    let watchers = Watchers::start(workload.iter_healthy_endpoints().take(options.watchers), &prefix).await?;
 
     let start = Timestamp::now() + options.warmup;
     let load = run_open_loop(options.rate, options.warmup + options.duration, options.deployment.seed, {
         let workload = workload.clone();
         move |scheduled_start, rng| Some(workload.clone().run_trial(scheduled_start, rng))
     });
-    let measure_resources = async {
+    let measurement = async {
         tokio::time::sleep(options.warmup).await;
-        let before = ResourceSnapshot::take(&deployment).await;
-        tokio::time::sleep(start + options.duration - Timestamp::now()).await;
-        ResourceSnapshot::take(&deployment).await.summarize_since(&before, &deployment)
+        measure_resources(&deployment, options.duration).await
     };
-    let (trials, resources, faults) =
-        tokio::join!(load, measure_resources, inject_faults(options, &deployment, &workload.recorder, start));
+    let (trials, mut resources, faults) =
+        tokio::join!(load, measurement, inject_faults(options, &deployment, &workload.recorder, start));
     let mut trials = trials?;
     trials.retain(|trial| trial.scheduled_start >= start);
 
     let watcher_delay_ms = watchers.measure_delays(&trials).await;
+    if let Some(idle_duration) = options.idle {
+        tokio::time::sleep(idle_duration).await;
+        let idle_resources = measure_resources(&deployment, idle_duration).await;
+        resources.extend(idle_resources.into_iter().map(|(name, percentiles)| (format!("idle {name}"), percentiles)));
+    }
     let check = workload.recorder.check_record(Requirements { needs_audit: false })?;
     let groups = report::group_trials(&trials, &faults?, start);
     Ok(BenchReport { options: options.clone(), start, groups, watcher_delay_ms, resources, check })

@@ -16,21 +16,24 @@ use crate::statistics::Percentiles;
 
 /// How long the last events may take before they count as lost.
 const DRAIN_DURATION: Duration = Duration::from_secs(5);
+const SUBSCRIPTION_CONCURRENCY: usize = 8;
 
 /// By path and version: how many watchers have seen it or a later one, and when the last of them did.
 type Arrivals = HashMap<(String, u64), (usize, Timestamp)>;
 
 pub(super) struct Watchers {
-    directory: String,
+    prefix: String,
     tasks: JoinSet<()>,
     arrivals: Arc<Mutex<Arrivals>>,
 }
 
 impl Watchers {
-    pub async fn start(endpoints: impl Iterator<Item = &Endpoint>, directory: &str) -> Result<Self> {
-        let mut watchers = Self { directory: directory.to_owned(), tasks: JoinSet::new(), arrivals: Arc::default() };
-        for endpoint in endpoints {
-            let events = endpoint.client.watch_events(directory).await;
+    pub async fn start<'a>(endpoints: impl Iterator<Item = &'a Endpoint>, prefix: &str) -> Result<Self> {
+        let mut watchers = Self { prefix: prefix.to_owned(), tasks: JoinSet::new(), arrivals: Arc::default() };
+        let subscribe = async |endpoint: &'a Endpoint| (endpoint, endpoint.client.watch_events(prefix).await);
+        let mut subscriptions =
+            futures::stream::iter(endpoints).map(subscribe).buffer_unordered(SUBSCRIPTION_CONCURRENCY);
+        while let Some((endpoint, events)) = subscriptions.next().await {
             let mut events = events.with_context(|| format!("cannot subscribe on {}", endpoint.name))?;
             let arrivals = watchers.arrivals.clone();
             watchers.tasks.spawn(async move {
@@ -57,7 +60,7 @@ impl Watchers {
         tokio::time::sleep(DRAIN_DURATION).await;
         let arrivals = self.arrivals.lock();
         let delays = trials.iter().filter_map(|trial| {
-            let saved = trial.outcome.as_ref().ok().filter(|saved| saved.path.starts_with(&self.directory))?;
+            let saved = trial.outcome.as_ref().ok().filter(|saved| saved.path.starts_with(&self.prefix))?;
             let arrival =
                 arrivals.get(&(saved.path.clone(), saved.version)).filter(|(count, _)| *count == self.tasks.len());
             Some(arrival.map_or(f64::INFINITY, |(_, time)| time.count_ms_since(trial.save_end)))
