@@ -137,6 +137,31 @@ async fn events_announce_each_version_under_the_prefix() -> Result<()> {
 }
 
 #[tokio::test]
+async fn events_follow_the_prefix_when_another_directory_takes_its_path() -> Result<()> {
+    let (fleet, writer, laptop) = launch_small_fleet().await?;
+    writer.create("new/watched/first", "x").await?;
+    writer.create("top/watched/first", "x").await?;
+    let mut streams = Vec::new();
+    for client in [&laptop, &fleet.peers[1].client] {
+        client.read("top/watched/first").with_consistency(Consistency::Latest).await?;
+        let events = client.watch_events("top/watched/").await?;
+        streams.push(events.try_filter(|event| std::future::ready(event.path != "top/watched/first")));
+    }
+    for (from, to) in [("top", "old"), ("new", "top")] {
+        let directory = writer.list_directory("").await?.items.into_iter().find(|entry| entry.name == from);
+        let etag = directory.and_then(|entry| entry.etag).context("the directory is not listed")?;
+        writer.move_path(from, &etag, to, None).await?;
+    }
+    writer.create("old/watched/second", "x").await?;
+    let saved = writer.create("top/watched/third", "x").await?;
+    for stream in &mut streams {
+        let event = tokio::time::timeout(LONG_TIMEOUT, stream.try_next()).await??.context("the stream ended")?;
+        assert_eq!((&event.path, &event.etag), (&saved.path, &saved.etag));
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_long_history_is_paged_oldest_first() -> Result<()> {
     const VERSION_COUNT: u64 = 1100;
     let (_fleet, writer, reader) = launch_small_fleet().await?;

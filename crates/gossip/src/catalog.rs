@@ -86,8 +86,7 @@ impl Catalog {
         self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
         let Some(file_key) = head.get_file_key() else { return };
         let committed_intents = self.gate.observe_head(head, previous_head.map(|previous_head| &**previous_head));
-        let previous_version = previous_head.map_or(0, |previous_head| previous_head.get_version());
-        self.source.handle_change(file_key, &Change { head: head.clone(), previous_version, committed_intents });
+        self.source.handle_change(file_key, &Change::new(head, previous_head, committed_intents));
         let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);
         for changed_key in part_keys.chain([file_key]) {
             self.signals.get_signal(changed_key).notify(usize::MAX);
@@ -217,10 +216,21 @@ impl Catalog {
         exposure: Exposure,
         timeout: Duration,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
+        self.watch_path(directory, Vec::new(), exposure, timeout).await
+    }
+
+    /// Like [`Catalog::watch_tree`], but the stream covers the whole drive once a directory leaves one of `path_keys`.
+    pub async fn watch_path(
+        &self,
+        directory: DirectoryId,
+        path_keys: Vec<FileKey>,
+        exposure: Exposure,
+        timeout: Duration,
+    ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
         self.source.wait_for_feed(None, deadline).await?;
-        let stream = self.feed.add_watcher(directory, exposure)?;
+        let stream = self.feed.add_watcher(directory, path_keys, exposure)?;
         self.source.wait_for_feed(Some(directory), deadline).await?;
         Ok(stream)
     }

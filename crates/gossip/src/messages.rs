@@ -181,6 +181,26 @@ pub(crate) struct Change {
     pub previous_version: Version,
     /// The intents among the server's heads that `head` has just proved to be versions.
     pub committed_intents: Vec<(FileKey, Version)>,
+    /// Whether a directory may have left this name. Every watching laptop gets such a change.
+    pub displaces_directory: bool,
+}
+
+impl Change {
+    pub fn new(
+        head: &Arc<CertifiedRecord>,
+        previous_head: Option<&CertifiedRecord>,
+        committed_intents: Vec<(FileKey, Version)>,
+    ) -> Self {
+        let previous_entry = previous_head.and_then(|previous_head| previous_head.entry.as_ref());
+        let previous_version = previous_entry.map_or(0, |entry| entry.version);
+        let previous_directory = previous_entry.and_then(|entry| entry.directory_id);
+        let newest_entry = head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref());
+        let displaces_directory = newest_entry.is_some_and(|entry| {
+            let may_skip_move = entry.previous_part_version > previous_version;
+            may_skip_move || previous_directory.is_some_and(|directory| entry.directory_id != Some(directory))
+        });
+        Self { head: head.clone(), previous_version, committed_intents, displaces_directory }
+    }
 }
 
 /// What a laptop has received in a session.
@@ -205,6 +225,8 @@ pub(crate) struct Poll {
     pub may_hold: bool,
     /// A higher value than before asks for a new quorum sync.
     pub sync_request: u64,
+    /// Whether another server has been first to deliver changes, so that this one may send watched changes in batches.
+    pub is_standby: bool,
 }
 
 #[derive(Serialize, Deserialize)]

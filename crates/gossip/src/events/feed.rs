@@ -19,6 +19,8 @@ struct Watcher {
     /// The number of watchers added before this one.
     index: u64,
     tree: DirectoryId,
+    /// The logs of the path to `tree`, if the watcher follows that path and not the directory.
+    path_keys: Vec<FileKey>,
     exposure: Exposure,
     events: mpsc::Sender<Arc<(FileKey, Entry)>>,
 }
@@ -45,6 +47,7 @@ impl ChangeFeed {
     pub fn add_watcher(
         &self,
         tree: DirectoryId,
+        path_keys: Vec<FileKey>,
         exposure: Exposure,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let mut watchers = self.lock_watchers();
@@ -54,7 +57,13 @@ impl ChangeFeed {
             )));
         }
         let (events, mut receiver) = mpsc::channel(MAX_BACKLOG);
-        watchers.push(Watcher { index: self.added_count.fetch_add(1, Ordering::Relaxed), tree, exposure, events });
+        watchers.push(Watcher {
+            index: self.added_count.fetch_add(1, Ordering::Relaxed),
+            tree,
+            path_keys,
+            exposure,
+            events,
+        });
         Ok(poll_fn(move |context| receiver.poll_recv(context)).map(Arc::unwrap_or_clone).boxed())
     }
 
@@ -64,6 +73,16 @@ impl ChangeFeed {
 
     pub(super) fn has_watchers(&self) -> bool {
         !self.lock_watchers().is_empty()
+    }
+
+    /// Moves each watcher whose path `change` may lead elsewhere to the root. Returns whether there was any.
+    pub fn widen_watchers(&self, change: &Change) -> bool {
+        let Some(file_key) = change.head.get_file_key().filter(|_| change.displaces_directory) else { return false };
+        let mut is_widened = false;
+        for watcher in self.lock_watchers().iter_mut().filter(|watcher| watcher.path_keys.contains(&file_key)) {
+            (watcher.tree, watcher.path_keys, is_widened) = (DirectoryId::ROOT, Vec::new(), true);
+        }
+        is_widened
     }
 
     pub fn push_change(&self, change: &Change) {

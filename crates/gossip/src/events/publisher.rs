@@ -105,7 +105,7 @@ impl EventPublisher {
         });
     }
 
-    fn dispatch_change(self: &Arc<Self>, Change { head, previous_version, committed_intents }: &Change) {
+    fn dispatch_change(self: &Arc<Self>, Change { head, previous_version, committed_intents, .. }: &Change) {
         let Some(file_key) = head.get_file_key() else { return };
         let batched = if let RecordKind::Write { batched } = &head.kind { &batched[..] } else { &[] };
         let entries = batched.iter().chain(&head.entry).filter(|entry| entry.version > *previous_version);

@@ -62,6 +62,8 @@ pub(super) struct Attachments {
     /// The last poll that was built before the newest tree was added.
     outdated_poll_sequence: u64,
     sync_request_count: u64,
+    /// The server that was last the first to push a head.
+    pub fastest_server: Option<PeerId>,
     /// Since when no connected server has had all shards synced.
     unsynced_since: Option<MonotonicTime>,
     /// Rises whenever a session begins or ends, which voids the subscriptions.
@@ -178,7 +180,10 @@ impl Attachments {
         let (cursor, is_continuous) = (attachment.cursor, attachment.is_continuous);
         let waiting = self.iterate_connected().filter(|other| is_continuous && !other.is_continuous);
         let sync_request = waiting.filter_map(|other| other.sync_request).max().unwrap_or(0);
-        Poll { boot_id, sequence: self.poll_sequence, cursor, watched_trees, may_hold, sync_request }
+        let fastest =
+            self.fastest_server.filter(|&fastest| fastest != server).and_then(|fastest| self.servers.get(&fastest));
+        let is_standby = fastest.is_some_and(|fastest| fastest.is_connected && fastest.is_continuous);
+        Poll { boot_id, sequence: self.poll_sequence, cursor, watched_trees, may_hold, sync_request, is_standby }
     }
 
     /// Records a reply whose heads are stored, and returns what the watchers get.
@@ -228,6 +233,7 @@ impl Attachments {
 
     pub fn record_new_tree(&mut self) {
         self.outdated_poll_sequence = self.poll_sequence;
+        self.servers.values_mut().for_each(|attachment| attachment.sync_request = None);
     }
 
     /// Records that a stream of `tree` begins now. The sessions that have not confirmed it may miss its first changes.

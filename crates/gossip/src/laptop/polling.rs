@@ -156,6 +156,9 @@ impl Poller {
 
     async fn store_changes(&self, server: PeerId, reply: &PollReply) -> Result<(), HeadError> {
         let heads: Vec<_> = reply.changes.iter().map(|(change, _)| change.head.clone()).collect();
+        if heads.iter().any(|head| head.slot > self.context.heads.get_slot(head.log)) {
+            self.attachments.lock().fastest_server = Some(server);
+        }
         self.context.add_records(&heads, server).await?;
         for (change, _) in reply.changes.iter().filter(|(_, is_watched)| *is_watched) {
             // The head store skips a record at a known slot, but an event would show it.
@@ -164,6 +167,9 @@ impl Poller {
             }
             if let Some(file_key) = change.head.get_file_key() {
                 self.marks.record_file(file_key, Coverage::Current);
+            }
+            if self.feed.widen_watchers(change) {
+                self.announce_trees();
             }
         }
         Ok(())

@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use event_listener::EventListener;
 use futures::future::select_all;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
@@ -20,6 +20,10 @@ use crate::messages::{
     PollReply, QueryHeads, QueryPastParts, QueryReply, SessionCursor, SessionId,
 };
 use crate::source::Coverage;
+
+/// A standby poll gets watched changes only after this time. It is the most that a failure of the laptop's fastest
+/// server adds to an event.
+const STANDBY_BATCH_INTERVAL: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 struct State {
@@ -85,7 +89,8 @@ impl LaptopService {
             // Before the sync, a change may be old news: this server's disk may have been empty.
             let is_watched = !session.watched_trees.is_empty()
                 && self.sync.get_coverage(shard, required_rounds[laptop].1) == Coverage::Current
-                && (session.watched_trees.contains(&DirectoryId::ROOT)
+                && (session.is_watching_all()
+                    || change.displaces_directory
                     || ancestors.as_ref().is_none_or(|ancestors| !ancestors.is_disjoint(&session.watched_trees)));
             session.push_change(file_key, change, is_watched)
         });
@@ -193,29 +198,36 @@ impl LaptopService {
 
     async fn hold_poll(self: Arc<Self>, laptop: PeerId, poll: Poll) -> PollReply {
         let Context { environment, liveness, .. } = &*self.context;
-        let deadline = environment.get_time() + POLL_HOLD_TIME;
-        let read_session = |session: &Session, round| -> (PollReply, [EventListener; 3]) {
-            let listeners = [&session.updates, &liveness.view_changes, &self.sync.progress].map(|event| event.listen());
-            (self.build_reply(session, round, poll.cursor), listeners)
-        };
-        let (required_round, (mut reply, mut listeners)) =
-            self.access_session(laptop, poll.boot_id, |session, round| {
-                session.apply_poll(&poll);
-                if poll.sync_request > session.sync_request.0 {
-                    session.sync_request = (poll.sync_request, self.sync.request_round());
-                }
-                (round, read_session(session, round))
-            });
-        while poll.may_hold && Some(reply.cursor) == poll.cursor {
-            let timeout = environment.get_remaining_time(deadline);
-            if environment.run_with_timeout(timeout, select_all(listeners)).await.is_err() {
-                break;
+        let start_time = environment.get_time();
+        let (required_round, mut reply) = self.access_session(laptop, poll.boot_id, |session, round| {
+            session.apply_poll(&poll);
+            if poll.sync_request > session.sync_request.0 {
+                session.sync_request = (poll.sync_request, self.sync.request_round());
             }
-            let state = self.state.lock();
-            let is_polled =
-                |session: &&Session| session.id == reply.cursor.session_id && session.poll_sequence == poll.sequence;
-            let Some(session) = state.sessions.get(&laptop).filter(is_polled) else { break };
-            (reply, listeners) = read_session(session, required_round);
+            (round, self.build_reply(session, round, poll.cursor))
+        });
+        let (batch_deadline, hold_deadline) = (start_time + STANDBY_BATCH_INTERVAL, start_time + POLL_HOLD_TIME);
+        let is_empty = |reply: &PollReply| Some(reply.cursor) == poll.cursor;
+        while poll.may_hold && is_empty(&reply) {
+            let (listeners, deadline) = {
+                let (state, now) = (self.state.lock(), environment.get_time());
+                let is_polled = |session: &&Session| {
+                    session.id == reply.cursor.session_id && session.poll_sequence == poll.sequence
+                };
+                let Some(session) = state.sessions.get(&laptop).filter(is_polled) else { break };
+                let listeners =
+                    [&session.updates, &liveness.view_changes, &self.sync.progress].map(|event| event.listen());
+                if poll.is_standby && now < batch_deadline && session.has_only_watched_changes() {
+                    (listeners, batch_deadline)
+                } else {
+                    reply = self.build_reply(session, required_round, poll.cursor);
+                    if !is_empty(&reply) || now >= hold_deadline {
+                        break;
+                    }
+                    (listeners, hold_deadline)
+                }
+            };
+            let _ = environment.run_with_timeout(environment.get_remaining_time(deadline), select_all(listeners)).await;
         }
         reply
     }

@@ -101,6 +101,7 @@ impl HeadSource for ServerSource {
 
     fn handle_change(&self, file_key: FileKey, change: &Change) {
         self.laptop_service.push_change(file_key, change);
+        self.feed.widen_watchers(change);
         self.feed.push_change(change);
     }
 

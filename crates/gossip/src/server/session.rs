@@ -35,6 +35,9 @@ pub(super) struct Session {
     pub updates: Event,
     subscriptions: BTreeMap<FileKey, Subscription>,
     acknowledged_count: u64,
+    /// The counts that acknowledge the last change that displaced a directory, and the last that ended a subscription.
+    displacement_count: u64,
+    urgent_count: u64,
     queue: VecDeque<(Change, bool)>,
 }
 
@@ -49,6 +52,8 @@ impl Session {
             updates: Event::new(),
             subscriptions: BTreeMap::new(),
             acknowledged_count: 0,
+            displacement_count: 0,
+            urgent_count: 0,
             queue: VecDeque::new(),
         }
     }
@@ -68,6 +73,17 @@ impl Session {
         self.subscriptions.retain(|_, subscription| subscription.expiry_time > now);
     }
 
+    /// Returns whether the laptop gets every change. It does until it has acknowledged a displaced directory, which
+    /// may make it watch other trees.
+    pub fn is_watching_all(&self) -> bool {
+        self.watched_trees.contains(&DirectoryId::ROOT) || self.acknowledged_count < self.displacement_count
+    }
+
+    /// Returns whether the queue has changes, and no read on the laptop may be waiting for one.
+    pub fn has_only_watched_changes(&self) -> bool {
+        !self.queue.is_empty() && self.urgent_count <= self.acknowledged_count
+    }
+
     /// Queues `change` if the laptop needs it. Returns `false` if the queue overflows.
     pub fn push_change(&mut self, file_key: FileKey, change: &Change, is_watched: bool) -> bool {
         let is_subscribed =
@@ -77,6 +93,13 @@ impl Session {
         }
         if is_subscribed || is_watched {
             self.queue.push_back((change.clone(), is_watched));
+            let change_count = self.acknowledged_count + self.queue.len() as u64;
+            if is_watched && change.displaces_directory {
+                self.displacement_count = change_count;
+            }
+            if is_subscribed {
+                self.urgent_count = change_count;
+            }
             self.updates.notify(usize::MAX);
         }
         self.queue.len() <= MAX_QUEUED_CHANGES

@@ -182,3 +182,19 @@ fn new_session_does_not_hide_a_version_that_the_old_one_lacks() {
     }
     assert_eq!(watcher.collect_events(&cluster), [(file_key, 1)]);
 }
+
+#[test]
+fn event_is_prompt_whichever_two_servers_pause() {
+    for running_index in 0..SERVERS_PER_SITE {
+        let (cluster, file_key) = (Cluster::start(), create_root_key("file"));
+        let mut watcher = Watcher::start(&cluster, get_laptop(SLOW_SITE), DirectoryId::ROOT);
+        cluster.write_file(file_key);
+        cluster.block_on(watcher.0.next()).unwrap();
+        for index in (0..SERVERS_PER_SITE).filter(|&index| index != running_index) {
+            cluster.pause_peer(get_server(SLOW_SITE, index));
+        }
+        cluster.write_file(file_key);
+        cluster.run_for(WAN_LATENCY * 4);
+        assert_eq!(watcher.0.next().now_or_never().flatten().map(|(_, entry)| entry.version), Some(2));
+    }
+}
