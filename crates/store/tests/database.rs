@@ -124,8 +124,8 @@ fn damaged_file_and_newer_format_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("database");
     drop(open_database(&path));
-    rusqlite::Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 2").unwrap();
-    assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::UnsupportedFormat { found: 2, .. })));
+    rusqlite::Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 3").unwrap();
+    assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::UnsupportedFormat { found: 3, .. })));
     std::fs::write(&path, [7; 8192]).unwrap();
     assert!(matches!(SqliteDatabase::open(&path, 0), Err(OpenError::Corrupt { .. })));
     assert_eq!(std::fs::read(&path).unwrap(), [7; 8192]);
@@ -157,18 +157,19 @@ fn log_shrinks_after_a_long_read_of_another_program() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("database");
     let database = open_database(&path);
-    let write_mebibytes = |count: u8| {
-        for byte in 0..count {
-            database.put_value(TABLE, "key", &bytes::Bytes::from(vec![byte; 1 << 20]));
-            block_on(database.sync()).unwrap();
-        }
-        directory.path().join("database-wal").metadata().unwrap().len()
+    let get_log_length = || directory.path().join("database-wal").metadata().unwrap().len();
+    let write_until = |is_done: &dyn Fn() -> bool| {
+        (0..6000_u32).any(|number| {
+            database.put_value(TABLE, "key", &bytes::Bytes::from(number.to_be_bytes().repeat(1 << 19)));
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            is_done()
+        })
     };
     let backup = rusqlite::Connection::open(&path).unwrap();
     backup.execute_batch("BEGIN; SELECT * FROM entries").unwrap();
-    assert!(write_mebibytes(40) > MAX_LOG_BYTES);
+    assert!(write_until(&|| get_log_length() > MAX_LOG_BYTES));
     drop(backup);
-    assert!(write_mebibytes(30) <= MAX_LOG_BYTES);
+    assert!(write_until(&|| get_log_length() <= MAX_LOG_BYTES));
 }
 
 #[test]
@@ -187,4 +188,36 @@ fn failed_checkpoint_stops_the_process() {
     let directory = tempfile::tempdir().unwrap();
     let output = run_child("failed_checkpoint_stops_the_process", &directory.path().join("database"));
     assert_eq!(output.status.code(), Some(74), "{output:?}");
+}
+
+#[test]
+fn exits_during_commits_leave_a_prefix_with_every_synced_batch() {
+    const SYNCED_BATCHES_PER_RUN: usize = 500;
+    let count_batches = |database: &Arc<dyn Database>| database.get_value(Table(0), b"count").unwrap_or(0_usize);
+    if let Some(path) = std::env::var_os(CHILD_VARIABLE) {
+        let database = open_database(path.as_ref());
+        let first_number = count_batches(&database);
+        let mut random = SmallRng::seed_from_u64(first_number as u64);
+        let sync_probability = random.random_range(0.0..0.1);
+        for index in 0..SYNCED_BATCHES_PER_RUN + random.random_range(0..100) {
+            let (number, mut batch) = (first_number + index, WriteBatch::default());
+            batch.put(TABLE, number.to_be_bytes(), &(number, " ".repeat(4000)));
+            batch.put(Table(0), "count", &(number + 1));
+            database.write(batch);
+            if index + 1 == SYNCED_BATCHES_PER_RUN || random.random_bool(sync_probability) {
+                block_on(database.sync()).unwrap();
+            }
+        }
+        std::process::exit(9);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    for _ in 0..10 {
+        let output = run_child("exits_during_commits_leave_a_prefix_with_every_synced_batch", &path);
+        assert_eq!(output.status.code(), Some(9), "{output:?}");
+    }
+    let database = open_database(&path);
+    let numbers = database.iterate_prefix::<(usize, String)>(TABLE, Vec::new()).map(|(_, (number, _))| number);
+    assert!(numbers.eq(0..count_batches(&database)));
+    assert!(count_batches(&database) >= 10 * SYNCED_BATCHES_PER_RUN);
 }

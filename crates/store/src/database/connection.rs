@@ -11,7 +11,10 @@ use rusqlite::{ErrorCode, OptionalExtension, ffi};
 use super::overlay::{KeyRange, Overlay};
 use crate::OpenError;
 
-const FORMAT_VERSION: i32 = 1;
+const FORMAT_VERSION: i32 = 2;
+/// Format 2 has a redo log, which an older release would ignore, and records how many batches SQLite has of it.
+const UPGRADE_TO_FORMAT_2: &str = "BEGIN; PRAGMA user_version = 2;
+    CREATE TABLE progress (batch_count INTEGER NOT NULL); INSERT INTO progress VALUES (0); COMMIT;";
 /// "mshd": tells this program's databases from others.
 const APPLICATION_ID: i32 = 0x6d73_6864;
 /// A large transaction grows the write-ahead log; the next checkpoint shrinks it to this size.
@@ -27,6 +30,14 @@ const FAILURE_EXIT_CODE: i32 = 74;
 pub(super) fn stop_peer(error: &OpenError) -> ! {
     eprintln!("meshdrive: {error}");
     std::process::exit(FAILURE_EXIT_CODE)
+}
+
+/// Stops the peer after any failed write but one to a full disk, which can be retried.
+pub(super) fn stop_unless_disk_is_full(error: &OpenError) -> StorageError {
+    match error {
+        OpenError::Storage { cause: StorageError::NoSpace, .. } => StorageError::NoSpace,
+        _ => stop_peer(error),
+    }
 }
 
 fn convert_error(path: &Path, error: rusqlite::Error) -> OpenError {
@@ -84,19 +95,21 @@ impl Connection {
         run(&self.sqlite).map_err(|error| convert_error(&self.path, error))
     }
 
-    /// Creates the schema in an empty database, or checks the format of an existing one.
+    /// Creates the schema in an empty database, or checks and upgrades the format of an existing one.
     pub fn initialize_schema(&self) -> Result<(), OpenError> {
         let query = "SELECT * FROM pragma_application_id, pragma_user_version, (SELECT count(*) FROM sqlite_schema)";
         let header = self.run_sql(|sqlite| sqlite.query_one(query, (), |row| <(i32, i32, i32)>::try_from(row)))?;
         // Not WITHOUT ROWID: there a row above about 1 KB, such as a certified record, takes a whole overflow page.
         let schema = format!(
             "PRAGMA journal_mode = WAL; BEGIN;
-             PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION};
-             CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, checksum INTEGER NOT NULL); COMMIT;"
+             PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = 1;
+             CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL, checksum INTEGER NOT NULL); COMMIT;
+             {UPGRADE_TO_FORMAT_2}"
         );
         let path = self.path.clone();
         match header {
             (0, 0, 0) => self.run_sql(|sqlite| sqlite.execute_batch(&schema)),
+            (APPLICATION_ID, 1, _) => self.run_sql(|sqlite| sqlite.execute_batch(UPGRADE_TO_FORMAT_2)),
             (APPLICATION_ID, FORMAT_VERSION, _) => Ok(()),
             (APPLICATION_ID, found, _) => Err(OpenError::UnsupportedFormat { path, found, supported: FORMAT_VERSION }),
             _ => Err(OpenError::Corrupt { path, cause: "its application ID is not meshdrive's".into() }),
@@ -136,8 +149,14 @@ impl Connection {
         }
     }
 
-    /// Applies all of `changes` or none.
-    pub fn commit_changes(&self, changes: &Overlay) -> Result<(), OpenError> {
+    /// Returns the number of batches that have ever been committed.
+    pub fn read_batch_count(&self) -> Result<u64, OpenError> {
+        let query = "SELECT batch_count FROM progress";
+        self.run_sql(|sqlite| sqlite.query_one(query, (), |row| row.get(0))).map(i64::cast_unsigned)
+    }
+
+    /// Applies all of `changes`, which end with batch number `batch_count`, or none.
+    pub fn commit_changes(&self, changes: &Overlay, batch_count: u64) -> Result<(), OpenError> {
         self.run_sql(|sqlite| {
             let transaction = sqlite.unchecked_transaction()?;
             let mut delete = sqlite.prepare_cached("DELETE FROM entries WHERE key = ?")?;
@@ -150,6 +169,7 @@ impl Connection {
                     None => delete.execute([key])?,
                 };
             }
+            sqlite.prepare_cached("UPDATE progress SET batch_count = ?")?.execute([batch_count.cast_signed()])?;
             transaction.commit()
         })
     }

@@ -7,20 +7,18 @@ use parking_lot::{Condvar, Mutex};
 use super::connection::{Connection, stop_peer};
 use crate::OpenError;
 
-/// SQLite discards a reader's page cache at each commit of the writer, so a larger one would gain little.
-const PAGE_CACHE_BYTES: usize = 128 << 10;
-
 pub(super) struct ReaderPool {
     path: PathBuf,
+    page_cache_bytes: usize,
     idle_readers: Mutex<Vec<Connection>>,
     reader_returned: Condvar,
 }
 
 impl ReaderPool {
     /// Opens the first connection, so that reads go on when clients' sockets have used up the file descriptors.
-    pub fn open(path: &Path) -> Result<Self, OpenError> {
-        let idle_readers = Mutex::new(vec![Connection::open(path, PAGE_CACHE_BYTES)?]);
-        Ok(Self { path: path.into(), idle_readers, reader_returned: Condvar::new() })
+    pub fn open(path: &Path, page_cache_bytes: usize) -> Result<Self, OpenError> {
+        let idle_readers = Mutex::new(vec![Connection::open(path, page_cache_bytes)?]);
+        Ok(Self { path: path.into(), page_cache_bytes, idle_readers, reader_returned: Condvar::new() })
     }
 
     /// Stops the peer if `query` fails.
@@ -38,7 +36,7 @@ impl ReaderPool {
 
     fn take_reader(&self) -> Connection {
         let idle_reader = self.idle_readers.lock().pop();
-        idle_reader.or_else(|| Connection::open(&self.path, PAGE_CACHE_BYTES).ok()).unwrap_or_else(|| {
+        idle_reader.or_else(|| Connection::open(&self.path, self.page_cache_bytes).ok()).unwrap_or_else(|| {
             let mut idle_readers = self.idle_readers.lock();
             self.reader_returned.wait_while(&mut idle_readers, |readers| readers.is_empty());
             idle_readers.swap_remove(0)
