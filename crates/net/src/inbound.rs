@@ -12,6 +12,7 @@ use quinn::{ConnectionError, RecvStream, SendStream};
 use scopeguard::ScopeGuard;
 use tokio::time::{Instant, timeout};
 
+use crate::batching::BATCH_METHOD;
 use crate::link::{INITIAL_STREAM_LIMIT, Link, Probing};
 use crate::network::Network;
 use crate::outbound::{Message, Reply, reset_on_drop};
@@ -113,6 +114,9 @@ impl Network {
         }
         if envelope.destination == self.local_id {
             let payload = self.payload_io.read_payload(request_stream, priority, length).await?;
+            if method == BATCH_METHOD {
+                return self.handle_batch(envelope.origin, &payload).await.map(|()| Response::Local(Bytes::new()));
+            }
             return self.run_handler(envelope.origin, method, payload).await.map(Response::Local);
         }
 

@@ -2,13 +2,14 @@
 //!
 //! [`Network`] implements [`meshdrive_core::environment::Transport`]. A request passes through these modules:
 //!
-//! 1. `network` accepts it from the caller.
+//! 1. `network` accepts it from the caller, and `batching` combines it with others if its destination is busy.
 //! 2. `routing` chooses the next hop from the candidates that `topology` derives from the roster.
 //! 3. `outbound` sends it on one QUIC stream, and again on another route if `link` reports a stall.
 //! 4. `inbound` authorizes it at the next hop, and either runs its handler or relays it from step 2.
 
 mod ack_counter;
 mod ack_margin;
+mod batching;
 mod congestion;
 mod connections;
 mod endpoint;

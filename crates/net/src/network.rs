@@ -22,6 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::batching::Batcher;
 use crate::congestion::CongestionControl;
 use crate::endpoint::Endpoint;
 use crate::guest::{GuestHandler, MAX_GUEST_CONNECTION_COUNT, MAX_GUEST_REQUEST_COUNT};
@@ -69,6 +70,7 @@ pub struct Network {
     pub(crate) guest_handlers: RwLock<HashMap<Method, GuestHandler>>,
     pub(crate) guest_connection_slots: Semaphore,
     pub(crate) guest_request_slots: Semaphore,
+    pub(crate) batcher: Mutex<Batcher>,
     handlers: RwLock<HashMap<Method, Handler>>,
     topology: RwLock<Arc<Topology>>,
     topology_changes: Event,
@@ -114,6 +116,7 @@ impl Network {
             guest_handlers: RwLock::default(),
             guest_connection_slots: Semaphore::new(MAX_GUEST_CONNECTION_COUNT),
             guest_request_slots: Semaphore::new(MAX_GUEST_REQUEST_COUNT),
+            batcher: Mutex::default(),
             handlers: RwLock::default(),
             topology: RwLock::new(Arc::new(Topology::new(roster, peer_id))),
             topology_changes: Event::new(),
@@ -268,14 +271,51 @@ impl Network {
         });
         receiver.await.unwrap_or_else(|_| Err(Failure::from_refusal("the local peer is shutting down")))
     }
+
+    /// Sends `request` on a stream of its own, and returns the reply.
+    pub(crate) fn send_single_call(
+        self: Arc<Self>,
+        request: LocalRequest,
+    ) -> BoxFuture<'static, Result<Bytes, Failure>> {
+        if request.priority == Priority::Control || request.destination == self.local_id {
+            self.send_detached_request(request).boxed()
+        } else {
+            self.send_request(request).boxed()
+        }
+    }
+
+    /// Delivers `request` in the background, or drops it and calls `on_failure`.
+    pub(crate) fn send_notification(
+        &self,
+        request: LocalRequest,
+        on_failure: impl FnOnce(&Self, Failure) + Send + 'static,
+    ) {
+        let Some(reservation) = self.admit_notification(request.destination, request.priority, request.payload.len())
+        else {
+            self.metrics.dropped_notifications.inc();
+            return on_failure(self, Failure::from_refusal("the queue to it is full"));
+        };
+        let network = self.clone_arc();
+        // A local handler runs to completion.
+        let time_limit = if request.destination == self.local_id { Duration::MAX } else { NOTIFICATION_TIMEOUT };
+        self.spawn_task(async move {
+            let result = timeout(time_limit, network.clone().send_request(request)).await;
+            if let Err(failure) = result.map_err(Failure::from_route_error).flatten() {
+                network.metrics.dropped_notifications.inc();
+                on_failure(&network, failure);
+            }
+            drop(reservation);
+        });
+    }
 }
 
-struct LocalRequest {
-    destination: PeerId,
-    method: Method,
-    priority: Priority,
-    expects_reply: bool,
-    payload: Bytes,
+/// A request or notification that originates at this peer.
+pub(crate) struct LocalRequest {
+    pub(crate) destination: PeerId,
+    pub(crate) method: Method,
+    pub(crate) priority: Priority,
+    pub(crate) expects_reply: bool,
+    pub(crate) payload: Bytes,
 }
 
 impl Transport for Network {
@@ -288,28 +328,14 @@ impl Transport for Network {
     ) -> BoxFuture<'static, Result<Bytes, TransportError>> {
         let request = LocalRequest { destination: peer, method, priority, expects_reply: true, payload };
         let convert_failure = move |failure: Failure| TransportError::Unreachable { peer, reason: failure.to_string() };
-        if priority == Priority::Control || peer == self.local_id {
-            self.clone_arc().send_detached_request(request).map_err(convert_failure).boxed()
-        } else {
-            self.clone_arc().send_request(request).map_err(convert_failure).boxed()
-        }
+        self.clone_arc().send_call(request).map_err(convert_failure).boxed()
     }
 
     fn notify(&self, peer: PeerId, method: Method, priority: Priority, payload: Bytes) {
-        let Some(reservation) = self.admit_notification(peer, priority, payload.len()) else {
-            self.metrics.dropped_notifications.inc();
-            return;
-        };
         let request = LocalRequest { destination: peer, method, priority, expects_reply: false, payload };
-        let network = self.clone_arc();
-        // A local handler runs to completion.
-        let time_limit = if peer == self.local_id { Duration::MAX } else { NOTIFICATION_TIMEOUT };
-        self.spawn_task(async move {
-            if !matches!(timeout(time_limit, network.clone().send_request(request)).await, Ok(Ok(_))) {
-                network.metrics.dropped_notifications.inc();
-            }
-            drop(reservation);
-        });
+        if !self.clone_arc().try_batch_notification(&request) {
+            self.send_notification(request, |_, _| ());
+        }
     }
 
     fn register_handler(&self, method: Method, handler: Handler) {

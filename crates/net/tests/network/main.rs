@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod authorization;
+mod batching;
 mod cluster;
 mod emulated_wan;
 mod failover;

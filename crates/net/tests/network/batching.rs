@@ -1,0 +1,78 @@
+//! Messages to a destination with many calls in progress.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use meshdrive_core::environment::{Method, Priority, Transport};
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::roster::PeerKind::{Laptop, Server};
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, ECHO, TEST_TIMEOUT};
+
+/// Reports its payload, and never replies.
+const BLOCK: Method = Method(2);
+const DESTINATION: PeerId = PeerId(0);
+/// A laptop that reaches the destination through its gateway.
+const SOURCE: usize = 2;
+
+async fn wait_for_payload(payloads: &mut UnboundedReceiver<Bytes>, expected: &str) {
+    timeout(TEST_TIMEOUT, async { while payloads.recv().await.unwrap() != expected {} }).await.unwrap();
+}
+
+/// Returns a cluster, the payloads that reach [`BLOCK`], and the calls that keep the destination busy.
+async fn start_busy_cluster() -> (Cluster, UnboundedReceiver<Bytes>, impl Sized) {
+    let cluster = Cluster::new(&[(0, Server), (1, Server), (1, Laptop)]).start_peers().await;
+    let (sender, payloads) = mpsc::unbounded_channel();
+    let report_payload = move |_, payload| {
+        _ = sender.send(payload);
+        pending().boxed()
+    };
+    cluster.get_network(0).register_handler(BLOCK, Arc::new(report_payload));
+    let start_call = |_| cluster.get_network(SOURCE).call(DESTINATION, BLOCK, Priority::Control, Bytes::new());
+    let mut calls: Vec<_> = (0..8).map(start_call).collect();
+    assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+    assert_eq!(cluster.read_metric(SOURCE, "batched_messages_total"), 0);
+    (cluster, payloads, calls)
+}
+
+#[tokio::test]
+async fn each_batched_message_gets_its_own_result_beside_a_blocked_handler() {
+    let (cluster, mut payloads, _calls) = start_busy_cluster().await;
+    let network = cluster.get_network(SOURCE);
+    network.notify(DESTINATION, BLOCK, Priority::Control, "notification".into());
+    let requests: Vec<Bytes> = (0..200).map(|index| vec![index; usize::from(index) * 40].into()).collect();
+    let calls = requests.iter().map(|payload| network.call(DESTINATION, ECHO, Priority::Control, payload.clone()));
+    assert_eq!(timeout(TEST_TIMEOUT, try_join_all(calls)).await.unwrap().unwrap(), requests);
+    wait_for_payload(&mut payloads, "notification").await;
+    assert_eq!(cluster.read_metric(SOURCE, "batched_messages_total"), 201);
+    assert!(cluster.read_metric(0, "batched_messages_total") > 0);
+
+    let error = network.call(DESTINATION, Method(3), Priority::Control, Bytes::new()).await.unwrap_err();
+    assert!(error.to_string().contains("no handler for method 3"), "{error}");
+}
+
+#[tokio::test]
+async fn method_with_a_long_reply_is_not_batched_again() {
+    let (cluster, _payloads, _calls) = start_busy_cluster().await;
+    cluster.get_network(0).register_handler(ECHO, Arc::new(|_, _| async { Ok(vec![7; 100_000].into()) }.boxed()));
+    for _ in 0..3 {
+        let reply = cluster.get_network(SOURCE).call(DESTINATION, ECHO, Priority::Interactive, Bytes::new()).await;
+        assert_eq!(reply.unwrap(), vec![7; 100_000]);
+    }
+    assert_eq!(cluster.read_metric(SOURCE, "batched_messages_total"), 1);
+}
+
+#[tokio::test]
+async fn batched_call_ends_after_the_destination_restarts() {
+    let (mut cluster, mut payloads, _calls) = start_busy_cluster().await;
+    let call = tokio::spawn(cluster.get_network(SOURCE).call(DESTINATION, BLOCK, Priority::Control, "lost".into()));
+    wait_for_payload(&mut payloads, "lost").await;
+    cluster.kill_peer(0);
+    cluster.start_peer(0);
+    timeout(TEST_TIMEOUT, call).await.unwrap().unwrap().unwrap_err();
+}
