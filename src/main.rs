@@ -17,6 +17,11 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// It takes a tenth less processor time for each save than glibc's allocator. Huge pages are off, because they would
+/// add about 30 MB to a busy laptop. See journal/commit-throughput.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let arguments = arguments::Arguments::parse();
     let format = arguments.options.get_output_format();
