@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::try_join;
 use meshdrive_content::{ContentError, Edit, ObjectSink, ObjectSource, Tree, apply_edits, encrypt_chunk};
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::environment::Priority;
@@ -44,9 +46,12 @@ impl Uploader {
     pub async fn upload_body(&self, options: UploadOptions, mut chunker: Chunker) -> DriveResult<UploadedBody> {
         let upload = self.swarm.begin_upload(options.clone());
         let mut chunks = Vec::new();
-        while let Some(plaintext) = chunker.read_chunk().await? {
-            let (chunk, ciphertext) = encrypt_chunk(plaintext);
-            upload.put_object(chunk.root, ciphertext).await.map_err(convert_content_error)?;
+        let mut next_chunk = chunker.read_chunk().await?.map(encrypt_chunk);
+        while let Some((chunk, ciphertext)) = next_chunk {
+            // Another thread writes this chunk to the disk while the next is received and encrypted.
+            let storing = upload.put_object(chunk.root, ciphertext).map_err(convert_content_error);
+            let encrypting = chunker.read_chunk().map_ok(|plaintext| plaintext.map(encrypt_chunk));
+            ((), next_chunk) = try_join(storing, encrypting).await?;
             chunks.push(chunk);
         }
         Ok(UploadedBody { uploader: self.clone(), options, upload, chunks })
