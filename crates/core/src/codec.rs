@@ -2,6 +2,8 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
+const LENGTHS_ARE_KNOWN: &str = "every serialized type has sequences of known length";
+
 /// The bytes are not a valid encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot decode {type_name}: {reason}")]
@@ -12,7 +14,11 @@ pub struct DecodeError {
 
 /// Encodes `value`. Equal values give equal bytes, so the result may be hashed and signed.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("every serialized type has sequences of known length")
+    // Measuring first costs less than growing the buffer, and leaves no spare capacity in the caches.
+    let length = postcard::serialized_size(value).expect(LENGTHS_ARE_KNOWN);
+    let mut bytes = Vec::with_capacity(length);
+    postcard::to_extend(value, &mut bytes).expect(LENGTHS_ARE_KNOWN);
+    bytes
 }
 
 /// Decodes `bytes`, which must hold exactly one value.

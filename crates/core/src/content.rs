@@ -83,7 +83,8 @@ pub fn count_replicas(holders: &[Holder], filter: impl Fn(&Holder) -> bool) -> u
         let peers = holders.iter().filter(|holder| holder.stripes.contains(stripe)).map(|holder| holder.peer);
         peers.collect::<BTreeSet<_>>().len()
     };
-    (0..StripeSet::STRIPE_COUNT).map(count_stripe_holders).min().unwrap_or(0)
+    let is_striped = holders.iter().any(|holder| holder.stripes != StripeSet::ALL);
+    (0..if is_striped { StripeSet::STRIPE_COUNT } else { 1 }).map(count_stripe_holders).min().unwrap_or(0)
 }
 
 /// Tells the readiness gate whether content can be fetched.
