@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use meshdrive_core::content::Availability;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Version};
-use meshdrive_core::record::LogId;
+use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
+use meshdrive_core::record::{LogId, SignedRecord};
 use meshdrive_heads::{HeadChange, HeadStore};
 use meshdrive_lease::Consensus;
 use meshdrive_roster::RosterStore;
@@ -25,6 +25,7 @@ use crate::laptop::LaptopSource;
 use crate::messages::Change;
 use crate::metrics::Metrics;
 use crate::policy::Read;
+use crate::proposals::ProposalExchange;
 use crate::server::ServerSource;
 use crate::source::{Coverage, HeadSource};
 use crate::{Exposure, ReadError, ReadPolicy, ServerLiveness};
@@ -41,6 +42,7 @@ pub struct Catalog {
     pub(crate) gate: Gate,
     pub(crate) feed: Arc<ChangeFeed>,
     pub(crate) signals: FileSignals,
+    proposals: Arc<ProposalExchange>,
 }
 
 impl Catalog {
@@ -63,7 +65,9 @@ impl Catalog {
             false => LaptopSource::start(context.clone(), feed.clone()),
         };
         let gate = Gate::new(context.clone(), source.clone(), availability);
-        let catalog = Arc::new(Self { context: context.clone(), source, gate, feed, signals: FileSignals::new() });
+        let proposals = ProposalExchange::start(&context, is_server);
+        let catalog =
+            Arc::new(Self { context: context.clone(), source, gate, feed, signals: FileSignals::new(), proposals });
         let weak_catalog = Arc::downgrade(&catalog);
         context.heads.add_change_observer(Box::new(move |change| {
             if let Some(catalog) = weak_catalog.upgrade() {
@@ -193,6 +197,12 @@ impl Catalog {
             visited_keys.clear();
         }
         Ok(replacement)
+    }
+
+    /// Waits briefly for a record of `file_key` after `known_slot`. It bypasses the gate and may never be decided, so
+    /// it serves only to predict a commit's base. The slot before it is decided.
+    pub async fn wait_for_proposal(&self, file_key: FileKey, known_slot: Slot) -> Option<SignedRecord> {
+        self.proposals.wait_for_proposal(file_key, known_slot).await
     }
 
     /// Records an acknowledged write: `local` reads of `file_key` never show less than `version`.

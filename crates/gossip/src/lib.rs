@@ -17,6 +17,7 @@ mod messages;
 mod metrics;
 mod past_parts;
 mod policy;
+mod proposals;
 mod server;
 mod source;
 mod topology;

@@ -4,13 +4,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
-use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::certificate::{Ballot, CertifiedRecord, SignedVote};
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{PeerId, ShardId, Slot};
-use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
 use meshdrive_heads::{HeadObserver, HeadStore};
 use meshdrive_roster::RosterStore;
 
+use crate::ProposalObserver;
 use crate::acceptor::Acceptor;
 use crate::admission::SaveWindow;
 use crate::ballots::BallotClock;
@@ -41,6 +42,7 @@ pub struct Consensus {
     pub(crate) cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
     pub(crate) head_pulls: Arc<Batcher<ShardId, ()>>,
     pub(crate) publisher: OnceLock<HeadObserver>,
+    pub(crate) proposal_observer: OnceLock<ProposalObserver>,
     pub(crate) metrics: Metrics,
 }
 
@@ -58,6 +60,7 @@ impl Consensus {
             cutover_requests: create_request_batcher(environment.clone()),
             head_pulls: create_pull_batcher(environment.clone(), heads.clone()),
             publisher: OnceLock::new(),
+            proposal_observer: OnceLock::new(),
             metrics: Metrics::default(),
             environment,
             roster,
@@ -74,6 +77,17 @@ impl Consensus {
     /// call has an effect.
     pub fn set_publisher(&self, publish: HeadObserver) {
         self.publisher.get_or_init(|| publish);
+    }
+
+    /// Installs `observer`. Only the first call has an effect.
+    pub fn set_proposal_observer(&self, observer: ProposalObserver) {
+        self.proposal_observer.get_or_init(|| observer);
+    }
+
+    pub(crate) fn report_proposal(&self, record: &SignedRecord, ballot: Ballot, vote: Option<&SignedVote>) {
+        if let (RecordKind::Write { .. }, Some(observer)) = (&record.kind, self.proposal_observer.get()) {
+            observer(record, ballot, vote);
+        }
     }
 
     pub(crate) fn get_head(&self, log: LogId) -> Option<Arc<CertifiedRecord>> {

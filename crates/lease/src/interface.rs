@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::certificate::{Ballot, CertifiedRecord, SignedVote};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
+use meshdrive_core::ids::{KeyVersion, LeaseEpoch, PeerId, RequestId, Signature, Version};
 use meshdrive_core::record::{Intent, LogId, SignedRecord};
 use meshdrive_core::roster::Roster;
 
@@ -15,6 +15,9 @@ use meshdrive_core::roster::Roster;
 pub const MAX_BATCHED_REQUESTS: usize = 1024;
 /// The most versions that [`crate::Consensus::read_versions`] returns.
 pub const MAX_VERSIONS_PER_READ: u64 = 1000;
+
+/// Receives each write that this peer proposes, and each that it votes for, then with the synced vote.
+pub type ProposalObserver = Box<dyn Fn(&SignedRecord, Ballot, Option<&SignedVote>) + Send + Sync>;
 
 /// The lease under which a commit runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -100,6 +103,11 @@ pub trait RecordBuilder: Send {
 
     /// Runs after each quorum of promises, so possibly several times in one commit.
     async fn build_draft(&mut self, context: &BuildContext) -> Result<Draft, Self::Error>;
+
+    /// Returns the version after which [`Self::build_draft`] refuses, if there is one. It affects only latency.
+    fn get_base_version(&self) -> Option<Version> {
+        None
+    }
 }
 
 /// An explicit lease that has not expired.

@@ -30,5 +30,5 @@ pub use admission::SavePermit;
 pub use consensus::Consensus;
 pub use interface::{
     BuildContext, CommitError, CommitRequest, Committed, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease,
-    MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, RecordBuilder,
+    MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, ProposalObserver, RecordBuilder,
 };

@@ -165,6 +165,8 @@ pub struct Prepare {
     pub turn_duration: Duration,
     /// The sender needs no promise once the head has reached this slot.
     pub target_slot: Option<Slot>,
+    /// The sender proposes nothing after a later version than this, so higher ballots then need not wait for it.
+    pub base_version: Option<Version>,
 }
 
 /// Asks for a vote.

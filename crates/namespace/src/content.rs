@@ -29,8 +29,8 @@ pub trait ContentBuilder: Send {
     /// Returns the content that follows `base`, the existing file, for a manifest sealed under `key_version`.
     ///
     /// It is called for each attempt to commit. No key of the result may have been sealed under an older key version.
-    /// Its receipts must have been requested after `head_slot` was decided: a holder may discard an unused tree as soon
-    /// as a later slot is.
+    /// Its receipts must have been requested after the slot before `head_slot` was decided: a holder may discard an
+    /// unused tree as soon as two further slots are.
     async fn build_content(
         &mut self,
         base: Option<&FileVersion>,

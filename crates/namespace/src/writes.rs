@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{FileKey, RequestId};
+use meshdrive_core::ids::{FileKey, RequestId, Slot, Version};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, VersionInfo, WriteOptions};
@@ -99,6 +99,13 @@ impl Namespace {
         Ok(self.begin_write_at(location, base_rule, options))
     }
 
+    /// Waits briefly for a proposed record of `file_key` after `known_slot`, and returns its slot and its file.
+    pub async fn predict_next_head(&self, file_key: FileKey, known_slot: Slot) -> Option<(Slot, Option<FileVersion>)> {
+        let record = self.catalog.wait_for_proposal(file_key, known_slot).await?;
+        let version = record.entry.clone().map(|entry| self.open_version(file_key, entry));
+        Some((record.slot, version.transpose().ok()?.filter(FileVersion::is_file)))
+    }
+
     pub(crate) fn begin_write_at(
         &self,
         location: Location,
@@ -151,6 +158,11 @@ impl PendingWrite<'_> {
         let version = self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten();
         let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
         PredictedHead { record, file: version.filter(FileVersion::is_file) }
+    }
+
+    /// Returns whether the write may follow any version, so that it waits for other writers instead of failing.
+    pub fn is_unconditional(&self) -> bool {
+        (self.base_rule, &self.options.base_etag, self.options.lease_epoch) == (BaseRule::Optional, &None, None)
     }
 
     /// Checks the preconditions against a quorum before a large upload. Returns the result of an earlier call with
@@ -309,5 +321,10 @@ impl RecordBuilder for ChangeBuilder<'_, '_> {
             }
         };
         self.write.build_write_draft(&state, new_version)
+    }
+
+    /// An etag begins with its version: see [`FileVersion::get_etag`].
+    fn get_base_version(&self) -> Option<Version> {
+        self.write.options.base_etag.as_ref()?.strip_prefix('"')?.split_once('-')?.0.parse().ok()
     }
 }

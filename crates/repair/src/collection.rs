@@ -1,7 +1,7 @@
 //! Decides which holds are no longer needed.
 //!
-//! A writer uses a receipt only in the slot after the head that it knew when it asked. So if a quorum shows head `n`
-//! after a receipt was given, and slot `n + 1` is then decided, the history says for good whether it was used.
+//! A writer uses a receipt only in the two slots after one that was decided when it asked. So if a quorum shows head
+//! `n` after a receipt was given, and slot `n + 2` is then decided, the history says for good whether it was used.
 //! Clocks decide only when that question is asked.
 
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
 /// for other holders, and would have to ask for the receipts again.
 const MIN_UNUSED_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_UNUSED_LIFETIME: Duration = Duration::from_secs(3600);
+/// The second slot lets an appender collect its receipts while its predecessor's record is still undecided.
+const RECEIPT_SLOT_COUNT: u64 = 2;
 
 impl ReviewedHold {
     fn is_named_by(&self, entry: &Entry) -> bool {
@@ -65,7 +67,10 @@ impl Repair {
         if let Some(slot) = overdue_holds.filter_map(|reviewed| Some(reviewed.review.fence?.last_usable_slot)).max() {
             self.consensus.fill_slot(log, slot, STEP_TIMEOUT).await?;
         }
-        let is_waiting = |fence: Fence| self.heads.get_slot(log) < fence.last_usable_slot;
+        // A version may name the tree before the fence closes, and repair has to know that.
+        let version = local_head.map_or(0, |head| head.get_version());
+        let is_waiting =
+            |fence: Fence| self.heads.get_slot(log) < fence.last_usable_slot && version <= fence.searched_version;
         if open_holds.iter().all(|reviewed| reviewed.review.fence.is_some_and(is_waiting)) {
             return Ok(());
         }
@@ -103,7 +108,7 @@ impl Repair {
         }
         let head_slot = head.map_or(0, |head| head.slot);
         let earlier_fence = reviewed.review.fence.filter(|_| !reviewed.is_intended_by(head));
-        let last_usable_slot = earlier_fence.map_or(head_slot + 1, |fence| fence.last_usable_slot);
+        let last_usable_slot = earlier_fence.map_or(head_slot + RECEIPT_SLOT_COUNT, |fence| fence.last_usable_slot);
         let searched_version = head.map_or(0, Record::get_version);
         reviewed.review.fence =
             Some(Fence { last_usable_slot, searched_version, is_closed: head_slot >= last_usable_slot });

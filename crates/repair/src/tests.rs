@@ -100,7 +100,8 @@ impl Cluster {
 
     /// A small save also goes to spare servers. This leaves only the holds that the intent of `file_key` names.
     fn release_surplus_holds(&self, file_key: FileKey) {
-        let head = self.peers[WRITER.0 as usize].0.heads.get_head(LogId::File(file_key)).unwrap();
+        // The crashed writer may have lost its unsynced head.
+        let head = self.peers.iter().find_map(|(repair, _)| repair.heads.get_head(LogId::File(file_key))).unwrap();
         let content = head.get_intent().unwrap().entry.content.as_ref().unwrap();
         for (repair, _) in &self.peers {
             let is_named = content.holders.iter().any(|holder| holder.peer == repair.environment.peer_id);

@@ -41,6 +41,7 @@ pub const ANNOUNCE: Method = Method(401);
 pub const COMPARE_SHARDS: Method = Method(402);
 pub const LOOK_UP_FILES: Method = Method(403);
 pub const POLL: Method = Method(405);
+pub const PROPOSAL_UPDATE: Method = Method(450);
 
 pub const SITE_COUNT: u32 = 6;
 /// The last site has a slow link, so it has no acceptors.
@@ -185,7 +186,7 @@ impl Cluster {
 
     /// Stops pushes and anti-entropy between servers.
     pub fn drop_gossip(&self) {
-        self.drop_messages(|message| [ANNOUNCE, COMPARE_SHARDS].contains(&message.method));
+        self.drop_messages(|message| [ANNOUNCE, COMPARE_SHARDS, PROPOSAL_UPDATE].contains(&message.method));
     }
 
     /// Returns the messages that are sent during `action`.

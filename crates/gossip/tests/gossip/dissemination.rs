@@ -30,8 +30,31 @@ fn measure_visibility(cluster: &Cluster, writer: PeerId, readers: impl Iterator<
 const HALF_ROUND_TRIP: Duration = WAN_LATENCY.saturating_add(Duration::from_millis(1));
 
 #[test]
-fn version_reaches_every_peer_in_half_a_round_trip() {
+fn votes_bring_a_version_to_every_well_connected_site_with_its_success() {
     let cluster = Cluster::start();
+    for writer in [WRITER, get_laptop(2), get_laptop(SLOW_SITE)] {
+        let readers = iterate_peers().filter(|&peer| get_site(peer) != SLOW_SITE);
+        assert!(measure_visibility(&cluster, writer, readers) <= WAN_LATENCY / 10);
+        assert!(measure_visibility(&cluster, writer, iterate_peers()) <= HALF_ROUND_TRIP);
+    }
+}
+
+#[test]
+fn proposal_reaches_another_site_before_it_is_decided_and_is_not_shown() {
+    let (cluster, file_key, reader) = (Cluster::start(), create_root_key("file"), get_laptop(2));
+    let catalog = cluster.get_peer(reader).catalog.clone();
+    let observation = cluster.spawn_on(reader, async move {
+        let proposal = catalog.wait_for_proposal(file_key, 0).await.unwrap();
+        (proposal.get_version(), catalog.get_entry(file_key, LOCAL).await)
+    });
+    cluster.write_file_from(get_laptop(0), file_key);
+    assert_eq!(cluster.block_on(observation).unwrap(), (1, Ok(None)));
+}
+
+#[test]
+fn announcement_reaches_every_peer_in_half_a_round_trip() {
+    let cluster = Cluster::start();
+    cluster.drop_messages(|message| message.method == PROPOSAL_UPDATE);
     for writer in [WRITER, get_laptop(2)] {
         assert!(measure_visibility(&cluster, writer, iterate_peers()) <= HALF_ROUND_TRIP);
     }
@@ -66,7 +89,15 @@ fn record_leaves_a_slow_site_once() {
             .iter()
             .filter(|message| get_site(message.source) == SLOW_SITE && get_site(message.destination) != SLOW_SITE);
         assert_eq!(outbound.count(), 1);
-        assert!(announcements.len() <= ((SITE_COUNT + 1) * SERVERS_PER_SITE) as usize);
+        // A server gets the record from the proposer's relay and through an assembler, and at the writer's site from it.
+        for server in iterate_peers() {
+            let copy_count = announcements.iter().filter(|message| message.destination == server).count();
+            assert!(copy_count <= 2 + usize::from(get_site(server) == SLOW_SITE), "{server}: {copy_count} copies");
+        }
+        assert!(!messages.iter().any(|message| {
+            message.method == PROPOSAL_UPDATE
+                && [message.source, message.destination].map(get_site).contains(&SLOW_SITE)
+        }));
     }
 }
 
@@ -94,7 +125,8 @@ fn acceptors_announce_a_record_that_its_proposer_does_not() {
     let cluster = Cluster::start();
     let writer = get_laptop(0);
     cluster.drop_messages(move |message| {
-        message.method == COMPARE_SHARDS || (message.method == ANNOUNCE && message.source == writer)
+        [COMPARE_SHARDS, PROPOSAL_UPDATE].contains(&message.method)
+            || (message.method == ANNOUNCE && message.source == writer)
     });
     assert!(measure_visibility(&cluster, writer, iterate_peers()) <= VISIBILITY_LIMIT);
 }

@@ -36,6 +36,7 @@ fn mutated_requests_are_harmless() {
         cluster.heal_network();
         cluster.wait_for_version(laptop, file_key, 1);
         cluster.list_entries(laptop, DirectoryId::ROOT, LOCAL).unwrap();
+        cluster.block_on(cluster.get_peer(get_laptop(0)).catalog.wait_for_proposal(file_key, 0)).unwrap();
         cluster.isolate_peer(cut_off_server);
         cluster.write_file(file_key);
         cluster.run_for(SECOND);
@@ -47,7 +48,10 @@ fn mutated_requests_are_harmless() {
     {
         samples.entry(message.method).or_default().push(message);
     }
-    assert_eq!(samples.keys().map(|method| method.0).collect::<Vec<_>>(), [200, 201, 400, 401, 402, 403, 404, 405]);
+    assert_eq!(
+        samples.keys().map(|method| method.0).collect::<Vec<_>>(),
+        [200, 201, 400, 401, 402, 403, 404, 405, 450, 451]
+    );
 
     for messages in samples.values().cycle().take(samples.len() * MUTATIONS_PER_METHOD) {
         let Message { source, destination, method, payload, .. } = &messages[cluster.draw_range(0..messages.len())];

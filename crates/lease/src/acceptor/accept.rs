@@ -38,9 +38,10 @@ impl Consensus {
         Ok((incarnations, signature))
     }
 
-    /// Puts the signature of the synced `vote` into later answers. A quorum of those is the certificate, so the next
-    /// proposer need not wait a round trip for the announcement.
+    /// Reports the signature of the synced `vote`, and puts it into later answers. A quorum of those is the
+    /// certificate, so neither readers nor the next proposer need to wait for the announcement.
     fn share_vote(&self, shard: ShardId, vote: &Vote, signed: SignedVote) {
+        self.report_proposal(&vote.proposal.record, vote.ballot, Some(&signed));
         let (record, (mut state, _)) = (&vote.proposal.record, self.lock_shard(shard));
         // Around other records, the next promise may depend on a lease that only the new head shows.
         if matches!(record.kind, RecordKind::Write { .. }) && record.lease.is_none() {

@@ -1,16 +1,17 @@
 //! The acceptor's side of the first phase: promises, and reads without a ballot.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::EventListener;
-use meshdrive_core::certificate::{Ballot, IncarnationVector};
+use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
 use meshdrive_core::ids::{RequestId, Slot};
 use meshdrive_core::record::{LogId, SignedRecord};
 
 use super::AdmittedShard;
 use super::promises::MAX_TURN_DURATION;
-use crate::consensus::get_slot;
+use crate::consensus::{get_record, get_slot};
 use crate::history::list_request_ids;
 use crate::messages::{Envelope, LogView, Outcome, Prepare, ReadLog, Rejection, RequiredState};
 use crate::validation::require;
@@ -71,7 +72,7 @@ impl Consensus {
 
     /// Returns `None` while the ballot has to wait for its turn.
     fn try_promise(&self, request: &Envelope<Prepare>) -> Result<Option<(IncarnationVector, LogView)>, Rejection> {
-        let Prepare { ref read, ballot, claim, turn_duration, target_slot } = request.body;
+        let Prepare { ref read, ballot, claim, turn_duration, target_slot, base_version } = request.body;
         let mut shard = self.admit_request(request, RequiredState::Active)?;
         if shard.state.promises.is_abandoned(ballot) {
             return Err(Rejection::Outdated);
@@ -81,21 +82,28 @@ impl Consensus {
         if !is_reached && shard.state.promises.is_blocked(read.log, ballot, now) {
             return Ok(None);
         }
-        let (mut view, head_ballot) = self.read_view(&shard, read)?;
+        let (mut view, head) = self.read_view(&shard, read)?;
         if !is_reached && !is_excluded_by_lease(claim, &view) {
             // A slow acceptor may get a Prepare after its certificate. Nothing would end that turn.
-            let turn_duration = if ballot > head_ballot { turn_duration } else { Duration::ZERO };
+            let is_late = head.as_ref().is_some_and(|head| ballot <= head.ballot);
+            let mut records = view.votes.iter().map(|vote| &*vote.proposal.record).chain(get_record(&head));
+            let is_stale = base_version.is_some_and(|version| records.any(|record| record.get_version() > version));
+            let turn_duration = if is_late || is_stale { Duration::ZERO } else { turn_duration };
             shard.state.promises.promise_ballot(read.log, ballot, turn_duration, now)?;
             view.is_promised = true;
         }
         Ok(Some((shard.incarnations, view)))
     }
 
-    /// Returns the state of a log, and the ballot of its head.
+    /// Returns the state of a log, and its head.
     ///
     /// A record moves from the votes to the head and then to the history, also during this call. Reading them in that
     /// order cannot miss it.
-    fn read_view(&self, shard: &AdmittedShard, read: &ReadLog) -> Result<(LogView, Ballot), Rejection> {
+    fn read_view(
+        &self,
+        shard: &AdmittedShard,
+        read: &ReadLog,
+    ) -> Result<(LogView, Option<Arc<CertifiedRecord>>), Rejection> {
         let id_count = read.request_ids.len();
         require!(id_count <= MAX_BATCHED_REQUESTS + 1, "{id_count} request IDs exceed the limit of one commit");
         let mut votes = shard.state.votes.list_log_votes(read.log);
@@ -115,7 +123,7 @@ impl Consensus {
             is_promised: false,
             highest_counter: shard.state.promises.get_highest_counter(),
         };
-        Ok((view, head.map(|head| head.ballot).unwrap_or_default()))
+        Ok((view, head))
     }
 
     /// Returns the decided records that have one of `request_ids`, in the log of `head`.

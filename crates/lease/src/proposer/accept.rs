@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::join;
 use futures::{StreamExt, stream};
 use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
 use meshdrive_core::ids::{PeerId, RecordHash, Signature};
@@ -50,7 +51,9 @@ impl Consensus {
         let mut round =
             Round::new(&self.environment, group, request_vote).defer_acceptors(self.list_spare_acceptors(&prepared));
         let earliest_time = self.environment.get_time() + group.network_round_trip;
-        let answers = round.collect_quorum(retry.get_remaining_time()).await;
+        // The first poll sends the Accepts, which go before the report.
+        let report = async { self.report_proposal(&proposal.record, ballot, None) };
+        let (answers, ()) = join(round.collect_quorum(retry.get_remaining_time()), report).await;
         let queueing_delay = self.environment.get_time().saturating_sub(earliest_time);
         self.queueing_delay.add_sample(queueing_delay);
         self.save_window.add_sample(queueing_delay);

@@ -140,7 +140,9 @@ impl Commit<'_> {
     ) -> Result<(SignedRecord, Decision), Failure<B::Error>> {
         let (consensus, CommitRequest { log, request_id, claim, .. }) = (self.consensus, &self.request);
         let request_ids = [&[*request_id], &self.request.batched_request_ids[..]].concat();
-        let purpose = Purpose { log: *log, claim: *claim, request_ids, target_slot: None };
+        // A retry may have to complete another peer's record, which takes a turn whatever its own base is.
+        let base_version = builder.get_base_version().filter(|_| self.retry.failure_count == 0);
+        let purpose = Purpose { log: *log, claim: *claim, request_ids, target_slot: None, base_version };
         let prepared = consensus.prepare_ballot(&purpose, &self.retry).await?;
         if let Some(result) = self.find_result(&prepared.view) {
             return Ok(result);

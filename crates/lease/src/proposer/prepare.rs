@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshdrive_core::certificate::{Ballot, CertifiedRecord};
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::{LeaseEpoch, PeerId, RequestId, Slot};
+use meshdrive_core::ids::{LeaseEpoch, PeerId, RequestId, Slot, Version};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 
@@ -14,7 +14,7 @@ use super::view::QuorumView;
 use crate::consensus::get_slot;
 use crate::cutover::{KeyStatus, get_key_status};
 use crate::messages::{Abandon, AwaitCutover, LogView, Prepare, Proposal, ReadLog, Rejection, Vote};
-use crate::quorum::Group;
+use crate::quorum::{Answer, Group, Round};
 use crate::validation::is_same_member;
 use crate::{Consensus, LeaseClaim};
 
@@ -24,6 +24,8 @@ const TURN_ROUND_TRIPS: u32 = 6;
 const TURN_MARGIN: Duration = Duration::from_millis(300);
 /// A turn doubles with each failure up to this many times, in case the builder was too slow for it.
 const MAX_TURN_DOUBLINGS: u32 = 4;
+/// Smaller differences between the distances of acceptors are within the error of their estimates.
+const MIN_ALIGNMENT_DELAY: Duration = Duration::from_millis(10);
 
 /// One ballot of this peer. Dropping it before it has a certificate lets the next ballot begin at the acceptors.
 pub struct Turn<'a> {
@@ -70,12 +72,14 @@ pub struct Purpose {
     pub request_ids: Vec<RequestId>,
     /// See [`Prepare::target_slot`].
     pub target_slot: Option<Slot>,
+    /// See [`Prepare::base_version`].
+    pub base_version: Option<Version>,
 }
 
 impl Consensus {
     /// Sends a Prepare with a new ballot, and waits for a quorum of answers.
     pub(super) async fn prepare_ballot(&self, purpose: &Purpose, retry: &Retry<'_>) -> Result<Prepared<'_>, Rejection> {
-        let Purpose { log, claim, target_slot, .. } = *purpose;
+        let Purpose { log, claim, target_slot, base_version, .. } = *purpose;
         let group = self.get_log_group(log)?;
         let known_head = self.get_head(log);
         let has_cutover = self.roster.get_roster().key_version > 1 && matches!(log, LogId::File(_));
@@ -87,11 +91,12 @@ impl Consensus {
         let doublings = retry.failure_count.saturating_sub(1).min(MAX_TURN_DOUBLINGS);
         let turn_duration = (group.round_trip * TURN_ROUND_TRIPS + TURN_MARGIN) * (1 << doublings);
         let read = ReadLog { log, known_slot: get_slot(&known_head), request_ids: purpose.request_ids.clone() };
-        let request = Prepare { read, ballot, claim, turn_duration, target_slot };
+        let request = Prepare { read, ballot, claim, turn_duration, target_slot, base_version };
         let turn = Turn { environment: &self.environment, group, log, ballot, is_certified: false };
 
         let is_preferred = |view: &LogView| view.is_promised || target_slot.is_some_and(|slot| view.head_slot >= slot);
-        let mut round = self.begin_round(&turn.group, &request);
+        let request_promise = |acceptor| self.request_promise(&turn.group, acceptor, &request);
+        let mut round = Round::new(&self.environment, &turn.group, request_promise);
         let answers = round.collect_answers(is_preferred, turn.group.quorum_size, retry.get_remaining_time()).await?;
         let is_promised = answers.iter().all(|answer| answer.value.is_promised);
         let mut view = self.merge_answers(log, known_head, answers)?;
@@ -111,6 +116,23 @@ impl Consensus {
             return Err(Rejection::Outdated);
         }
         Ok(Prepared { turn, view, is_promised, roster, control_head })
+    }
+
+    /// Delays `request` to a near acceptor so that it arrives there when it arrives at the quorum, at no cost in time.
+    ///
+    /// Otherwise that acceptor would promise this ballot before an older one that is still in flight, and then deny the
+    /// older one its vote. With 2 acceptors down, every vote is needed.
+    async fn request_promise(
+        &self,
+        group: &Group,
+        acceptor: PeerId,
+        request: &Prepare,
+    ) -> Result<Answer<LogView>, Rejection> {
+        let delay = group.network_round_trip.saturating_sub(self.estimate_round_trip(acceptor)) / 2;
+        if delay >= MIN_ALIGNMENT_DELAY {
+            self.environment.sleep(delay).await;
+        }
+        self.call_acceptor(group, acceptor, request.clone()).await
     }
 
     /// Returns the proposal that the ballot must complete: the usable vote with the highest ballot in the next slot.

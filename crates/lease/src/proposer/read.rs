@@ -97,7 +97,8 @@ impl Consensus {
         retry: &Retry<'_>,
     ) -> Result<bool, Rejection> {
         let claim = LeaseClaim::Ignored;
-        let purpose = Purpose { log, claim, request_ids: Vec::new(), target_slot: Some(target_slot) };
+        let purpose =
+            Purpose { log, claim, request_ids: Vec::new(), target_slot: Some(target_slot), base_version: None };
         let prepared = self.prepare_ballot(&purpose, retry).await?;
         let head_slot = prepared.view.get_head_slot();
         if head_slot >= target_slot {

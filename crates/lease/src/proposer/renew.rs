@@ -45,7 +45,13 @@ impl Consensus {
             return Ok(known_head);
         }
         // A takeover may be under way at the acceptors whose timers have run out. A ballot completes or excludes it.
-        let purpose = Purpose { log, claim: LeaseClaim::Held(epoch), request_ids: Vec::new(), target_slot: None };
+        let purpose = Purpose {
+            log,
+            claim: LeaseClaim::Held(epoch),
+            request_ids: Vec::new(),
+            target_slot: None,
+            base_version: None,
+        };
         let prepared = self.prepare_ballot(&purpose, retry).await?;
         if prepared.is_promised
             && let Some(proposal) = self.select_vote(&prepared, retry).await?

@@ -10,7 +10,7 @@ use meshdrive_simenv::{NetworkFaults, Verdict};
 use super::cluster::{Cluster, ROUND_TRIP, is_accept};
 use super::writes::{StaleVersion, create_entry, create_request, create_write};
 use crate::messages::{Accept, Envelope, Prepare, ReadRecords};
-use crate::{CommitError, CommitRequest, ConsensusError, Draft};
+use crate::{CommitError, CommitRequest, ConsensusError, Draft, RecordBuilder};
 
 #[test]
 fn commit_takes_two_round_trips_and_a_read_one_even_with_two_acceptors_paused() {
@@ -116,6 +116,46 @@ fn waiting_writer_finishes_one_round_trip_after_its_predecessor() {
         (version, (cluster.get_time() - start_time).div_duration_f64(ROUND_TRIP).round())
     });
     assert_eq!(results, [(1, 2.0), (2, 3.0), (3, 4.0), (3, 5.0)]);
+}
+
+#[test]
+fn waiting_writer_with_a_stale_base_delays_nobody() {
+    struct StaleBuilder;
+
+    #[async_trait::async_trait]
+    impl RecordBuilder for StaleBuilder {
+        type Error = ();
+
+        async fn build_draft(&mut self, _: &crate::BuildContext) -> Result<Draft, ()> {
+            Err(())
+        }
+
+        fn get_base_version(&self) -> Option<u64> {
+            Some(0)
+        }
+    }
+
+    let cluster = Cluster::launch(5, 3);
+    let _first = cluster.spawn_append(cluster.laptops[0], create_request(1));
+    cluster.run_for(ROUND_TRIP / 60);
+    let consensus = cluster.get_peer(cluster.laptops[1]);
+    let _stale = cluster
+        .spawn_on(cluster.laptops[1], async move { consensus.commit(create_request(2), &mut StaleBuilder).await });
+    cluster.run_for(ROUND_TRIP / 60);
+    let (version, duration) = cluster.measure_duration(|| cluster.append_version(cluster.laptops[2], 3));
+    assert_eq!((version, duration.div_duration_f64(ROUND_TRIP).round()), (2, 3.0));
+}
+
+#[test]
+fn writer_beside_an_acceptor_does_not_overtake_an_older_ballot_there() {
+    let cluster = Cluster::launch(5, 2);
+    cluster.servers[..2].iter().for_each(|&server| cluster.pause_peer(server));
+    cluster.set_latency(cluster.laptops[1], cluster.servers[2], Duration::ZERO);
+    let older = cluster.spawn_append(cluster.laptops[0], create_request(1));
+    cluster.run_for(ROUND_TRIP / 60);
+    let (version, duration) = cluster.measure_duration(|| cluster.append_version(cluster.laptops[1], 2));
+    assert_eq!((version, duration.div_duration_f64(ROUND_TRIP).round()), (2, 3.0));
+    assert_eq!(cluster.wait_for_result(older).unwrap().record.get_version(), 1);
 }
 
 #[test]

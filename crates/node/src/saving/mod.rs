@@ -154,7 +154,11 @@ impl FileSaver {
             timeout: write.get_timeout(),
         };
         let mut content = StagedContent::new(self.uploader.upload_body(options, chunker).await?, mode);
-        content.start_build(base.as_ref(), self.roster.get_roster().key_version, head_slot);
+        let key_version = self.roster.get_roster().key_version;
+        content.start_build(base.as_ref(), key_version, head_slot);
+        if write.is_unconditional() {
+            content.follow_proposals(self.namespace.clone(), key_version, head_slot);
+        }
         Ok(content)
     }
 

@@ -1,17 +1,17 @@
 //! Combines an uploaded body with the base version that the commit finds.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use meshdrive_content::{Edit, Tree, apply_edits};
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::ids::{KeyVersion, Slot};
 use meshdrive_drive::{DriveError, DriveResult, WriteMode};
-use meshdrive_namespace::{ContentBuilder, FileVersion, PreparedContent};
+use meshdrive_namespace::{ContentBuilder, FileVersion, Namespace, PreparedContent};
+use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::reading::convert_content_error;
@@ -19,6 +19,8 @@ use crate::saving::uploader::{UploadedBody, collect_receipts};
 
 /// Older receipts are collected again, because a holder may have lost its disk since.
 const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
+/// A build that replaces an unfinished one sends the body again, so a prediction does that only up to this length.
+const MAX_RESENT_BYTES: u64 = 256 << 10;
 
 /// Returns whether a write in `mode` keeps bytes of its base version.
 pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
@@ -28,11 +30,18 @@ pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
 /// The content of one write. It is built for the predicted base while the Prepare is in flight, and again only if the
 /// quorum shows another head or key version.
 pub(crate) struct StagedContent {
+    state: Arc<Mutex<BuildState>>,
+    /// The task of [`Self::follow_proposals`].
+    follower: Option<AbortOnDropHandle<()>>,
+}
+
+struct BuildState {
     body: Arc<UploadedBody>,
     mode: WriteMode,
     /// The key version of the first manifest that held this body's keys. That manifest may have left this peer.
     first_key_version: Option<KeyVersion>,
-    is_requested: Arc<AtomicBool>,
+    /// Whether a commit has asked for the content.
+    is_requested: bool,
     build: Option<Build>,
 }
 
@@ -45,20 +54,43 @@ struct Build {
 
 impl StagedContent {
     pub fn new(body: UploadedBody, mode: WriteMode) -> Self {
-        Self { body: Arc::new(body), mode, first_key_version: None, is_requested: Arc::default(), build: None }
+        let state =
+            BuildState { body: Arc::new(body), mode, first_key_version: None, is_requested: false, build: None };
+        Self { state: Arc::new(Mutex::new(state)), follower: None }
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.
     pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
-        self.get_build(base, key_version, head_slot);
+        self.state.lock().get_build(base, key_version, head_slot);
+    }
+
+    /// Builds on each record that other writers propose after `head_slot`, until the commit has its turn. So the
+    /// round trip for the new receipts overlaps the predecessor's Accept instead of following it.
+    pub fn follow_proposals(&mut self, namespace: Arc<Namespace>, key_version: KeyVersion, mut head_slot: Slot) {
+        let (state, body) = (self.state.clone(), self.state.lock().body.clone());
+        let is_long = body.options.length.is_none_or(|length| length > MAX_RESENT_BYTES);
+        let first_build = self.state.lock().build.clone().filter(|_| is_long);
+        self.follower = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            OptionFuture::from(first_build.map(|build| build.result)).await;
+            while let Some((slot, base)) = namespace.predict_next_head(body.options.file_key, head_slot).await {
+                let mut state = state.lock();
+                if state.is_requested {
+                    return;
+                }
+                head_slot = slot;
+                state.get_build(base.as_ref(), key_version, head_slot);
+            }
+        })));
     }
 
     /// Returns a function that tells whether a commit has asked for this content.
     pub fn watch_first_attempt(&self) -> impl Fn() -> bool + use<> {
-        let is_requested = self.is_requested.clone();
-        move || is_requested.load(Ordering::Relaxed)
+        let state = self.state.clone();
+        move || state.lock().is_requested
     }
+}
 
+impl BuildState {
     fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {
         let base = base.filter(|base| reuses_base(&self.mode) && base.entry.content.is_some());
         let inputs =
@@ -87,11 +119,12 @@ impl ContentBuilder for StagedContent {
         key_version: KeyVersion,
         head_slot: Slot,
     ) -> DriveResult<PreparedContent> {
-        self.is_requested.store(true, Ordering::Relaxed);
+        self.state.lock().is_requested = true;
         loop {
-            let (result, time) = self.get_build(base, key_version, head_slot).result.clone().await;
+            let build = self.state.lock().get_build(base, key_version, head_slot).clone();
+            let (result, time) = build.result.await;
             if time.elapsed() <= MAX_RECEIPT_AGE {
-                self.first_key_version.get_or_insert(key_version);
+                self.state.lock().first_key_version.get_or_insert(key_version);
                 return result;
             }
         }
