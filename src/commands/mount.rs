@@ -42,6 +42,9 @@ enum UnsavedCommand {
         id: String,
         /// The file to create ("-" is standard output)
         local: PathBuf,
+        /// Write zeros for unchanged parts that are not on this machine, instead of fetching them
+        #[arg(long)]
+        partial: bool,
     },
     /// Save edits on the drive, unless someone else has saved their files since
     Retry(RetryArguments),
@@ -108,9 +111,14 @@ pub async fn mount_drive(session: &Session, MountArguments { directory }: MountA
 pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments) -> Result<()> {
     match arguments.command.unwrap_or(UnsavedCommand::List) {
         UnsavedCommand::List => list_edits(session).await,
-        UnsavedCommand::Export { id, local } => {
+        UnsavedCommand::Export { id, local, partial } => {
             let (store, edit) = find_edit(open_stores(session).await?, &id)?;
-            let content = store.read_content(&edit).await?;
+            let content = match partial {
+                true => store.read_partial_content(&edit)?,
+                false => {
+                    store.read_content(&edit).await.context("the edit is incomplete; --partial exports its changes")?
+                }
+            };
             if local.as_os_str() == STANDARD_STREAM {
                 return write_body(content, &mut io::stdout()).await;
             }

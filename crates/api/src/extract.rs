@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use futures::StreamExt;
 use meshdrive_drive::{
     Body, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, PageRequest, ReadOptions, WriteOptions,
@@ -65,6 +65,10 @@ impl FromHead for ReadOptions {
 
 impl FromHead for WriteOptions {
     fn from_head(head: &Parts) -> DriveResult<Self> {
+        // A `PUT` without `If-Match` only creates. Any other precondition must not be ignored.
+        let is_creation = head.method == Method::PUT && !head.headers.contains_key(header::IF_MATCH);
+        let check_value = |text: &str| (is_creation && text == "*").then_some(());
+        parse_header(&head.headers, &header::IF_NONE_MATCH, "*, on a PUT without If-Match", check_value)?;
         Ok(WriteHeaders::decode(&head.headers)?.into_options(Duration::from_head(head)?))
     }
 }
@@ -172,5 +176,18 @@ impl<S: Sync> FromRequest<S> for Upload {
             Err(_) => Err(DriveError::Unavailable(format!("no byte of the request body arrived for {timeout:?}"))),
         });
         Ok(Self(Body { stream: stream.boxed(), length }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn if_none_match_is_never_ignored_by_a_write() {
+        for (method, value, is_valid) in [("PUT", "*", true), ("PUT", "\"1\"", false), ("POST", "*", false)] {
+            let request = Request::builder().method(method).header(header::IF_NONE_MATCH, value).body(()).unwrap();
+            assert_eq!(WriteOptions::from_head(&request.into_parts().0).is_ok(), is_valid, "{method} {value}");
+        }
     }
 }

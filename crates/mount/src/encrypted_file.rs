@@ -74,10 +74,14 @@ impl EncryptedFile {
 
     /// Truncates a temporary file, or extends it with zeros.
     pub fn set_size(&self, size: u64) -> io::Result<()> {
-        let mut keystreams = self.keystreams.write();
         self.file.set_len(size)?;
-        keystreams.nonces.remove(size..u64::MAX);
+        self.clear_range(size..u64::MAX);
         Ok(())
+    }
+
+    /// Makes `range` read as zeros.
+    pub fn clear_range(&self, range: Range<u64>) {
+        self.keystreams.write().nonces.remove(range);
     }
 
     pub fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {

@@ -165,6 +165,13 @@ impl UnsavedStore {
         Ok(stream_content(Arc::new(self.complete_content(edit).await?), edit))
     }
 
+    /// Streams the content of `edit` with zeros for the parts that have not been fetched.
+    pub fn read_partial_content(&self, edit: &UnsavedEdit) -> Result<Body> {
+        let content = self.open_content_file(edit, false)?;
+        edit.missing_ranges.iter().for_each(|range| content.clear_range(range.clone()));
+        Ok(stream_content(Arc::new(content), edit))
+    }
+
     async fn complete_content(&self, edit: &UnsavedEdit) -> Result<EncryptedFile> {
         let content = self.open_content_file(edit, false)?;
         let Some(source) = edit.source.as_ref().filter(|_| !edit.missing_ranges.is_empty()) else { return Ok(content) };
@@ -273,6 +280,9 @@ mod tests {
                 assert!(!String::from_utf8_lossy(&fs::read(entry.unwrap().path()).unwrap()).contains("secret"));
             }
         }
+        let partial_edit = UnsavedEdit { missing_ranges: vec![0..1, 4..6], ..create_edit("new") };
+        let blocks: Vec<_> = store.read_partial_content(&partial_edit).unwrap().stream.try_collect().await.unwrap();
+        assert_eq!(blocks.concat(), b"\0ecr\0\0");
         fs::remove_file(directory.path().join("key")).unwrap();
         assert!(format!("{:#}", open_store(directory.path()).list_edits().unwrap_err()).contains("key file"));
     }
