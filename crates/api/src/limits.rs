@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::{StreamExt, stream};
@@ -16,18 +16,44 @@ use crate::wire::ApiResult;
 
 /// The most requests of one listener that wait for their status line at once.
 pub const MAX_CONCURRENT_REQUESTS: usize = 4096;
+/// The most of those that write a file, so that an excess of saves never keeps out reads and lease renewals.
+const MAX_CONCURRENT_FILE_WRITES: usize = MAX_CONCURRENT_REQUESTS / 2;
 /// How long the rest of a refused upload is read before its connection is closed.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Refuses a request with `overloaded` while all `request_slots` are taken.
+/// The free capacity of one listener.
+pub struct RequestSlots {
+    requests: Semaphore,
+    file_writes: Semaphore,
+}
+
+impl Default for RequestSlots {
+    fn default() -> Self {
+        Self {
+            requests: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            file_writes: Semaphore::new(MAX_CONCURRENT_FILE_WRITES),
+        }
+    }
+}
+
+fn is_file_write(request: &Request) -> bool {
+    matches!(*request.method(), Method::PUT | Method::POST | Method::PATCH | Method::DELETE)
+        && ["/v1/files/", "/v1/file-sets", "/v1/edits/", "/dav/"]
+            .iter()
+            .any(|route| request.uri().path().starts_with(route))
+}
+
+/// Refuses a request with `overloaded` while all `slots` for it are taken.
 pub async fn limit_concurrency(
-    State(request_slots): State<Arc<Semaphore>>,
+    State(slots): State<Arc<RequestSlots>>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let _slot = request_slots.try_acquire().map_err(|_| {
-        DriveError::Overloaded(format!("this peer is at its limit of {MAX_CONCURRENT_REQUESTS} concurrent requests"))
-    })?;
+    let build_error =
+        |limit, kind| DriveError::Overloaded(format!("this peer is at its limit of {limit} concurrent {kind}"));
+    let write_slot = is_file_write(&request).then(|| slots.file_writes.try_acquire()).transpose();
+    let _write_slot = write_slot.map_err(|_| build_error(MAX_CONCURRENT_FILE_WRITES, "file writes"))?;
+    let _slot = slots.requests.try_acquire().map_err(|_| build_error(MAX_CONCURRENT_REQUESTS, "requests"))?;
     Ok(next.run(request).await)
 }
 

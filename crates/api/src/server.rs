@@ -17,13 +17,12 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, UnixListener, UnixSocket};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::SocketPath;
 use crate::authorization::protect_router;
 use crate::fragments::FragmentGuard;
-use crate::limits::{MAX_CONCURRENT_REQUESTS, discard_unread_body, limit_concurrency};
+use crate::limits::{MAX_CONCURRENT_REQUESTS, RequestSlots, discard_unread_body, limit_concurrency};
 
 /// Above [`MAX_CONCURRENT_REQUESTS`], so that an overloaded peer still accepts connections in order to refuse them.
 const MAX_CONNECTIONS: usize = 2 * MAX_CONCURRENT_REQUESTS;
@@ -96,7 +95,7 @@ fn bind_private_socket(path: &Path) -> io::Result<UnixListener> {
 }
 
 async fn accept_connections(mut listener: impl Listener, router: Router, idle_timeout: Option<Duration>) -> Infallible {
-    let request_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+    let request_slots = Arc::new(RequestSlots::default());
     let router = router.layer(middleware::from_fn_with_state(request_slots, limit_concurrency));
     // `with_state` builds each route's service once, instead of for each request.
     let service = TowerToHyperService::new(router.layer(middleware::from_fn(discard_unread_body)).with_state::<()>(()));
