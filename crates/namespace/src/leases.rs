@@ -30,6 +30,7 @@ impl Namespace {
         let ttl_ms = ttl.as_millis() as u32;
         let build_draft = |state| write.check_file_base(&state).map(|_| Draft::Acquire { ttl_ms });
         let committed = write.commit_draft(write.build_request(), build_draft).await?;
+        write.check_unfenced(&committed)?;
         if committed.record.kind != RecordKind::Acquire {
             return Err(write.build_key_reuse_error());
         }

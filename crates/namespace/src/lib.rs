@@ -41,6 +41,7 @@ pub struct Namespace {
     catalog: Arc<Catalog>,
     copier: Arc<dyn ContentCopier>,
     creation_locks: directories::CreationLocks,
+    move_times: moved_retries::MoveTimes,
 }
 
 impl Namespace {
@@ -53,8 +54,9 @@ impl Namespace {
         catalog: Arc<Catalog>,
         copier: Arc<dyn ContentCopier>,
     ) -> Arc<Self> {
-        let creation_locks = directories::CreationLocks::default();
-        let namespace = Arc::new(Self { environment, roster, heads, consensus, catalog, copier, creation_locks });
+        let (creation_locks, move_times) = Default::default();
+        let namespace =
+            Arc::new(Self { environment, roster, heads, consensus, catalog, copier, creation_locks, move_times });
         orphans::OrphanRecovery::start(namespace.clone());
         namespace
     }

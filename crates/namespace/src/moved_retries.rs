@@ -1,43 +1,100 @@
-//! Finds the result of a write whose directory was moved before the client's retry.
+//! Applies a write once although a directory above it is moved between the client's calls.
 //!
-//! A request ID is stored in the file's log, and the move took that log to another path.
+//! A request ID is stored in the file's log, and the move takes that log to another path. So a call looks in the path's
+//! former logs. After a recent move it also *fences* them, with a no-op that has its request ID: another call may still
+//! be in flight, or come from a peer that has not seen the move.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use meshdrive_core::ids::DirectoryId;
+use futures::{StreamExt, TryStreamExt, stream};
+use hashlink::LruCache;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, Version};
+use meshdrive_core::record::RecordKind;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
-use meshdrive_lease::Committed;
+use meshdrive_lease::{CommitRequest, Committed, Draft, LeaseClaim};
+use parking_lot::Mutex;
 
 use crate::reads::MAX_PAGE_LENGTH;
 use crate::resolution::{Component, Directory, Location, split_path};
 use crate::writes::Probe;
 use crate::{BaseRule, FileVersion, Namespace, PendingWrite};
 
+/// A move is recent for this long after a write on this peer first meets it. A fence costs a commit, and every connected
+/// peer has seen the move within seconds.
+const FENCING_PERIOD: Duration = Duration::from_secs(600);
+/// The newest directories of one name that are fenced. It bounds the cost for a name that is rotated often.
+const MAX_FENCED_DIRECTORIES: usize = 3;
+/// A move that is evicted counts as recent again.
+const MAX_TIMED_MOVES: usize = 1024;
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
+
+/// When a write first met each version that follows a directory's move away from its log.
+pub(crate) struct MoveTimes(Mutex<LruCache<(FileKey, Version), MonotonicTime>>);
+
+impl Default for MoveTimes {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_TIMED_MOVES)))
+    }
+}
+
+impl MoveTimes {
+    fn is_recent(&self, version: &FileVersion, now: MonotonicTime) -> bool {
+        now < *self.0.lock().entry((version.file_key, version.entry.version)).or_insert(now) + FENCING_PERIOD
+    }
+}
+
 /// The directories that a path leads to, now and in the past.
+#[derive(Default)]
 struct PathHistory {
     /// The directory at the path, if it and all of its ancestors exist.
     current: Option<Directory>,
     /// The directories that have been at the path and no longer are.
     former_ids: BTreeSet<DirectoryId>,
+    /// The directories to which the path leads, or would lead after their creation, without its recent moves.
+    recent_ids: BTreeSet<DirectoryId>,
+}
+
+impl PathHistory {
+    /// Adds the former directories of one log, which are in `ids`, oldest first.
+    fn add_ids(&mut self, ids: &[DirectoryId], is_recent: bool) {
+        self.former_ids.extend(ids);
+        if is_recent {
+            self.recent_ids.extend(ids.iter().rev().take(MAX_FENCED_DIRECTORIES));
+        }
+    }
 }
 
 impl Namespace {
     /// Returns the log that `path` led to earlier, if a write with the idempotency key in `options` was saved there.
-    /// Otherwise it returns the log that `path` leads to now, or `None` if a directory above it is missing.
+    /// Otherwise it returns the log that `path` leads to now, or `None` without a key or a parent directory.
     pub(crate) async fn locate_idempotent_write(
         &self,
         path: &DrivePath,
         options: &WriteOptions,
     ) -> DriveResult<Option<Location>> {
+        if options.idempotency_key.is_none() {
+            return Ok(None);
+        }
         let (parent, name) = split_path(path)?;
         let history = self.read_path_history(&parent, ReadPolicy::new(Consistency::Local, options.timeout)).await?;
-        for id in history.former_ids {
+        // An etag matches in only one log, so a write that has one cannot apply twice.
+        let fenced_ids = if options.base_etag.is_none() { history.recent_ids } else { BTreeSet::new() };
+        let mut lookups = Vec::new();
+        for &id in history.former_ids.union(&fenced_ids) {
             let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
-            let write = self.begin_write_at(location, BaseRule::Optional, options.clone());
-            if write.find_commit().await?.is_some() {
-                return Ok(Some(write.location));
-            }
+            let (write, is_fenced) =
+                (self.begin_write_at(location, BaseRule::Optional, options.clone()), fenced_ids.contains(&id));
+            lookups.push(async move {
+                let committed = if is_fenced { write.fence_log().await } else { write.find_commit().await };
+                committed.map(|committed| committed.map(|_| write.location))
+            });
+        }
+        let locations: Vec<_> = stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
+        if let Some(location) = locations.into_iter().flatten().next() {
+            return Ok(Some(location));
         }
         history.current.map(|directory| self.locate_child(&directory, name)).transpose()
     }
@@ -79,44 +136,95 @@ impl Namespace {
 
     /// Without a move of a directory on `path`, it sends no message beyond those that resolve the path.
     async fn read_path_history(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<PathHistory> {
-        let (mut ids, mut current) = (BTreeSet::from([DirectoryId::ROOT]), Some(Directory::ROOT));
+        let mut history = PathHistory { current: Some(Directory::ROOT), ..PathHistory::default() };
         let mut has_removed_component = false;
         for name in path.iterate_names() {
-            let mut current_parent = current.take();
-            for id in std::mem::take(&mut ids) {
-                let parent = current_parent.take_if(|parent| parent.id == id);
-                let is_current = parent.is_some();
-                let location = self.locate_child(&parent.unwrap_or(Directory { id, path: DrivePath::ROOT }), name)?;
-                let Some(version) = self.read_version(location.file_key, policy).await? else { continue };
-                ids.extend(self.list_directory_ids(&version, policy).await?);
-                if is_current {
-                    has_removed_component |= version.is_tombstone();
-                    current = Component { location, version: Some(version) }.enter_directory();
+            let parents = std::mem::take(&mut history);
+            for &id in parents.former_ids.union(&parents.recent_ids) {
+                let file_key = self.locate_child(&Directory { id, path: DrivePath::ROOT }, name)?.file_key;
+                let version = self.read_version(file_key, policy).await?;
+                let is_recent = parents.recent_ids.contains(&id);
+                history.add_ids(&self.list_directory_ids(version.as_ref(), policy).await?, is_recent);
+                if is_recent && version.as_ref().is_none_or(|version| version.entry.directory_id.is_none()) {
+                    let next_version = version.map_or(1, |version| version.entry.version + 1);
+                    history.recent_ids.insert(DirectoryId::derive(file_key, next_version));
                 }
             }
+            let Some(parent) = parents.current else { continue };
+            let location = self.locate_child(&parent, name)?;
+            let Some(version) = self.read_version(location.file_key, policy).await? else { continue };
+            let mut ids = self.list_directory_ids(Some(&version), policy).await?;
+            has_removed_component |= version.is_tombstone();
+            let component = Component { location, version: Some(version) };
+            history.current = component.enter_directory();
+            let current_id = history.current.as_ref().map(|directory| directory.id);
+            ids.retain(|&id| Some(id) != current_id);
+            if let Some(version) = component.version.filter(|_| !ids.is_empty()) {
+                history.add_ids(&ids, self.move_times.is_recent(&version, self.environment.get_time()));
+            }
+            for ids in [&mut history.former_ids, &mut history.recent_ids] {
+                ids.retain(|&id| Some(id) != current_id);
+            }
         }
-        ids.retain(|&id| current.as_ref().is_none_or(|directory| directory.id != id));
-        Ok(PathHistory { current: current.filter(|_| !has_removed_component), former_ids: ids })
+        history.current.take_if(|_| has_removed_component);
+        Ok(history)
     }
 
-    /// Returns the directory IDs of `version` and of the earlier versions of its log.
-    async fn list_directory_ids(&self, version: &FileVersion, policy: ReadPolicy) -> DriveResult<Vec<DirectoryId>> {
-        let &FileVersion { file_key, ref entry, .. } = version;
-        let mut ids = Vec::from_iter(entry.directory_id);
-        if entry.version > 1 && entry.directory_id != Some(DirectoryId::derive(file_key, 1)) {
+    /// Returns the directory IDs of the log of `version` up to that version, oldest first.
+    async fn list_directory_ids(
+        &self,
+        version: Option<&FileVersion>,
+        policy: ReadPolicy,
+    ) -> DriveResult<Vec<DirectoryId>> {
+        let mut ids = Vec::new();
+        let Some(&FileVersion { file_key, ref entry, .. }) = version else { return Ok(ids) };
+        let has_one_id =
+            entry.get_last_part_version() == 0 && entry.directory_id == Some(DirectoryId::derive(file_key, 1));
+        if entry.version > 1 && !has_one_id {
             let first_version = entry.version.saturating_sub(MAX_PAGE_LENGTH as u64).max(1);
             let history = self.read_past_versions(file_key, first_version..=entry.version - 1, policy.timeout).await?;
             ids.extend(history.iter().filter_map(|version| version.entry.directory_id));
         }
+        ids.extend(entry.directory_id);
+        ids.dedup();
         Ok(ids)
     }
 }
 
+/// Returns whether `committed` is a fence, and not the result of a write.
+fn is_fence(committed: &Committed) -> bool {
+    committed.record.kind == RecordKind::Noop
+}
+
 impl PendingWrite<'_> {
+    /// Fails if `committed`, which has this write's request ID, is another call's fence.
+    pub(crate) fn check_unfenced(&self, committed: &Committed) -> DriveResult<()> {
+        if !is_fence(committed) {
+            return Ok(());
+        }
+        Err(DriveError::Unavailable(format!(
+            "a directory above {:?} was moved, and another call with this idempotency key has seen the move; retry",
+            self.location.path.as_str()
+        )))
+    }
+
+    /// Like [`Self::find_commit`], but after `None` no call can commit the write in this log.
+    async fn fence_log(&self) -> DriveResult<Option<Committed>> {
+        let request = CommitRequest { claim: LeaseClaim::Ignored, ..self.build_request() };
+        match self.commit_draft(request, |_| Ok(Draft::Noop)).await {
+            // The write itself has not been proposed, so its outcome is known.
+            Err(DriveError::OutcomeUnknown) => Err(DriveError::Unavailable(format!(
+                "no quorum answered for a former log of {:?}",
+                self.location.path.as_str()
+            ))),
+            result => Ok(Some(result?).filter(|committed| !is_fence(committed))),
+        }
+    }
+
     /// Returns the commit of an earlier call with this write's request ID.
     async fn find_commit(&self) -> DriveResult<Option<Committed>> {
         match self.probe_log().await {
-            Ok(Probe::Decided(committed)) => Ok(Some(committed)),
+            Ok(Probe::Decided(committed)) => Ok(Some(committed).filter(|committed| !is_fence(committed))),
             Ok(Probe::Undecided(_)) | Err(DriveError::LeaseHeld(_) | DriveError::StaleLease(_)) => Ok(None),
             Err(error) => Err(error),
         }

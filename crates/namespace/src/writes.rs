@@ -80,23 +80,31 @@ impl Namespace {
             _ = self.consensus.read_latest(LogId::Roster, options.timeout).await;
         }
         self.check_writer_role()?;
-        if options.idempotency_key.is_some()
-            && let Some(location) = self.locate_idempotent_write(path, &options).await?
-        {
+        if let Some(location) = self.locate_idempotent_write(path, &options).await? {
             return Ok(self.begin_write_at(location, base_rule, options));
         }
+        let result = self.locate_write(path, base_rule, &options).await;
+        // Its quorum reads and commits may have revealed a move that this peer had not seen.
+        let location = self.locate_idempotent_write(path, &options).await?.map_or(result, Ok)?;
+        Ok(self.begin_write_at(location, base_rule, options))
+    }
+
+    async fn locate_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: &WriteOptions,
+    ) -> DriveResult<Location> {
         let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
             (Some(lease_epoch), ..) => DriveError::StaleLease(lease_epoch),
             (None, BaseRule::Required | BaseRule::OptionalButExists, _) => build_not_found(path, None),
             (None, _, Some(_)) => DriveError::StaleVersion(None),
             (None, _, None) => {
                 let (parent, name) = split_path(path)?;
-                let directory = self.create_directories(&parent, options.timeout).await?;
-                return Ok(self.begin_write_at(self.locate_child(&directory, name)?, base_rule, options));
+                return self.locate_child(&self.create_directories(&parent, options.timeout).await?, name);
             }
         };
-        let location = self.find_location(path, options.timeout).await?.ok_or(missing_error)?;
-        Ok(self.begin_write_at(location, base_rule, options))
+        self.find_location(path, options.timeout).await?.ok_or(missing_error)
     }
 
     /// Waits briefly for a proposed record of `file_key` after `known_slot`, and returns its slot and its file.
@@ -269,6 +277,7 @@ impl PendingWrite<'_> {
 
     /// Returns the version that `committed` holds for this request.
     pub(crate) fn find_own_version(&self, committed: &Committed) -> DriveResult<FileVersion> {
+        self.check_unfenced(committed)?;
         let entry = committed.record.list_new_entries().into_iter().find(|entry| entry.request_id == self.request_id);
         self.namespace.open_version(self.get_file_key(), entry.ok_or_else(|| self.build_key_reuse_error())?.clone())
     }

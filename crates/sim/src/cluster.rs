@@ -19,6 +19,7 @@ use meshdrive_roster::{Genesis, RosterStore};
 use meshdrive_simenv::{FakeSigner, World};
 use parking_lot::Mutex;
 
+use crate::batching::Batcher;
 use crate::checker::Checker;
 use crate::content::ContentModel;
 use crate::observer::observe_transport;
@@ -142,6 +143,7 @@ impl Cluster {
             catalog.clone(),
             content.clone(),
         );
+        Batcher::start(&environment, namespace.clone(), content.clone());
         let services = Services { environment, roster, heads, consensus, catalog, membership, namespace, content };
         self.state.lock().running_peers.insert(peer, Arc::new(services));
     }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, PeerId, Slot};
 use meshdrive_core::signing::Signer;
 use meshdrive_drive::DriveResult;
-use meshdrive_namespace::{ContentBuilder, ContentCopier, FileVersion, PreparedContent};
+use meshdrive_namespace::{AppendBuilder, AppendOrigin, ContentBuilder, ContentCopier, FileVersion, PreparedContent};
 use meshdrive_roster::RosterStore;
 use meshdrive_simenv::{FakeSigner, World};
 use parking_lot::Mutex;
@@ -58,11 +59,11 @@ impl ContentModel {
         self.denied_roots.lock().contains(&root)
     }
 
-    async fn upload_content(&self, file_key: FileKey) -> PreparedContent {
+    async fn upload_content(&self, file_key: FileKey, author: PeerId) -> PreparedContent {
         let (roster, world) = (self.roster.get_roster(), &self.world);
         let mut servers: Vec<PeerId> = roster.iterate_servers().map(|server| server.id).collect();
         if !world.draw_bool(INVALID_HOLDER_PROBABILITY) {
-            servers.retain(|&server| server != self.environment.peer_id);
+            servers.retain(|&server| server != author);
         }
         let describe_holder = |peer| Holder { peer, boot_id: BootId(0), stripes: StripeSet::ALL };
         let holders: Vec<Holder> =
@@ -92,7 +93,21 @@ impl ContentBuilder for Upload<'_> {
         _: KeyVersion,
         _: Slot,
     ) -> DriveResult<PreparedContent> {
-        Ok(self.model.upload_content(self.file_key).await)
+        Ok(self.model.upload_content(self.file_key, self.model.environment.peer_id).await)
+    }
+}
+
+/// The contents of a batch of appends.
+pub struct BatchUpload<'a> {
+    pub model: &'a ContentModel,
+    pub origins: &'a [AppendOrigin],
+}
+
+#[async_trait]
+impl AppendBuilder for BatchUpload<'_> {
+    async fn build_contents(&self, base: &FileVersion, indexes: &[usize]) -> DriveResult<Vec<PreparedContent>> {
+        Ok(join_all(indexes.iter().map(|&index| self.model.upload_content(base.file_key, self.origins[index].author)))
+            .await)
     }
 }
 
@@ -105,7 +120,11 @@ impl ContentCopier for ContentModel {
         _key_version: KeyVersion,
         _timeout: Duration,
     ) -> DriveResult<PreparedContent> {
-        Ok(if source.is_file() { self.upload_content(destination).await } else { PreparedContent::default() })
+        Ok(if source.is_file() {
+            self.upload_content(destination, self.environment.peer_id).await
+        } else {
+            PreparedContent::default()
+        })
     }
 }
 

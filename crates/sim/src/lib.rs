@@ -4,6 +4,7 @@
 //! `healing`, after which the drive must make progress and converge. The `checker` sees every promise, vote and client
 //! result throughout.
 
+mod batching;
 mod checker;
 mod cluster;
 mod content;

@@ -35,6 +35,7 @@ const MIXED: Profile = Profile {
     min_pace_ms: 5.0,
     operations: &[
         Append,
+        AppendInBatch,
         Overwrite,
         Delete,
         WriteUnderLease,
@@ -97,7 +98,7 @@ const ROTATION: Profile = Profile {
     name: "rotation",
     server_counts: &[4, 5, 5, 6],
     min_pace_ms: 80.0,
-    operations: &[Append, Append, SaveFileSet],
+    operations: &[Append, Append, AppendInBatch, SaveFileSet],
     changes: &[DemoteMember],
     change_counts: &[2, 4],
     timed_faults: &[Pause, OneWayPartition, ClockSkew, SlowDisk],
@@ -118,7 +119,7 @@ const GATE: Profile = Profile {
 
 const CONTENTION: Profile = Profile {
     name: "contention",
-    operations: &[ChangeTree, ChangeTree, WriteUnderLease, SaveFileSet, MoveFile, List],
+    operations: &[ChangeTree, ChangeTree, AppendInBatch, WriteUnderLease, SaveFileSet, MoveFile, List],
     change_counts: &[0, 0, 1],
     timed_faults: &[Pause, Suspend, ClockSkew],
     trigger_probabilities: &[0.0],

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use meshdrive_core::ids::PeerId;
-use meshdrive_drive::{DEFAULT_TIMEOUT, DriveError, DrivePath, MoveRequest, WriteOptions};
+use meshdrive_drive::{DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_namespace::BaseRule;
 use meshdrive_simenv::Simulation;
 
@@ -33,19 +33,21 @@ fn parse_path(path: &str) -> DrivePath {
     path.parse().unwrap()
 }
 
+/// Has `peer` move the directory `from`, which it creates if necessary.
+async fn move_directory(cluster: &Cluster, peer: PeerId, from: &str, to: &str) -> DriveResult<VersionInfo> {
+    let (namespace, from, to) = (&cluster.get_services(peer).unwrap().namespace, parse_path(from), parse_path(to));
+    let from_etag = Some(namespace.create_directory(&from, WriteOptions::default()).await?.etag);
+    namespace.move_entry(MoveRequest { from, to, from_etag, ..MoveRequest::default() }, WriteOptions::default()).await
+}
+
 /// Has [`LAPTOP`] move `x` to `y` and pause before it settles the intent at `x`. Then saves `y/f` after `y` is removed.
 fn create_orphan_behind_move(simulation: &Simulation, cluster: &Cluster) {
-    let [mover, writer] = [LAPTOP, SERVER].map(|peer| cluster.get_services(peer).unwrap());
-    let (from, to, options) = (parse_path("x"), parse_path("y"), WriteOptions::default);
+    let (writer, options) = (cluster.get_services(SERVER).unwrap(), WriteOptions::default);
     let result = simulation.block_on(async {
-        let from_etag = Some(mover.namespace.create_directory(&from, options()).await?.etag);
-        mover
-            .namespace
-            .move_entry(MoveRequest { from, to: to.clone(), from_etag, ..Default::default() }, options())
-            .await?;
+        move_directory(cluster, LAPTOP, "x", "y").await?;
         simulation.pause_peer(LAPTOP);
         let write = writer.namespace.begin_write(&parse_path("y/f"), BaseRule::Optional, options()).await?;
-        writer.namespace.remove_directory(&to, options()).await?;
+        writer.namespace.remove_directory(&parse_path("y"), options()).await?;
         write.commit_file(&mut Upload { model: &writer.content, file_key: write.get_file_key() }).await
     });
     result.unwrap();
@@ -88,4 +90,63 @@ fn writes_into_one_missing_directory_time_out_together() {
     );
     // One timeout passes in the wait for another write, and one in this write's own attempt.
     assert!(simulation.get_time() - start_time < DEFAULT_TIMEOUT * 3);
+}
+
+/// Appends to `path` on `peer`, always with the same idempotency key.
+async fn append_with_key(cluster: &Cluster, peer: PeerId, path: &str) -> DriveResult<VersionInfo> {
+    let (services, path) = (cluster.get_services(peer).unwrap(), parse_path(path));
+    let options = WriteOptions { idempotency_key: Some("key".to_owned()), ..WriteOptions::default() };
+    let write = services.namespace.begin_write(&path, BaseRule::Optional, options).await?;
+    write.commit_file(&mut Upload { model: &services.content, file_key: write.get_file_key() }).await
+}
+
+#[test]
+fn retry_after_a_directory_move_applies_once_although_the_first_call_commits_late() {
+    for path in ["x/f", "x/z/f"] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let (first, options) = (cluster.get_services(LAPTOP).unwrap(), WriteOptions::default);
+        let result: DriveResult<()> = simulation.block_on(async {
+            let keyed_options = WriteOptions { idempotency_key: Some("key".to_owned()), ..options() };
+            let write = first.namespace.begin_write(&parse_path(path), BaseRule::Optional, keyed_options).await?;
+            move_directory(&cluster, SERVER, "x", "y").await?;
+            simulation.sleep(DEFAULT_TIMEOUT).await;
+            let saved = append_with_key(&cluster, cluster.plan.topology.get_sibling(LAPTOP), path).await?;
+            let late = write.commit_file(&mut Upload { model: &first.content, file_key: write.get_file_key() }).await;
+            assert!(matches!(late, Err(DriveError::Unavailable(_))), "{late:?}");
+            assert_eq!(append_with_key(&cluster, LAPTOP, path).await?, saved);
+            Ok(())
+        });
+        result.unwrap();
+    }
+}
+
+#[test]
+fn retry_finds_its_result_after_the_original_directory_has_returned() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        move_directory(&cluster, LAPTOP, "x", "original").await?;
+        let saved = append_with_key(&cluster, LAPTOP, "x/f").await?;
+        move_directory(&cluster, LAPTOP, "x", "y").await?;
+        move_directory(&cluster, LAPTOP, "original", "x").await?;
+        assert_eq!(append_with_key(&cluster, LAPTOP, "x/f").await?, saved);
+        Ok(())
+    })
+}
+
+#[test]
+fn retry_finds_its_result_on_a_peer_that_has_never_seen_the_directory() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let stale_peer = cluster.plan.topology.get_sibling(LAPTOP);
+    simulation.isolate_peer(stale_peer);
+    simulation.block_on(async {
+        let saved = append_with_key(&cluster, LAPTOP, "x/f").await?;
+        move_directory(&cluster, LAPTOP, "x", "y").await?;
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        simulation.heal_network();
+        assert_eq!(append_with_key(&cluster, stale_peer, "x/f").await?, saved);
+        Ok(())
+    })
 }

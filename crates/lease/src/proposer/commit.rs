@@ -217,7 +217,7 @@ impl Commit<'_> {
         }
         let CommitRequest { request_id, claim, .. } = self.request;
         let proposal = consensus.build_proposal(prepared, context.entry, (request_id, claim), draft)?;
-        let is_decided = |entry: &&Entry| context.decided_batched.iter().any(|old| old.request_id == entry.request_id);
+        let is_decided = |entry: &&Entry| prepared.view.find_request(entry.request_id).is_some();
         if let Some(entry) = proposal.record.list_new_entries().into_iter().find(is_decided) {
             return Err(ConsensusError::Forbidden(format!("request {} is decided already", entry.request_id)).into());
         }

@@ -37,7 +37,7 @@ pub enum Rule {
     OnlyDecidedRecordsAreUsed,
     /// Invariant 2: a write that was reported as refused is never decided.
     RefusalIsFinal,
-    /// Invariant 2: no log decides a request ID twice.
+    /// Invariant 2: no log decides a request ID twice, and a directory move makes no write apply in two logs.
     RequestAppliesOnce,
     /// Invariant 3 and P2: versions rise by 1, and each builds on the base that its client named.
     LinearHistory,

@@ -54,6 +54,8 @@ impl Model {
     }
 
     pub(super) fn mark_applied(&mut self, request_id: RequestId) -> CheckResult {
+        let is_first = self.requests.requests.get(&request_id).is_none_or(|request| !request.is_applied);
+        ensure!(is_first, RequestAppliesOnce, "{request_id:?} adds versions to two logs");
         self.update_request(request_id, |request| request.is_applied = true)
     }
 

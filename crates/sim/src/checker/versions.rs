@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshdrive_core::codec::decode;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{DirectoryId, FileKey, RecordHash, RequestId, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, LeaseEpoch, RecordHash, RequestId, Version};
 use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
 use meshdrive_roster::RosterChange;
 
@@ -20,6 +20,8 @@ pub struct File {
     request_ids: BTreeSet<RequestId>,
     /// No acceptor's clock can show the current lease as expired before this virtual time.
     earliest_lease_expiry: Duration,
+    /// The virtual time at which each lease that was not released lost its epoch.
+    takeover_times: BTreeMap<LeaseEpoch, Duration>,
 }
 
 pub(super) fn iterate_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
@@ -90,6 +92,9 @@ impl Model {
         if let RecordKind::Write { batched } = &record.kind {
             batched.iter().chain(&record.entry).try_for_each(|entry| self.add_entry(file_key, entry))?;
             self.commit_intents(file_key, record)?;
+            if !batched.is_empty() {
+                self.count_event("committed batches of appends");
+            }
             return self.find_directory_parents().map(drop);
         }
         let is_unchanged = record.entry.as_ref() == self.get_entries(file_key).last();
@@ -108,6 +113,9 @@ impl Model {
             LeasesFence,
             "slot {slot} of {file_key:?} supersedes epoch {previous_epoch} before its expiry"
         );
+        if *lease_epoch > previous_epoch && previous.is_some_and(|previous| previous.lease.is_some()) {
+            file.takeover_times.insert(previous_epoch, now);
+        }
         match record.lease {
             None => file.earliest_lease_expiry = Duration::ZERO,
             Some(lease) if record.kind == RecordKind::Acquire => {
@@ -119,10 +127,29 @@ impl Model {
         Ok(())
     }
 
+    /// Handles a successful renewal of the lease of `epoch`, which must last for `ttl` from the call's `start_time`.
+    pub fn add_renewal(
+        &mut self,
+        file_key: FileKey,
+        epoch: LeaseEpoch,
+        start_time: Duration,
+        ttl: Duration,
+    ) -> CheckResult {
+        self.count_event("lease renewals");
+        let (file, expiry) = (self.files.entry(file_key).or_default(), start_time + ttl.div_f64(MAX_CLOCK_RATE));
+        let has_lasted = file.takeover_times.get(&epoch).is_none_or(|time| *time >= expiry);
+        ensure!(has_lasted, LeasesFence, "epoch {epoch} of {file_key:?} is superseded before its renewal expires");
+        let head = self.logs.get(&LogId::File(file_key)).and_then(|log| log.get_head());
+        if head.is_some_and(|head| head.lease_epoch == epoch && head.lease.is_some()) {
+            file.earliest_lease_expiry = file.earliest_lease_expiry.max(expiry);
+        }
+        Ok(())
+    }
+
     fn add_request_id(&mut self, file_key: FileKey, request_id: RequestId) -> CheckResult {
         let is_new = self.files.entry(file_key).or_default().request_ids.insert(request_id);
         ensure!(is_new, RequestAppliesOnce, "{file_key:?} decides request {request_id:?} twice");
-        self.mark_applied(request_id)
+        Ok(())
     }
 
     fn add_entry(&mut self, file_key: FileKey, entry: &Entry) -> CheckResult {
@@ -138,6 +165,7 @@ impl Model {
             );
         }
         self.add_request_id(file_key, entry.request_id)?;
+        self.mark_applied(entry.request_id)?;
         self.check_preconditions(file_key, entry)?;
         self.files.entry(file_key).or_default().entries.push(entry.clone());
         Ok(())

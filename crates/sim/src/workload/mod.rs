@@ -26,6 +26,7 @@ const NESTED_FILE_PATHS: [&str; 4] = ["x/f", "y/f", "x/z/f", "x"];
 #[derive(Clone, Copy, Debug)]
 pub enum Operation {
     Append,
+    AppendInBatch,
     Overwrite,
     Delete,
     WriteUnderLease,
@@ -73,6 +74,7 @@ impl Client {
         let distinct_paths = world.draw_sample(&FILE_PATHS[..paths.len().max(2)], world.draw_range(2..=3));
         let write = match operation {
             Operation::Append => Write::Append(Target::new(path)),
+            Operation::AppendInBatch => return self.append_in_batch(path).await,
             Operation::Overwrite => Write::Replace(self.read_target(path).await),
             Operation::Delete => Write::Delete(self.read_target(path).await),
             Operation::SaveFileSet => {
@@ -87,6 +89,15 @@ impl Client {
             Operation::Watch => return self.watch_events().await,
         };
         let _ = self.submit_write(write).await;
+    }
+
+    /// Has several peers forward appends to one server at once.
+    async fn append_in_batch(&self, path: &str) {
+        let Cluster { world, plan, client_peers, .. } = &*self.cluster;
+        let write = Write::ForwardedAppend(Target::new(path), world.draw_choice(&plan.topology.list_servers()));
+        let authors = world.draw_sample(client_peers, world.draw_range(1..=3));
+        join_all(authors.into_iter().map(async |peer| Self { peer, ..self.clone() }.submit_write(write.clone()).await))
+            .await;
     }
 
     async fn plan_move(&self, source: &str, destination: &str) -> Write {

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::ids::{FileKey, LeaseEpoch, RequestId, Version};
+use meshdrive_core::ids::{FileKey, LeaseEpoch, PeerId, RequestId, Version};
 use meshdrive_drive::{DriveError, DrivePath, DriveResult, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_namespace::{BaseRule, PendingWrite};
 
 use super::{Client, FILE_PATHS};
+use crate::batching::forward_append;
 use crate::checker::{CheckResult, Model, Preconditions, ensure};
 use crate::cluster::Services;
 use crate::content::Upload;
@@ -50,10 +51,15 @@ impl Target {
 #[derive(Clone, Debug)]
 pub enum Write {
     Append(Target),
+    /// An append that goes through a server's batch.
+    ForwardedAppend(Target, PeerId),
     Replace(Target),
     Delete(Target),
     FileSet(Vec<Target>),
-    Move { source: Target, destination: Target },
+    Move {
+        source: Target,
+        destination: Target,
+    },
     CreateDirectory(Target),
     RemoveDirectory(Target),
 }
@@ -64,6 +70,7 @@ impl Write {
         match self {
             Self::Append(target) | Self::Replace(target) | Self::Delete(target) => target,
             Self::CreateDirectory(target) | Self::RemoveDirectory(target) => target,
+            Self::ForwardedAppend(target, _) => target,
             Self::FileSet(targets) => &targets[0],
             Self::Move { destination, .. } => destination,
         }
@@ -78,7 +85,8 @@ impl Write {
         };
         Preconditions {
             base: target.get_base_version(),
-            must_be_absent: target.base.is_none() && !matches!(self, Self::Append(_) | Self::RemoveDirectory(_)),
+            must_be_absent: target.base.is_none()
+                && !matches!(self, Self::Append(_) | Self::ForwardedAppend(..) | Self::RemoveDirectory(_)),
             lease_epoch: target.lease_epoch,
             other_bases: other_targets.iter().filter_map(Target::get_base_version).collect(),
             is_move: matches!(self, Self::Move { .. }),
@@ -95,6 +103,10 @@ impl Write {
                     if matches!(self, Self::Append(_)) { BaseRule::Optional } else { BaseRule::RequiredIfExists };
                 let write = namespace.begin_write(path, rule, options).await?;
                 write.commit_file(&mut create_upload(&write)).await
+            }
+            Self::ForwardedAppend(_, server) => {
+                forward_append(services, &namespace.begin_write(path, BaseRule::Optional, options).await?, *server)
+                    .await
             }
             Self::Delete(_) => namespace.begin_write(path, BaseRule::Required, options).await?.commit_deletion().await,
             Self::FileSet(targets) => {
@@ -203,9 +215,12 @@ impl Client {
         let ttl = cluster.plan.pace * cluster.world.draw_choice(&[1, 3, 8]);
         let acquire = async move |services: Arc<Services>| {
             let target = Target::new(path);
-            services.namespace.acquire_lease(&target.path, ttl, target.build_options(None, timeout)).await
+            let (namespace, options) = (&services.namespace, target.build_options(None, timeout));
+            let file_key =
+                namespace.begin_write(&target.path, BaseRule::Optional, options.clone()).await?.get_file_key();
+            namespace.acquire_lease(&target.path, ttl, options).await.map(|grant| (file_key, grant))
         };
-        let Some(Ok(grant)) = cluster.run_on_peer(self.peer, acquire).await else { return };
+        let Some(Ok((file_key, grant))) = cluster.run_on_peer(self.peer, acquire).await else { return };
         let epoch = grant.lease_epoch;
         for _ in 0..cluster.world.draw_range(1..=4) {
             cluster.sleep_paces(0.5).await;
@@ -219,7 +234,13 @@ impl Client {
                 true => services.namespace.renew_lease(&target.path, epoch, timeout).await.map(drop),
                 false => services.namespace.release_lease(&target.path, epoch, timeout).await,
             };
+            let start_time = cluster.world.get_time();
             let result = cluster.run_on_peer(self.peer, change_lease).await;
+            if is_renewal && result == Some(Ok(())) {
+                cluster
+                    .checker
+                    .check(|model| model.add_renewal(file_key, epoch, start_time, Duration::from_millis(grant.ttl_ms)));
+            }
             tracing::info!(peer = %self.peer, path, epoch, is_renewal, ?result, "lease change");
         }
     }
