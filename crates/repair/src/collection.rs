@@ -62,10 +62,14 @@ impl Repair {
                 && reviewed.review.fence.is_none_or(|fence| !fence.is_closed)
         });
         // An intent that has outlasted a pass was left unsettled by its writer, and may be an acknowledged version.
-        let overdue_holds =
-            open_holds.iter().filter(|reviewed| self.is_expired(&reviewed.review) || self.is_intended(reviewed));
-        if let Some(slot) = overdue_holds.filter_map(|reviewed| Some(reviewed.review.fence?.last_usable_slot)).max() {
-            self.consensus.fill_slot(log, slot, STEP_TIMEOUT).await?;
+        let find_due_slot = |reviewed: &ReviewedHold| match reviewed.review.fence? {
+            fence if self.is_expired(&reviewed.review) => Some(fence.last_usable_slot),
+            _ => local_head.as_ref().filter(|head| reviewed.is_intended_by(Some(head))).map(|head| head.slot + 1),
+        };
+        if let Some(last_slot) = open_holds.iter().filter_map(|reviewed| find_due_slot(reviewed)).max() {
+            for slot in last_slot.saturating_sub(RECEIPT_SLOT_COUNT - 1)..=last_slot {
+                self.consensus.fill_slot(log, slot, STEP_TIMEOUT).await?;
+            }
         }
         // A version may name the tree before the fence closes, and repair has to know that.
         let version = local_head.map_or(0, |head| head.get_version());

@@ -177,6 +177,30 @@ fn version_that_only_an_unsettled_intent_names_is_repaired() {
 }
 
 #[test]
+fn unused_receipt_is_fenced_only_by_the_second_slot() {
+    let cluster = Cluster::start();
+    for (name, decided_slot, is_fenced) in [("one", 1, false), ("two", 2, true)] {
+        let (writer, namespace) = &cluster.peers[WRITER.0 as usize];
+        let path = name.parse().unwrap();
+        let write = namespace.begin_write(&path, BaseRule::Optional, WriteOptions::default());
+        let file_key = cluster.simulation.block_on(write).unwrap().get_file_key();
+        cluster.simulation.block_on(NewContent { swarm: &writer.swarm, file_key }.build_content(None, 1, 0)).unwrap();
+        let holder = &cluster.peers[cluster.list_running_holders(file_key)[0].0 as usize].0;
+        let hold = holder.swarm.list_holds(None, PAGE_LENGTH).into_iter().find(|hold| hold.file_key == file_key);
+        let mut reviewed = [holder.reviews.load_review(hold.unwrap())];
+        cluster.simulation.block_on(async {
+            holder.review_holds(&mut reviewed).await.unwrap();
+            for slot in 1..=decided_slot {
+                writer.consensus.fill_slot(LogId::File(file_key), slot, STEP_TIMEOUT).await.unwrap();
+            }
+            holder.environment.sleep(STEP_TIMEOUT).await;
+            holder.review_holds(&mut reviewed).await.unwrap();
+        });
+        assert_eq!(reviewed[0].review.fence.unwrap().is_closed, is_fenced);
+    }
+}
+
+#[test]
 fn sweep_releases_nothing_while_an_index_page_is_unreadable() {
     let cluster = Cluster::start();
     let holder = cluster.list_running_holders(cluster.save_unsettled_file_set())[0];
@@ -229,6 +253,8 @@ fn mutated_requests_cause_no_panic_and_release_no_replica() {
     simulation.block_on(cluster.peers[0].0.count_remaining_replicas(&[PeerId(1)], STEP_TIMEOUT));
     let file_key = cluster.save_unsettled_file_set();
     cluster.release_surplus_holds(file_key);
+    // With the intent settled, the first pass after the crash announces a deficit, before the repair delay has passed.
+    simulation.block_on(cluster.peers[0].0.consensus.fill_slot(LogId::File(file_key), 2, STEP_TIMEOUT)).unwrap();
     simulation.crash_peer(cluster.list_running_holders(file_key)[0]);
     simulation.run_for(Duration::from_secs(60));
     simulation.clear_message_filter();
