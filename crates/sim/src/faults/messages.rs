@@ -17,8 +17,8 @@ use crate::observer::{ACCEPT, PREPARE};
 use crate::plan::Plan;
 use crate::random::Distributions;
 
-/// Spread decisions unasked: to the acceptors, then gossip's announcement and its anti-entropy.
-const ANNOUNCEMENT_METHODS: [Method; 3] = [Decided::METHOD, Method(401), Method(402)];
+/// Spread decisions unasked: to the acceptors, then gossip's announcement, anti-entropy and direct votes.
+const ANNOUNCEMENT_METHODS: [Method; 4] = [Decided::METHOD, Method(401), Method(402), Method(450)];
 
 /// A method, and whether the messages are its replies.
 type MessageType = (Method, bool);
