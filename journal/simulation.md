@@ -11,7 +11,7 @@ reads promises and votes, and checks every quorum that could be formed, then als
 
 ## Making faults bite
 
-Each of 46 patches removes one safety rule. Failures in schedules, for some of the rare ones:
+Each patch removes one safety rule. Failures in schedules, for some of the rare ones:
 
 | Patch | Uniform mix of all faults | Profiles, held messages, reads after each start |
 | --- | --- | --- |
@@ -48,24 +48,35 @@ The owners' `bugs-*.md` files have the fixes.
 | Namespace | After a handover nobody recovered a file whose directory was removed. |
 | Namespace | Writes into one missing directory waited for each other without a timeout. |
 
-**Not fixed.** A server that restarts from an old or empty disk can report ready, and learn up to about 8 s later of a
-higher incarnation that one other acceptor knows. It then catches up again. If 2 other acceptors have crashed meanwhile,
-the shard stalls. Nothing is lost. The first guess was that one of them returning ends the stall. It takes both: the one
-that returns must catch up too, only 2 acceptors are ready, and a cold start needs all.
+## The second catch-up
 
-## Failures of the long run
+A server that restarted from an old or empty disk could report ready, and learn up to about 8 s later of a higher
+incarnation: one that an earlier start had announced to a single acceptor before the disk was lost. It then caught up again.
+If 2 other acceptors had crashed meanwhile, the shard stalled until both returned. In 1,053,000 schedules at d51a0b2 this
+happened 10 times (seeds 2420392, 2748312, 2919064 and 3012130 failed; an exemption counted the others).
 
-These seeds replay at d51a0b2. No check was changed for them, so runs of this length will meet their kinds again.
-
-| Seeds | Diagnosis |
+| Option | Result |
 | --- | --- |
-| 2420392, 2748312, 2919064, 3012130 | The stall above, with only one of two crashed servers restarted. |
-| 2554226, 3063557, 3079748 | The admin's random replacement was decided after its call had ended and after the healing phase had read the roster. Two crashes then took the quorum of 3 or 4 acceptors. The workload should decide that slot first. |
-| 2368654 | A file stayed without a path. |
+| Take the counter from the wall clock | Not built. A clock that was ahead once brings the stall back, and such a counter defeats the check against malformed jumps. |
+| Report ready only after every reachable acceptor has answered | Not built. The acceptor with the old incarnation is often the unreachable one, and returns later. |
+| Let an acceptor that has caught up once count itself in its second catch-up | Not built. It looks safe, since only the new incarnation must reach a quorum, but it changes a safety rule that the model checked. |
+| Reserve the incarnation at a quorum before announcing it | Chosen. A reservation supersedes no answer, and every later start meets it. It only raises the counter, so no safety rule changes. |
 
-The mutation runs also showed 4 `LinearHistory` reports for a move of `x/z` to `y/z`, two of which fail without the patch
-too. `x` had become `y` between the two path resolutions, so the move rewrote its own source, on the base that its client
-had named. The checker expects a new destination.
+The cost is one round trip and one sync for each start. The simulator now checks the cause (`IncarnationsRise`) instead of
+waiting for the two further crashes.
+
+## A retry across a directory move
+
+Request IDs are stored in each file's log, and the checker compared them within one log. So it could not see a write that
+applied once in a moved directory and once in the new directory at the same path. A scripted schedule showed that at the first
+try; 8,000 random ones with a drive-wide check did not, because only 1 in 25 commits a directory move.
+
+| Option | Result |
+| --- | --- |
+| Look in the path's former logs (the earlier fix) | It misses a call that commits later, or that comes from a peer that has not seen the move. |
+| Confirm the path with a quorum after the promises | Not built: a third round trip for every save. |
+| Claim each key in the log that the path would have without any move | Complete, but not built: two commits, for ever, for each create below a directory that was ever renamed. |
+| Commit a no-op with the request ID in the former logs | Chosen. Unbounded, a directory that is rotated daily would cost 365 commits a write after a year. So it covers 3 former directories, for 10 minutes after a peer first meets the move, on the monotonic clock. |
 
 ## Changes to the checks after a failing run
 
@@ -77,4 +88,9 @@ had named. The checker expects a new destination.
 | 3247 | Unconfirmed content in an event | The stream seems to have begun during the gate's check. | Any confirmation in the same run of the peer counts for events. Reads still need one during the read. |
 | 5543 | 2 copies at success | It was a retry through a replica, a server of the same member. | Either that peer or the author counts as the writer. |
 | 69191 | A laptop never catches up | A real bug, fixed. Its server had been removed, which the real transport disconnects. | Removed peers stop before the readiness check, not after it. |
-| 64374 | No save with 2 servers down | The stall above. | First a 15 s delay before the crashes, and those in only 10% of the schedules. That hid the limit and was reverted. Now this case alone is counted, and must recover after one restart. |
+| 64374 | No save with 2 servers down | The stall above. | First a 15 s delay before the crashes, and those in only 10% of the schedules. That hid the limit and was reverted. Then this case alone was counted, and had to recover after one restart. |
+| 64374, again | | The stall is fixed. | The exemption is deleted. |
+| 2554226, 3063557, 3079748 | No save with 2 servers down | The admin's random replacement with 3 or 4 acceptors was decided after its call had ended with an unknown outcome. The servers themselves never shrank a shard. | The admin retries with one request ID. The crashes wait until every shard has its full set of acceptors, which is a new check, and then follow every schedule instead of only those with an unchanged roster. |
+| 4 in mutation runs | `LinearHistory` for a move of `x/z` to `y/z` | `x` had become `y` between the two path resolutions, so the move rewrote its own source. | Such a move must have the source's base. The checker now also compares the base's log, and the bases of all other parts. |
+| 1413, again | | The loose half hid lost events of moves and file sets. | Only a version whose own content was denied may be skipped. A stream's first and last events are checked too, which found another gap (bugs-gossip.md). |
+| 806, 4255 | Calls do not finish | The first stand-in for the append batcher made one commit for each append, which took minutes at 700 ms round trips. | It commits all waiting appends together, as a peer does. No check changed. |
