@@ -41,7 +41,7 @@ pub struct Namespace {
     catalog: Arc<Catalog>,
     copier: Arc<dyn ContentCopier>,
     creation_locks: directories::CreationLocks,
-    move_times: moved_retries::MoveTimes,
+    move_cache: moved_retries::MoveCache,
 }
 
 impl Namespace {
@@ -54,9 +54,9 @@ impl Namespace {
         catalog: Arc<Catalog>,
         copier: Arc<dyn ContentCopier>,
     ) -> Arc<Self> {
-        let (creation_locks, move_times) = Default::default();
+        let (creation_locks, move_cache) = Default::default();
         let namespace =
-            Arc::new(Self { environment, roster, heads, consensus, catalog, copier, creation_locks, move_times });
+            Arc::new(Self { environment, roster, heads, consensus, catalog, copier, creation_locks, move_cache });
         orphans::OrphanRecovery::start(namespace.clone());
         namespace
     }

@@ -28,21 +28,31 @@ const FENCING_PERIOD: Duration = Duration::from_secs(600);
 /// The newest directories of one name that are fenced. It bounds the cost for a name that is rotated often.
 const MAX_FENCED_DIRECTORIES: usize = 3;
 /// A move that is evicted counts as recent again.
-const MAX_TIMED_MOVES: usize = 1024;
+const MAX_CACHED_MOVES: usize = 256;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
-/// When a write first met each version that follows a directory's move away from its log.
-pub(crate) struct MoveTimes(Mutex<LruCache<(FileKey, Version), MonotonicTime>>);
+type VersionCache<T> = Mutex<LruCache<(FileKey, Version), T>>;
 
-impl Default for MoveTimes {
+/// What this peer's writes have learned of the versions that follow a directory move.
+pub(crate) struct MoveCache {
+    /// When a write first met the version.
+    first_times: VersionCache<MonotonicTime>,
+    /// The result of [`Namespace::list_directory_ids`], which never changes and costs a round trip.
+    directory_ids: VersionCache<Vec<DirectoryId>>,
+}
+
+impl Default for MoveCache {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_TIMED_MOVES)))
+        Self {
+            first_times: Mutex::new(LruCache::new(MAX_CACHED_MOVES)),
+            directory_ids: Mutex::new(LruCache::new(MAX_CACHED_MOVES)),
+        }
     }
 }
 
-impl MoveTimes {
+impl MoveCache {
     fn is_recent(&self, version: &FileVersion, now: MonotonicTime) -> bool {
-        now < *self.0.lock().entry((version.file_key, version.entry.version)).or_insert(now) + FENCING_PERIOD
+        now < *self.first_times.lock().entry((version.file_key, version.entry.version)).or_insert(now) + FENCING_PERIOD
     }
 }
 
@@ -160,7 +170,7 @@ impl Namespace {
             let current_id = history.current.as_ref().map(|directory| directory.id);
             ids.retain(|&id| Some(id) != current_id);
             if let Some(version) = component.version.filter(|_| !ids.is_empty()) {
-                history.add_ids(&ids, self.move_times.is_recent(&version, self.environment.get_time()));
+                history.add_ids(&ids, self.move_cache.is_recent(&version, self.environment.get_time()));
             }
             for ids in [&mut history.former_ids, &mut history.recent_ids] {
                 ids.retain(|&id| Some(id) != current_id);
@@ -176,17 +186,22 @@ impl Namespace {
         version: Option<&FileVersion>,
         policy: ReadPolicy,
     ) -> DriveResult<Vec<DirectoryId>> {
-        let mut ids = Vec::new();
-        let Some(&FileVersion { file_key, ref entry, .. }) = version else { return Ok(ids) };
+        let Some(&FileVersion { file_key, ref entry, .. }) = version else { return Ok(Vec::new()) };
         let has_one_id =
             entry.get_last_part_version() == 0 && entry.directory_id == Some(DirectoryId::derive(file_key, 1));
-        if entry.version > 1 && !has_one_id {
-            let first_version = entry.version.saturating_sub(MAX_PAGE_LENGTH as u64).max(1);
-            let history = self.read_past_versions(file_key, first_version..=entry.version - 1, policy.timeout).await?;
-            ids.extend(history.iter().filter_map(|version| version.entry.directory_id));
+        if entry.version <= 1 || has_one_id {
+            return Ok(Vec::from_iter(entry.directory_id));
         }
-        ids.extend(entry.directory_id);
+        let (cache, cache_key) = (&self.move_cache.directory_ids, (file_key, entry.version));
+        if let Some(ids) = cache.lock().get(&cache_key) {
+            return Ok(ids.clone());
+        }
+        let first_version = entry.version.saturating_sub(MAX_PAGE_LENGTH as u64).max(1);
+        let history = self.read_past_versions(file_key, first_version..=entry.version - 1, policy.timeout).await?;
+        let mut ids: Vec<_> =
+            history.iter().filter_map(|version| version.entry.directory_id).chain(entry.directory_id).collect();
         ids.dedup();
+        cache.lock().insert(cache_key, ids.clone());
         Ok(ids)
     }
 }
