@@ -91,7 +91,7 @@ async fn decrypt_entries(stored: &Arc<StoredData>, removed: &DataDirectory) -> R
         };
         let mut bytes = Vec::new();
         if let Some((content, key)) = entry.content.zip(manifest.content_key) {
-            let tree = Tree { root: content.root, key, size: manifest.size };
+            let tree = Tree::new(content.root, key, manifest.size);
             decrypted
                 .chunk_keys
                 .extend(list_chunks(&tree, 0..tree.size, &**stored).await?.into_iter().map(|(_, chunk)| chunk.key));
@@ -125,7 +125,11 @@ async fn removed_member_decrypts_only_the_versions_saved_before_its_removal() ->
     for &root in decrypted.sealed_versions.iter().flatten().filter(|object| object.height == 0) {
         let size = (stored.get_object(root).await?.len() - TAG_LENGTH) as u64;
         for key in decrypted.chunk_keys.iter().cloned() {
-            assert!(read_tree(Tree { root, key, size }, &stored).await.is_err(), "an old key opens chunk {}", root.id);
+            assert!(
+                read_tree(Tree::new(root, key, size), &stored).await.is_err(),
+                "an old key opens chunk {}",
+                root.id
+            );
         }
     }
     Ok(())

@@ -9,10 +9,15 @@ use tokio::sync::Semaphore;
 
 use crate::object::{encrypt_page, read_chunk, read_page};
 use crate::slices::{Slice, resolve_edits};
-use crate::{ContentError, MAX_CHILDREN, ObjectSink, ObjectSource, Tree, encrypt_chunk};
+use crate::{ContentError, MAX_CHILDREN, ObjectSink, ObjectSource, Tree, Trim, encrypt_chunk};
 
 /// Partly overwritten chunks that one call holds in memory at a time.
-const MAX_CONCURRENT_TRIMS: usize = 8;
+const MAX_CONCURRENT_COPIES: usize = 8;
+/// Up to this size a file drops overwritten bytes at once, because they would be a large part of what is stored.
+const MAX_COMPACT_FILE_SIZE: u64 = 8 << 20;
+/// A chunk is reused only while it is at most this many times as long as the part that an entry names. That bounds
+/// both the unused bytes that readers fetch and the bytes that a patch copies. See journal/patches.md.
+const MAX_READ_AMPLIFICATION: u64 = 4;
 
 /// New bytes at one offset of a file.
 #[derive(Clone, Debug)]
@@ -25,8 +30,9 @@ pub struct Edit {
 
 /// Overwrites `base` with each of `edits` in order, and cuts the result to `size` bytes.
 ///
-/// It reads the index pages above the changes, and a chunk only if a part of it remains, which is then encrypted as a
-/// new chunk. `sink` receives only objects of the result, children before their parents.
+/// It reads the index pages above the changes. What remains of a partly overwritten chunk is named as a byte range of
+/// that chunk if the part and the file are large, and is otherwise copied to a new chunk.
+/// `sink` receives only objects of the result, children before their parents.
 ///
 /// # Errors
 /// [`ContentError::InvalidEdit`] if a byte below `size` is neither in `base` nor in an edit.
@@ -38,7 +44,7 @@ pub async fn apply_edits(
     sink: &dyn ObjectSink,
 ) -> Result<Option<Tree>, ContentError> {
     let slices = resolve_edits(edits, base.map_or(0, |base| base.size), size)?;
-    let editor = Editor { size, source, sink, trim_permits: Semaphore::new(MAX_CONCURRENT_TRIMS) };
+    let editor = Editor { size, source, sink, copy_permits: Semaphore::new(MAX_CONCURRENT_COPIES) };
     let new_byte_count: u64 = slices.iter().map(|slice| slice.end - slice.start).sum();
     let mut nodes = match base {
         Some(base) if new_byte_count < size => editor.rewrite_tree(base.clone(), 0, u64::MAX, &slices).await?,
@@ -51,6 +57,8 @@ pub async fn apply_edits(
         match nodes.pop() {
             None => return Ok(None),
             Some(Node::NewPage(children)) if children.len() == 1 => nodes = children,
+            // A manifest cannot name a byte range.
+            Some(Node::Stored(chunk)) if !chunk.trim.is_empty() => return editor.copy_chunk(&chunk).await.map(Some),
             Some(root) => return editor.store_node(root).await.map(Some),
         }
     }
@@ -77,7 +85,7 @@ struct Editor<'a> {
     size: u64,
     source: &'a dyn ObjectSource,
     sink: &'a dyn ObjectSink,
-    trim_permits: Semaphore,
+    copy_permits: Semaphore,
 }
 
 impl Editor<'_> {
@@ -115,7 +123,7 @@ impl Editor<'_> {
 
     async fn create_chunks(&self, slices: Vec<Slice<'_>>) -> Result<Vec<Node>, ContentError> {
         let chunks = stream::iter(0..slices.len()).map(|index| self.create_chunk(slices[index]));
-        chunks.buffered(MAX_CONCURRENT_TRIMS).map_ok(Node::Stored).try_collect().await
+        chunks.buffered(MAX_CONCURRENT_COPIES).map_ok(Node::Stored).try_collect().await
     }
 
     /// Returns a chunk with exactly the bytes of `slice`.
@@ -123,9 +131,23 @@ impl Editor<'_> {
         if slice.end - slice.start == slice.chunk.size {
             return Ok(slice.chunk.clone());
         }
-        let _permit = self.trim_permits.acquire().await;
-        let range = (slice.start - slice.chunk_offset) as usize..(slice.end - slice.chunk_offset) as usize;
-        let (chunk, bytes) = encrypt_chunk(read_chunk(slice.chunk, self.source).await?[range].to_vec());
+        let Slice { chunk, chunk_offset, start, end } = slice;
+        let trim = Trim {
+            prefix_length: chunk.trim.prefix_length.saturating_add(start - chunk_offset),
+            suffix_length: chunk.trim.suffix_length.saturating_add(chunk.size - (end - chunk_offset)),
+        };
+        let part = Tree { size: end - start, trim, ..chunk.clone() };
+        if self.size > MAX_COMPACT_FILE_SIZE && part.size >= part.get_untrimmed_size().div_ceil(MAX_READ_AMPLIFICATION)
+        {
+            return Ok(part);
+        }
+        self.copy_chunk(&part).await
+    }
+
+    /// Stores the bytes that `part` names as a new chunk.
+    async fn copy_chunk(&self, part: &Tree) -> Result<Tree, ContentError> {
+        let _permit = self.copy_permits.acquire().await;
+        let (chunk, bytes) = encrypt_chunk(read_chunk(part, self.source).await?.to_vec());
         self.sink.put_object(chunk.root, bytes).await?;
         Ok(chunk)
     }

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::StorageError;
+use serde::{Deserialize, Serialize};
 
 pub use edit::{Edit, apply_edits};
 pub use object::{MAX_CHILDREN, encrypt_chunk, list_children};
@@ -27,6 +28,33 @@ pub struct Tree {
     pub key: SecretKey,
     /// Plaintext length in bytes.
     pub size: u64,
+    /// Empty, except in a chunk of which the file uses only a byte range. A root is never such a chunk.
+    trim: Trim,
+}
+
+impl Tree {
+    /// Describes the whole content of `root`.
+    pub fn new(root: TreeRoot, key: SecretKey, size: u64) -> Self {
+        Self { root, key, size, trim: Trim::default() }
+    }
+
+    /// Returns `size` plus the bytes of this chunk that the file no longer uses.
+    pub fn get_untrimmed_size(&self) -> u64 {
+        self.size.saturating_add(self.trim.prefix_length).saturating_add(self.trim.suffix_length)
+    }
+}
+
+/// The bytes at each end of a chunk that an index entry leaves out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Trim {
+    prefix_length: u64,
+    suffix_length: u64,
+}
+
+impl Trim {
+    fn is_empty(self) -> bool {
+        self == Self::default()
+    }
 }
 
 /// Why content could not be read or written.

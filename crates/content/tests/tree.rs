@@ -180,3 +180,42 @@ fn every_changed_byte_and_a_wrong_size_are_detected() {
     file.tree.as_mut().unwrap().size = 5;
     assert!(matches!(file.read(0..5), Err(ContentError::Corrupt(_))));
 }
+
+const LARGE_CHUNK_SIZE: usize = 64 << 10;
+
+fn create_large_file(random: &mut SmallRng) -> TestFile {
+    let (mut file, mut bytes) = (TestFile::default(), vec![0; 9 << 20]);
+    random.fill(&mut bytes[..]);
+    file.write(0, &bytes, LARGE_CHUNK_SIZE);
+    file
+}
+
+#[test]
+fn patch_of_a_large_file_reuses_its_boundary_chunks() {
+    let mut file = create_large_file(&mut SmallRng::seed_from_u64(0));
+    file.write(LARGE_CHUNK_SIZE / 3, &vec![2; LARGE_CHUNK_SIZE], LARGE_CHUNK_SIZE);
+    assert!(file.store.reads.lock().iter().chain(&*file.store.writes.lock()).all(|object| object.height > 0));
+    assert!(file.read(0..u64::MAX).unwrap() == file.expected);
+
+    // Only the trimmed first chunk is left, and the fields of a manifest must suffice to read it.
+    file.expected.truncate(LARGE_CHUNK_SIZE / 3);
+    file.apply(&[]).unwrap();
+    file.tree = file.tree.map(|tree| Tree::new(tree.root, tree.key, tree.size));
+    assert_eq!(file.read(0..u64::MAX).unwrap(), file.expected);
+}
+
+#[test]
+fn random_patches_of_a_large_file_match_a_byte_vector_and_bound_unused_bytes() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut file = create_large_file(&mut random);
+    for _ in 0..1000 {
+        let (offset, max_length) = (random.random_range(0..file.expected.len()), 1 << random.random_range(0..17));
+        file.write(offset, &draw_bytes(&mut random, max_length), LARGE_CHUNK_SIZE);
+        let (start, end) = (offset.saturating_sub(100), (offset + max_length + 100).min(file.expected.len()));
+        assert!(file.read(start as u64..end as u64).unwrap() == file.expected[start..end]);
+    }
+    assert!(file.read(0..u64::MAX).unwrap() == file.expected);
+    let chunks = block_on(list_chunks(file.tree.as_ref().unwrap(), 0..u64::MAX, &*file.store)).unwrap();
+    assert!(chunks.iter().any(|(_, chunk)| chunk.get_untrimmed_size() > chunk.size));
+    assert!(chunks.iter().all(|(_, chunk)| chunk.get_untrimmed_size() <= 4 * chunk.size));
+}

@@ -36,7 +36,7 @@ impl OpenContent {
     /// Returns `None` if `version` has no content.
     pub fn open(swarm: &Arc<Swarm>, version: &FileVersion, priority: Priority, timeout: Duration) -> Option<Self> {
         let content = version.entry.content.clone()?;
-        let tree = Tree { root: content.root, key: version.manifest.content_key.clone()?, size: version.manifest.size };
+        let tree = Tree::new(content.root, version.manifest.content_key.clone()?, version.manifest.size);
         Some(Self { tree, download: Arc::new(swarm.begin_download(version.file_key, content, priority, timeout)) })
     }
 

@@ -13,6 +13,7 @@ mod requests;
 mod serve;
 mod subscriptions;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,7 +114,8 @@ impl Download {
         on_progress: &(dyn Fn(usize) + Send + Sync),
     ) -> Result<(), ContentError> {
         let mut fetcher = self.fetcher.clone();
-        let (mut indexes, mut missing) = (Vec::new(), Vec::new());
+        // Several entries may name byte ranges of one chunk.
+        let (mut indexes, mut missing) = (HashMap::<ObjectId, Vec<usize>>::new(), Vec::new());
         let checks = stream::iter(0..chunks.len()).map(|index| self.protect_and_check(chunks[index].root.id));
         let mut checks = checks.buffered(CHECK_CONCURRENCY).enumerate();
         while let Some((index, is_stored)) = checks.next().await {
@@ -121,8 +123,9 @@ impl Download {
             if is_stored {
                 on_progress(index);
             } else {
-                indexes.push(index);
-                missing.push(SizedObject { id: chunk.root.id, size: chunk.size.try_into().unwrap_or(u32::MAX) });
+                let (id, size) = (chunk.root.id, chunk.get_untrimmed_size().try_into().unwrap_or(u32::MAX));
+                missing.extend((!indexes.contains_key(&id)).then_some(SizedObject { id, size }));
+                indexes.entry(id).or_default().push(index);
             }
         }
         // A pin that has prefetched most of a long file stays in the chains that the prefetch joined.
@@ -133,7 +136,7 @@ impl Download {
         if is_long_transfer(length, fetcher.swarm.get_topology().roster.chunk_size) {
             (fetcher.pattern, fetcher.priority, fetcher.tolerance) = (Pattern::Chain, Priority::Bulk, Tolerance::High);
         }
-        fetcher.fetch_all(&missing, &|index| on_progress(indexes[index])).await
+        fetcher.fetch_all(&missing, &|index| indexes[&missing[index].id].iter().copied().for_each(on_progress)).await
     }
 
     /// Returns whether `id` is stored. A reader verifies it now, because it cannot fail cleanly after its first byte.
