@@ -17,6 +17,8 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy)]
 struct PeerTraffic {
     sent: f64,
+    /// Unlike the others, it includes control messages and relayed bytes.
+    all_sent: f64,
     received: f64,
     received_from_wan: f64,
 }
@@ -66,6 +68,7 @@ impl TrafficSnapshot {
                 if index == writer { "writer".to_owned() } else { format!("{:?}", endpoint.kind).to_lowercase() };
             if let (Some(after), Some(before)) = (self.peers[index], before.peers[index]) {
                 add_sample(&format!("{role}: copies sent"), (after.sent - before.sent) / size);
+                add_sample(&format!("{role}: the same in all messages"), (after.all_sent - before.all_sent) / size);
                 *site_bytes.entry(&endpoint.site).or_default() += after.received_from_wan - before.received_from_wan;
             }
             if let (Some(Some(after)), Some(Some(before))) = (self.usages.get(index), before.usages.get(index)) {
@@ -91,6 +94,7 @@ async fn scrape_traffic(endpoint: &Endpoint) -> Option<PeerTraffic> {
     let metrics = tokio::time::timeout(SCRAPE_TIMEOUT, endpoint.client.get_metrics()).await.ok()?.ok()?;
     Some(PeerTraffic {
         sent: sum_metric(&metrics, "meshdrive_chunk_sent_bytes_total")?,
+        all_sent: sum_metric(&metrics, "meshdrive_network_sent_bytes_total")?,
         received: sum_metric(&metrics, "meshdrive_chunk_received_bytes_total")?,
         received_from_wan: sum_metric(&metrics, "meshdrive_chunk_received_bytes_total{scope=\"wan\"")?,
     })
