@@ -20,7 +20,7 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(20);
 const SLICES_PER_SECOND: u64 = 500;
 /// Each slice costs a timer, a system call and an acknowledgement. This one holds a 16 KiB chunk with its headers.
 const MIN_SLICE_BYTES: u64 = 17 << 10;
-/// Each priority may run this many slices ahead of the one below it, so it does not wait for that one's last slice.
+/// Each priority may run this many slices further ahead of the limit than the one below it, which absorbs its bursts.
 const SLICES_AHEAD_PER_PRIORITY: usize = 2;
 
 /// The position of a message in the sending order; the highest goes first.
@@ -54,15 +54,16 @@ pub(crate) struct RateLimiter {
 }
 
 struct BucketState {
-    /// When the bytes granted so far have passed at the limit.
-    busy_until: Instant,
+    /// For each [`Priority`], when the bytes granted so far to it and to higher ones have passed at the limit. So a
+    /// message never waits for the bytes of a lower priority.
+    busy_until: [Instant; 3],
     waiters: BTreeMap<Rank, Arc<Notify>>,
 }
 
 impl RateLimiter {
     /// Creates a limiter, which is unlimited if `bytes_per_second` is `None` or zero.
     pub(crate) fn new(bytes_per_second: Option<u64>) -> Self {
-        let state = Mutex::new(BucketState { busy_until: Instant::now(), waiters: BTreeMap::new() });
+        let state = Mutex::new(BucketState { busy_until: [Instant::now(); 3], waiters: BTreeMap::new() });
         Self { bytes_per_second: bytes_per_second.filter(|limit| *limit > 0), state }
     }
 
@@ -88,10 +89,12 @@ impl RateLimiter {
             let wake_time = {
                 let (mut state, now) = (self.state.lock(), Instant::now());
                 let is_first = state.waiters.last_key_value().is_some_and(|(first, _)| *first == rank);
-                let delay = (state.busy_until - now).saturating_sub(max_debt);
+                let delay = (state.busy_until[rank.priority as usize] - now).saturating_sub(max_debt);
                 if is_first && delay.is_zero() {
-                    let start = state.busy_until + (now - state.busy_until).saturating_sub(MAX_BURST_TIME);
-                    state.busy_until = start + get_transfer_time(byte_count);
+                    for busy_until in &mut state.busy_until[..=rank.priority as usize] {
+                        let expired_time = (now - *busy_until).saturating_sub(MAX_BURST_TIME);
+                        *busy_until += expired_time + get_transfer_time(byte_count);
+                    }
                     return;
                 }
                 is_first.then_some(now + delay)
@@ -128,7 +131,20 @@ mod tests {
             time_message(&limiter, Priority::Interactive, LIMIT),
             time_message(&limiter, Priority::Control, limiter.get_slice_length()),
         );
-        assert_eq!(finish_times, (2000, 3000, 998, 0));
+        assert_eq!(finish_times, (2000, 3000, 996, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_transfer_does_not_delay_a_higher_priority() {
+        for priority in [Priority::Interactive, Priority::Control] {
+            let quiet_time = time_message(&RateLimiter::new(Some(LIMIT as u64)), priority, LIMIT / 10).await;
+            let limiter = RateLimiter::new(Some(LIMIT as u64));
+            let (bulk_time, busy_time) = tokio::join!(
+                time_message(&limiter, Priority::Bulk, LIMIT),
+                time_message(&limiter, priority, LIMIT / 10)
+            );
+            assert_eq!((bulk_time, busy_time), (1098, quiet_time));
+        }
     }
 
     #[tokio::test(start_paused = true)]
