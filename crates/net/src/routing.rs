@@ -23,6 +23,8 @@ const STALL_TOLERANCE_PER_BYTE: Duration = Duration::from_nanos(20);
 const DIRECT_STALL_TOLERANCE: Duration = Duration::from_millis(100);
 /// How long a request waits for a handshake on the LAN before it uses a relay.
 const LAN_DIAL_TIMEOUT: Duration = Duration::from_millis(20);
+/// The same for a bulk request. It is one of a whole window, whose replies would all load the relay's uplink.
+const BULK_LAN_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the copies of one request when links fail repeatedly.
 const MAX_ATTEMPT_COUNT: usize = 12;
 
@@ -125,7 +127,8 @@ impl<'a> RouteSearch<'a> {
         }
         self.network.start_dial(destination, true);
         let dial_start = self.network.lock_neighbor(destination).get_first_dial_start()?;
-        Some(dial_start + LAN_DIAL_TIMEOUT).filter(|deadline| Instant::now() < *deadline)
+        let timeout = if self.message.priority == Priority::Bulk { BULK_LAN_DIAL_TIMEOUT } else { LAN_DIAL_TIMEOUT };
+        Some(dial_start + timeout).filter(|deadline| Instant::now() < *deadline)
     }
 
     fn list_relays(&self, topology: &Topology, destination: &Peer) -> Vec<RelayCandidate> {
