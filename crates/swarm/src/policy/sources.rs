@@ -44,7 +44,7 @@ impl SourceSelector<'_> {
         let Self { topology, origin, get_health } = *self;
         let is_fast = topology.get_link_class(topology.local_peer) <= LinkClass::Starlink;
         let mut servers = if origin.placement.is_striped() && is_fast {
-            topology.rank_site_servers(topology.local_site, &id, get_health)
+            topology.rank_gateways(topology.local_site, id, get_health)
         } else {
             topology.rank_site_servers(topology.local_site, &origin.file_key, get_health)
         };

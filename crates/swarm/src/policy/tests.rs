@@ -104,3 +104,12 @@ fn window_follows_the_delivery_rate_within_its_limit() {
         assert_eq!(window.get_size() >> 20, expected_chunk_count);
     }
 }
+
+#[test]
+fn chunks_that_share_a_gateway_at_one_site_share_one_at_another() {
+    let topology = Topology::new(Arc::new(create_roster(2, 4)), WRITER);
+    let find_gateways = |byte| {
+        [0, 1].map(|site| topology.rank_gateways(Some(SiteId(site)), ObjectId([byte; 32]), &|_| Health::Responsive)[0])
+    };
+    assert_eq!((0..=u8::MAX).map(find_gateways).collect::<BTreeSet<_>>().len(), 4);
+}

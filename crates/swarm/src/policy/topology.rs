@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::ids::{PeerId, SiteId, compute_rendezvous_weight};
+use meshdrive_core::ids::{ObjectId, PeerId, SiteId, compute_rendezvous_weight};
 use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Roster, Site};
 use serde::Serialize;
 
@@ -66,10 +66,32 @@ impl Topology {
         key: &impl Serialize,
         get_health: &dyn Fn(PeerId) -> Health,
     ) -> Vec<PeerId> {
-        let mut servers = self.get_site_servers(site).to_vec();
-        servers.retain(|&server| get_health(server) != Health::Down);
-        servers.sort_by_cached_key(|server| (get_health(*server), Reverse(compute_rendezvous_weight(key, server))));
-        servers
+        self.sort_site_servers(site, get_health, |_, server| compute_rendezvous_weight(key, &server))
+    }
+
+    /// Like [`Self::rank_site_servers`] for the chunk `id`, but a server's weight depends on its index in the site.
+    ///
+    /// So chunks that share a gateway at one site do so at the next, and arrive there spaced by the previous uplink.
+    /// With independent choices they would collide and queue again at each site of a chain.
+    pub fn rank_gateways(
+        &self,
+        site: Option<SiteId>,
+        id: ObjectId,
+        get_health: &dyn Fn(PeerId) -> Health,
+    ) -> Vec<PeerId> {
+        self.sort_site_servers(site, get_health, |index, _| compute_rendezvous_weight(&id, &index))
+    }
+
+    fn sort_site_servers(
+        &self,
+        site: Option<SiteId>,
+        get_health: &dyn Fn(PeerId) -> Health,
+        compute_weight: impl Fn(usize, PeerId) -> u64,
+    ) -> Vec<PeerId> {
+        let mut servers: Vec<_> = self.get_site_servers(site).iter().copied().enumerate().collect();
+        servers.retain(|&(_, server)| get_health(server) != Health::Down);
+        servers.sort_by_cached_key(|&(index, server)| (get_health(server), Reverse(compute_weight(index, server))));
+        servers.into_iter().map(|(_, server)| server).collect()
     }
 
     /// Returns whether `peer` is a server that is not removed.
