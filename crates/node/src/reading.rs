@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_content::{ContentError, ObjectSource, Tree, list_chunks, read_range};
+use meshdrive_content::{ContentError, ObjectSource, Tree, read_range};
 use meshdrive_core::environment::Priority;
 use meshdrive_drive::{DriveError, DriveResult, DriveStream, FileReader, VersionInfo};
 use meshdrive_namespace::{FileVersion, Namespace};
@@ -42,8 +42,7 @@ impl OpenContent {
 
     /// Makes every chunk of `range` local, and calls `on_progress` with the size of each.
     pub async fn fetch_range(&self, range: Range<u64>, on_progress: impl Fn(u64) + Send + Sync) -> DriveResult<()> {
-        let chunks = list_chunks(&self.tree, range, &*self.download).await.map_err(convert_content_error)?;
-        let chunks: Vec<Tree> = chunks.into_iter().map(|(_, chunk)| chunk).collect();
+        let chunks = self.download.list_chunks(&self.tree, range).await.map_err(convert_content_error)?;
         self.download
             .fetch_chunks(&chunks, &|index| on_progress(chunks[index].size))
             .await

@@ -14,6 +14,7 @@ mod serve;
 mod subscriptions;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashlink::LruCache;
-use meshdrive_content::{ContentError, ObjectSource, Tree};
+use meshdrive_content::{ContentError, MAX_CHILDREN, ObjectSource, Tree, list_chunks};
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, ObjectId};
@@ -86,18 +87,14 @@ impl Swarm {
     }
 }
 
-#[async_trait]
-impl ObjectSource for Download {
-    async fn get_object(&self, object: TreeRoot) -> Result<Bytes, ContentError> {
-        let store = &self.fetcher.swarm.store;
-        self.fetcher.protection.add(object.id);
+impl Fetcher {
+    /// Returns the bytes of `object`, which it first fetches if they are not stored.
+    async fn load_object(self, object: TreeRoot) -> Result<Bytes, ContentError> {
+        let fetcher = Self { is_page: object.height > 0, ..self };
+        let store = &fetcher.swarm.store;
+        fetcher.protection.add(object.id);
         if let Some(bytes) = store.get(object.id).await {
             return Ok(bytes);
-        }
-        let mut fetcher = Fetcher { is_page: object.height > 0, ..self.fetcher.clone() };
-        if fetcher.is_page {
-            // Pages are short and everything else waits for them, so they overtake queued chunks.
-            fetcher.priority = Priority::Interactive;
         }
         fetcher.record_progress();
         fetcher.fetch_group(vec![SizedObject { id: object.id, size: 0 }]).await?;
@@ -106,7 +103,40 @@ impl ObjectSource for Download {
     }
 }
 
+#[async_trait]
+impl ObjectSource for Download {
+    async fn get_object(&self, object: TreeRoot) -> Result<Bytes, ContentError> {
+        // Pages are short and everything else waits for them, so they overtake queued chunks.
+        let priority = if object.height > 0 { Priority::Interactive } else { self.fetcher.priority };
+        Fetcher { priority, ..self.fetcher.clone() }.load_object(object).await
+    }
+}
+
+/// Fetches the many index pages of a long read as the first objects of its chains.
+///
+/// If every site asked the holders for all of them at interactive priority, small saves would queue behind them.
+struct ChainedIndex<'a>(&'a Download);
+
+#[async_trait]
+impl ObjectSource for ChainedIndex<'_> {
+    async fn get_object(&self, page: TreeRoot) -> Result<Bytes, ContentError> {
+        let pattern = if page.height == 1 { Pattern::Chain } else { Pattern::Tree };
+        self.0.build_bulk_fetcher(pattern).load_object(page).await
+    }
+}
+
 impl Download {
+    /// Fetches the index pages above `range` of `tree`, and returns the chunks that overlap it, in order.
+    pub async fn list_chunks(&self, tree: &Tree, range: Range<u64>) -> Result<Vec<Tree>, ContentError> {
+        let topology = self.fetcher.swarm.get_topology();
+        let page_span = MAX_CHILDREN as u64 * u64::from(topology.roster.chunk_size);
+        let is_chained = range.end.saturating_sub(range.start) > page_span
+            && self.fetcher.origin.placement.is_striped()
+            && topology.is_well_connected(topology.local_peer);
+        let source: &dyn ObjectSource = if is_chained { &ChainedIndex(self) } else { self };
+        Ok(list_chunks(tree, range, source).await?.into_iter().map(|(_, chunk)| chunk).collect())
+    }
+
     /// Stores all of `chunks` on this peer, and calls `on_progress` with the index of each one that is there.
     pub async fn fetch_chunks(
         &self,
@@ -134,9 +164,13 @@ impl Download {
             _ => missing.iter().map(|object| u64::from(object.size)).sum(),
         };
         if is_long_transfer(length, fetcher.swarm.get_topology().roster.chunk_size) {
-            (fetcher.pattern, fetcher.priority, fetcher.tolerance) = (Pattern::Chain, Priority::Bulk, Tolerance::High);
+            fetcher = self.build_bulk_fetcher(Pattern::Chain);
         }
         fetcher.fetch_all(&missing, &|index| indexes[&missing[index].id].iter().copied().for_each(on_progress)).await
+    }
+
+    fn build_bulk_fetcher(&self, pattern: Pattern) -> Fetcher {
+        Fetcher { pattern, priority: Priority::Bulk, tolerance: Tolerance::High, ..self.fetcher.clone() }
     }
 
     /// Returns whether `id` is stored. A reader verifies it now, because it cannot fail cleanly after its first byte.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use meshdrive_content::{ContentError, Edit, ObjectSink, Tree, apply_edits, encrypt_chunk, list_chunks, read_range};
+use meshdrive_content::{ContentError, Edit, ObjectSink, Tree, apply_edits, encrypt_chunk, read_range};
 use meshdrive_core::content::{Availability, Content, REPLICA_COUNT};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PathHash, PeerId, Signature};
@@ -94,8 +94,8 @@ impl TestPeer {
     /// Reads `file` and compares every byte.
     pub async fn read_file(&self, file: &SavedFile) -> Result<(), ContentError> {
         let download = self.swarm.begin_download(FILE_KEY, file.content.clone(), Priority::Interactive, TIMEOUT);
-        let chunks = list_chunks(&file.tree, 0..file.tree.size, &download).await?;
-        download.fetch_chunks(&chunks.into_iter().map(|(_, chunk)| chunk).collect::<Vec<_>>(), &|_| {}).await?;
+        let chunks = download.list_chunks(&file.tree, 0..file.tree.size).await?;
+        download.fetch_chunks(&chunks, &|_| {}).await?;
         let parts: Vec<_> = read_range(file.tree.clone(), 0..file.tree.size, Arc::new(download)).try_collect().await?;
         assert!(parts.concat() == file.plaintext, "the bytes read differ from those saved");
         Ok(())
