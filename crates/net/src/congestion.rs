@@ -13,19 +13,22 @@ use quinn::congestion::{BbrConfig, Controller, ControllerFactory, CubicConfig};
 use quinn_proto::RttEstimator;
 
 /// quinn paces at 1.25 windows per round trip, so this share of the bandwidth-delay product paces at the bandwidth.
-const NOMINAL_WINDOW_SHARE: f64 = 0.8;
+const PACED_WINDOW_SHARE: f64 = 0.8;
+/// The rest of a window that has been unused opens in steps that each queue for this long. Only a long round trip
+/// needs more than one: a fifth of a geostationary one overflows the link's queue.
+const RAMP_STEP: Duration = Duration::from_millis(30);
 /// Shorter round trips count as this long, because on a LAN the window has to cover scheduling delays.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// The target for queueing delay is a sixteenth of the base round trip, and at least this.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(12);
-/// A connection that uses little of the nominal bandwidth is unlikely to be the cause of a queue, so it tolerates up to
-/// this multiple of `MIN_TARGET_DELAY`. The same multiple of a long path's target would exceed its queue.
-const MAX_TARGET_SCALE: f64 = 2.5;
-/// The queue that a slow site's uploads may cause. A download does not back off for it.
-const RETURN_PATH_DELAY: Duration = Duration::from_millis(25);
+/// A sender that uses little of the nominal bandwidth is unlikely to be the cause of a queue, so it tolerates up to
+/// this much more. An upload and a download, which see each other's queues, therefore both fill their direction.
+const MAX_EXTRA_DELAY: Duration = Duration::from_millis(20);
+/// The extra delay is at its maximum when this share of the nominal bandwidth is unused.
+const EXTRA_DELAY_UNUSED_SHARE: f64 = 0.4;
 /// Urgent messages get up to this share of the nominal window, and back off only for loss. The queue that they cause
 /// makes other connections' bulk transfers yield, so priorities hold across the connections and peers of a site.
-const MAX_URGENT_GAIN: f64 = 0.8;
+const MAX_URGENT_GAIN: f64 = 1.0;
 /// That share grows by this factor in each round without heavy loss.
 const URGENT_RECOVERY_FACTOR: f64 = 1.1;
 /// The base round trip is the minimum over two such periods, so it follows a route change.
@@ -124,6 +127,8 @@ struct DelayController {
     period_minima: [Option<Duration>; 2],
     period_start: Instant,
     queue_free_round_count: i32,
+    /// The consecutive rounds that have used at least half of the window.
+    busy_round_count: u32,
     /// The current round's packets were sent before the last backoff, so they do not show its effect.
     is_draining: bool,
     idle_since: Option<Instant>,
@@ -140,6 +145,7 @@ impl DelayController {
             period_minima: [None; 2],
             period_start: now,
             queue_free_round_count: 0,
+            busy_round_count: 0,
             is_draining: false,
             idle_since: None,
         }
@@ -159,11 +165,16 @@ impl DelayController {
 
     fn get_nominal_window(&self) -> f64 {
         let bytes_per_second = self.get_path().nominal_bytes_per_second as f64;
-        (NOMINAL_WINDOW_SHARE * bytes_per_second * self.get_round_seconds()).max(INITIAL_WINDOW_PACKETS * self.mtu)
+        (bytes_per_second * self.get_round_seconds()).max(INITIAL_WINDOW_PACKETS * self.mtu)
     }
 
     fn get_window(&self) -> f64 {
         (self.gain * self.get_nominal_window()).max(MIN_WINDOW_PACKETS * self.mtu)
+    }
+
+    fn get_ramp_share(&self) -> f64 {
+        let step_count = f64::from(self.busy_round_count) + 1.0;
+        (PACED_WINDOW_SHARE + step_count * RAMP_STEP.as_secs_f64() / self.get_round_seconds()).min(1.0)
     }
 
     fn set_window(&mut self, window: f64) {
@@ -195,9 +206,10 @@ impl DelayController {
         let target_delay = MIN_TARGET_DELAY.max(base_round_trip / 16);
         let round_seconds = self.get_round_seconds();
         let unqueued_bytes = round.acked_bytes * round_seconds / (round_seconds + queue_delay.as_secs_f64());
-        let target_scale = (self.get_nominal_window() / unqueued_bytes).clamp(1.0, MAX_TARGET_SCALE);
-        let max_delay = target_delay.max(MIN_TARGET_DELAY.mul_f64(target_scale))
-            + RETURN_PATH_DELAY * self.get_path().has_slow_return_path.into();
+        let unused_share = (1.0 - unqueued_bytes / self.get_nominal_window()).clamp(0.0, EXTRA_DELAY_UNUSED_SHARE);
+        let max_delay = target_delay + MAX_EXTRA_DELAY.mul_f64(unused_share / EXTRA_DELAY_UNUSED_SHARE);
+        let is_ramping = self.get_ramp_share() < 1.0;
+        self.busy_round_count = if flight_bytes < window / 2.0 { 0 } else { self.busy_round_count.saturating_add(1) };
         let is_loss_heavy = round.is_marked || round.lost_bytes > (HEAVY_LOSS_SHARE * flight_bytes).max(3.0 * self.mtu);
         self.urgent_gain = (self.urgent_gain * if is_loss_heavy { LOSS_FACTOR } else { URGENT_RECOVERY_FACTOR })
             .clamp(self.gain.min(MAX_URGENT_GAIN), MAX_URGENT_GAIN);
@@ -208,7 +220,7 @@ impl DelayController {
             self.reduce_window((DRAIN_FACTOR * unqueued_bytes).max(window / 4.0));
         } else if flight_bytes < window / 2.0 {
             self.recover_window(now - round.start);
-        } else if queue_delay <= max_delay {
+        } else if queue_delay <= max_delay && !is_ramping {
             self.increase_window(queue_delay, target_delay);
         }
     }
@@ -272,9 +284,11 @@ impl Controller for DelayController {
 
     fn window(&self) -> u64 {
         let urgent_bytes = self.inputs.urgent_bytes.load(Ordering::Relaxed) as f64;
-        let urgent_window =
-            (urgent_bytes + MIN_WINDOW_PACKETS * self.mtu).min(self.urgent_gain * self.get_nominal_window());
-        self.get_window().max(urgent_window) as u64
+        // The bytes in the tolerated queue are in flight too.
+        let queue_factor = 1.0 + MAX_EXTRA_DELAY.as_secs_f64() / self.get_round_seconds();
+        let urgent_window = (urgent_bytes / PACED_WINDOW_SHARE + MIN_WINDOW_PACKETS * self.mtu)
+            .min(self.urgent_gain * self.get_nominal_window() * queue_factor);
+        (self.get_window().max(urgent_window) * self.get_ramp_share()) as u64
     }
 
     fn initial_window(&self) -> u64 {
@@ -364,16 +378,27 @@ mod tests {
         let start = Instant::now();
         let mut controller = create_controller(LINK_BYTES_PER_SECOND, start);
         controller.record_ack(start + ROUND_TRIP, start, MTU.into());
-        assert_eq!(controller.window(), 60_000);
+        assert_eq!(controller.window(), 75_000);
         controller.reduce_window(0.0);
-        for (urgent_bytes, expected_window) in [(1000, 6000), (1_000_000, 48_000), (0, 5000)] {
+        for (urgent_bytes, expected_window) in [(1000, 6250), (1_000_000, 100_000), (0, 5000)] {
             controller.inputs.urgent_bytes.store(urgent_bytes, Ordering::Relaxed);
             assert_eq!(controller.window(), expected_window);
         }
         controller.on_end_acks(start + ROUND_TRIP, 0, true, None);
         controller.on_sent(start + ROUND_TRIP, ACK_PACKET_BYTES, 1);
         controller.on_sent(start + Duration::from_secs(2), MTU.into(), 2);
-        assert_eq!(controller.window(), 60_000);
+        assert_eq!(controller.window(), 75_000);
+    }
+
+    #[test]
+    fn unused_window_of_a_long_path_opens_in_steps() {
+        let (start, round_trip) = (Instant::now(), Duration::from_millis(600));
+        let mut controller = create_controller(LINK_BYTES_PER_SECOND, start);
+        let kilobytes = [0, 1, 2, 3, 4].map(|round| {
+            controller.record_ack(start + round_trip * (round + 1), start + round_trip * round, 600_000);
+            (controller.window() + 1) / 1000
+        });
+        assert_eq!(kilobytes, [637, 675, 712, 750, 757]);
     }
 
     #[test]

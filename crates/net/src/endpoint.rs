@@ -40,6 +40,9 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Path MTU discovery searches up to this size, which more than doubles throughput on loopback and with jumbo frames.
 /// quinn hands the kernel 10 packets at once, and together they must fit in 64 KiB.
 const MAX_UDP_PAYLOAD_BYTES: u16 = 6500;
+/// A receiver delays its acknowledgement for up to this many packets. With QUIC's default of 1, a download's
+/// acknowledgements take a fifth of a satellite uplink.
+const MAX_UNACKNOWLEDGED_PACKETS: u32 = 9;
 /// Datagrams serve only as one-byte probes.
 const DATAGRAM_BUFFER_BYTES: usize = 256;
 
@@ -116,7 +119,7 @@ impl Endpoint {
 
     fn build_transport_config(&self, handles: &ControllerHandles) -> Arc<TransportConfig> {
         let mut ack_frequency = AckFrequencyConfig::default();
-        ack_frequency.max_ack_delay(Some(MAX_ACK_DELAY));
+        ack_frequency.max_ack_delay(Some(MAX_ACK_DELAY)).ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into());
         let mut mtu_discovery = MtuDiscoveryConfig::default();
         mtu_discovery.upper_bound(MAX_UDP_PAYLOAD_BYTES);
         let factory = self.congestion_control.build_factory(&handles.inputs);
