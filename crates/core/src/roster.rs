@@ -9,6 +9,8 @@ use crate::ids::{
 };
 use crate::record::LogId;
 
+const BYTES_PER_MEGABIT: u64 = 125_000;
+
 /// What a member may do. Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -44,6 +46,27 @@ pub enum LinkClass {
     Lte,
     /// Geostationary satellite.
     Geo,
+}
+
+impl LinkClass {
+    /// Returns the typical bandwidth into a site, in bytes a second.
+    pub fn get_download_rate(self) -> u64 {
+        self.get_megabits().0 * BYTES_PER_MEGABIT
+    }
+
+    /// Returns the typical bandwidth out of a site, in bytes a second.
+    pub fn get_upload_rate(self) -> u64 {
+        self.get_megabits().1 * BYTES_PER_MEGABIT
+    }
+
+    fn get_megabits(self) -> (u64, u64) {
+        match self {
+            Self::Fibre => (1000, 1000),
+            Self::Starlink => (105, 15),
+            Self::Lte => (40, 10),
+            Self::Geo => (20, 3),
+        }
+    }
 }
 
 /// Peers that share a LAN and one link to the backbone.
@@ -202,6 +225,18 @@ impl Roster {
     /// Returns the servers that are not removed.
     pub fn iterate_servers(&self) -> impl Iterator<Item = &Peer> {
         self.iterate_peers().filter(|peer| peer.kind == PeerKind::Server)
+    }
+
+    /// Returns the well-connected servers in the order in which the slow `site` prefers them for its content. Slow
+    /// sites start at different ones, and neighbours in the order are at different sites where possible.
+    pub fn list_site_hubs(&self, site: SiteId, servers_by_site: &[Vec<PeerId>]) -> Vec<PeerId> {
+        let hub_sites = self.sites.iter().zip(servers_by_site).filter(|(site, _)| site.is_well_connected());
+        let mut hubs: Vec<_> = hub_sites.flat_map(|(_, servers)| servers.iter().enumerate()).collect();
+        hubs.sort_by_key(|(rank, _)| *rank);
+        let slow_site_index = self.sites[..usize::from(site.0)].iter().filter(|site| !site.is_well_connected()).count();
+        let first = slow_site_index.checked_rem(hubs.len()).unwrap_or(0);
+        hubs.rotate_left(first);
+        hubs.into_iter().map(|(_, hub)| *hub).collect()
     }
 
     /// Returns the home site of `peer`.

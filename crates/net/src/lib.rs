@@ -25,6 +25,7 @@ mod rate_limit;
 mod routing;
 mod tls;
 mod topology;
+mod trunk;
 mod wire;
 
 pub use congestion::CongestionControl;

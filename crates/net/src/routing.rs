@@ -80,7 +80,9 @@ impl<'a> RouteSearch<'a> {
         if self.tried_links.len() == MAX_ATTEMPT_COUNT {
             return Ok(RouteChoice::WaitUntil(self.start));
         }
-        if let Some(route) = self.claim_route(destination.id, 0) {
+        if let Some(route) =
+            self.claim_trunk_route(&topology, destination).or_else(|| self.claim_route(destination.id, 0))
+        {
             return Ok(RouteChoice::Send(route));
         }
         if let Some(deadline) = self.dial_on_demand(&topology, destination.id) {
@@ -98,6 +100,26 @@ impl<'a> RouteSearch<'a> {
             self.network.lock_neighbor(destination.id).record_failed_search();
         }
         Ok(RouteChoice::WaitUntil(deadline))
+    }
+
+    /// Returns the route to the next end of a trunk, if the message needs one and this is its first route.
+    fn claim_trunk_route(&mut self, topology: &Topology, destination: &Peer) -> Option<Route> {
+        let Message { envelope, previous_hop, priority, ref payload, .. } = *self.message;
+        let relay_limit = envelope.relay_limit.checked_sub(1).filter(|_| self.tried_links.is_empty())?;
+        let local = topology.get_local_peer()?;
+        for candidates in topology.trunks.list_waypoints(local, destination, priority, payload.get_length()) {
+            // The waypoint is behind the message if this peer or the previous hop is its best reachable candidate.
+            let is_passed = |server| server == local.id || server == envelope.origin || Some(server) == previous_hop;
+            for &server in candidates.iter().take_while(|&&server| !is_passed(server)) {
+                if server == destination.id {
+                    return None;
+                }
+                if let Some(route) = self.claim_route(server, relay_limit) {
+                    return Some(route);
+                }
+            }
+        }
+        None
     }
 
     fn get_stall_tolerance(&self, next_hop: PeerId) -> Duration {

@@ -10,6 +10,7 @@ use meshdrive_core::ids::{PeerId, PublicKey};
 use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Roster};
 
 use crate::congestion::PathProfile;
+use crate::trunk::Trunks;
 
 /// The longest route is laptop, gateway, hub, gateway, laptop.
 pub(crate) const MAX_RELAY_COUNT: u8 = 3;
@@ -19,7 +20,6 @@ const MAX_REMOTE_GATEWAY_COUNT: usize = 4;
 const MAX_HUB_FAILURE_COUNT: usize = 3;
 /// A gateway searches all routes itself, so a laptop asks only one more after a failure.
 const MAX_GATEWAY_FAILURE_COUNT: usize = 2;
-const BYTES_PER_MEGABIT: u64 = 125_000;
 
 /// A server to which a request may be handed for forwarding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,7 @@ pub(crate) struct RelayCandidate {
 pub(crate) struct Topology {
     pub(crate) roster: Arc<Roster>,
     pub(crate) local_id: PeerId,
+    pub(crate) trunks: Trunks,
     peer_ids_by_key: HashMap<PublicKey, PeerId>,
     servers_by_site: Vec<Vec<PeerId>>,
     /// The hubs at well-connected sites, then the others. Adjacent entries are at different sites where possible.
@@ -56,7 +57,14 @@ impl Topology {
             tier.into_iter().map(|(_, _, id)| id).collect()
         });
         let peer_ids_by_key = roster.peers.iter().map(|peer| (peer.public_key, peer.id)).collect();
-        Self { roster, local_id, peer_ids_by_key, servers_by_site, hub_tiers }
+        Self {
+            trunks: Trunks::new(&roster, &servers_by_site),
+            roster,
+            local_id,
+            peer_ids_by_key,
+            servers_by_site,
+            hub_tiers,
+        }
     }
 
     /// Returns the peer that owns `key`, also if it was removed.
@@ -66,7 +74,7 @@ impl Topology {
 
     /// Returns `None` while the roster is older than this peer's enrolment, as after the loss of its disk. The peer
     /// then acts as a laptop without a site.
-    fn get_local_peer(&self) -> Option<&Peer> {
+    pub(crate) fn get_local_peer(&self) -> Option<&Peer> {
         self.roster.get_peer(self.local_id)
     }
 
@@ -109,9 +117,8 @@ impl Topology {
     /// Describes the direction from this peer to `peer`.
     pub(crate) fn get_path_profile(&self, peer: PeerId) -> PathProfile {
         let [local_link, remote_link] = self.get_link_classes(peer);
-        let ((_, upload_megabits), (download_megabits, _)) = (get_megabits(local_link), get_megabits(remote_link));
         PathProfile {
-            nominal_bytes_per_second: upload_megabits.min(download_megabits) * BYTES_PER_MEGABIT,
+            nominal_bytes_per_second: local_link.get_upload_rate().min(remote_link.get_download_rate()),
             has_slow_return_path: remote_link != LinkClass::Fibre,
         }
     }
@@ -165,16 +172,6 @@ impl Topology {
             candidates.extend(build_candidates(self.list_remote_gateways(destination.id), 0, usize::MAX));
         }
         candidates
-    }
-}
-
-/// Returns the typical download and upload bandwidth of `link` in Mbit/s. Congestion control only starts from them.
-fn get_megabits(link: LinkClass) -> (u64, u64) {
-    match link {
-        LinkClass::Fibre => (1000, 1000),
-        LinkClass::Starlink => (105, 15),
-        LinkClass::Lte => (40, 10),
-        LinkClass::Geo => (20, 3),
     }
 }
 

@@ -184,8 +184,18 @@ impl Cluster {
     }
 
     pub async fn call_echo(&self, source: usize, destination: usize, length: usize) -> Result<(), TransportError> {
+        self.call_echo_with_priority(source, destination, Priority::Control, length).await
+    }
+
+    pub async fn call_echo_with_priority(
+        &self,
+        source: usize,
+        destination: usize,
+        priority: Priority,
+        length: usize,
+    ) -> Result<(), TransportError> {
         let payload = Bytes::from_iter((0..length).map(|index| (index % 251) as u8));
-        let call = self.get_network(source).call(to_peer_id(destination), ECHO, Priority::Control, payload.clone());
+        let call = self.get_network(source).call(to_peer_id(destination), ECHO, priority, payload.clone());
         assert!(tokio::time::timeout(TEST_TIMEOUT, call).await.unwrap()? == payload);
         Ok(())
     }

@@ -7,3 +7,4 @@ mod cluster;
 mod emulated_wan;
 mod failover;
 mod messages;
+mod trunks;
