@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::environment::{MonotonicTime, TransportError, wait_for_reply};
 use meshdrive_core::ids::PeerId;
 use meshdrive_store::Protection;
 
@@ -19,8 +19,17 @@ const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_INCOMING_UPLOADS: usize = 4096;
 /// The longest replication chain that a holder continues.
 const MAX_CHAIN_LENGTH: usize = 8;
-/// Bounds the wait for a lost message. It covers a full window on the slowest link, shared by several uploads.
+/// Bounds the wait for a stuck holder. Chunks leave in order, so it counts from the reply for the previous one.
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the wait of one object behind all earlier ones.
+const MAX_STORE_TIME: Duration = Duration::from_secs(3600);
+
+/// When a full chunk was queued, and when its holders had stored it.
+#[derive(Clone, Copy, Default)]
+pub struct SentChunk {
+    sent_at: MonotonicTime,
+    stored_at: MonotonicTime,
+}
 
 /// The protected objects of each running upload, and when it last sent one.
 pub type IncomingUploads = HashMap<UploadId, (Arc<Protection>, MonotonicTime)>;
@@ -48,7 +57,7 @@ impl Swarm {
         for (index, &peer) in chain.iter().enumerate() {
             self.record_sent(peer, std::slice::from_ref(&object));
             let request = StoreRequest { upload_id, chain: chain[index + 1..].to_vec(), object: object.clone() };
-            match self.call_while_responsive(peer, request, STORE_TIMEOUT).await {
+            match self.send_store_request(peer, request).await {
                 Ok(later_failures) => {
                     failures.extend(later_failures);
                     break;
@@ -60,6 +69,30 @@ impl Swarm {
             }
         }
         failures
+    }
+
+    async fn send_store_request(
+        &self,
+        peer: PeerId,
+        request: StoreRequest,
+    ) -> Result<Vec<StoreFailure>, TransportError> {
+        let (environment, last_chunk) = (&self.environment, &self.holder.last_sent_chunk);
+        let (sent_at, is_full) =
+            (environment.get_time(), request.object.len() >= self.get_topology().roster.chunk_size as usize);
+        let stall = async {
+            let mut remaining = STORE_TIMEOUT;
+            while !remaining.is_zero() {
+                environment.sleep(remaining).await;
+                let predecessor = Some(*last_chunk.lock()).filter(|chunk| chunk.sent_at <= sent_at);
+                remaining = predecessor
+                    .map_or(Duration::ZERO, |chunk| environment.get_remaining_time(chunk.stored_at + STORE_TIMEOUT));
+            }
+        };
+        let failures = wait_for_reply(peer, self.call_while_responsive(peer, request, MAX_STORE_TIME), stall).await?;
+        if is_full {
+            *last_chunk.lock() = SentChunk { sent_at, stored_at: environment.get_time() };
+        }
+        Ok(failures)
     }
 
     fn protect_upload(self: &Arc<Self>, upload_id: UploadId) -> Option<Arc<Protection>> {

@@ -15,6 +15,7 @@ pub struct HolderState {
     ledger: Mutex<holds::Ledger>,
     /// Held by a sweep, and by the release of a hold.
     sweep_lock: tokio::sync::Mutex<()>,
+    last_sent_chunk: Mutex<chain::SentChunk>,
     uploads: Mutex<chain::IncomingUploads>,
     pending_receipts: Mutex<receipts::PendingReceipts>,
 }

@@ -110,6 +110,21 @@ fn congested_slow_uplink_still_carries_one_copy() {
 }
 
 #[test]
+fn upload_whose_window_takes_minutes_leaves_the_writer_once() {
+    let (cluster, writer) = (Cluster::start(3, 2, 1), PeerId(2));
+    let mut queueing_delay = Duration::ZERO;
+    cluster.simulation.set_message_filter(move |message| {
+        if message.source != writer || message.payload.len() < crate::cluster::CHUNK_SIZE {
+            return Verdict::Deliver;
+        }
+        queueing_delay += Duration::from_secs(2);
+        Verdict::Delay(queueing_delay)
+    });
+    cluster.save_file(writer, None, LARGE_LENGTH);
+    assert_copies(cluster.get_peer(writer).count_sent_bytes(), LARGE_LENGTH, 1.02);
+}
+
+#[test]
 fn save_at_a_slow_site_that_is_cut_off_fails_within_its_timeout() {
     let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
     let peers: Vec<PeerId> = (0..12).map(PeerId).collect();
