@@ -38,6 +38,8 @@ use crate::saving::staged_content::{StagedContent, reuses_base};
 const MAX_CONCURRENT_SAVES: usize = 1024;
 /// A longer body has its preconditions checked before the upload too, at the cost of one round trip.
 const EARLY_CHECK_BYTES: u64 = 4 << 20;
+/// A file that was saved this recently is likely to have other writers.
+const CONTENTION_PERIOD: Duration = Duration::from_secs(5);
 
 pub(crate) struct FileSaver {
     consensus: Arc<Consensus>,
@@ -143,6 +145,7 @@ impl FileSaver {
         mode: WriteMode,
         chunker: Chunker,
     ) -> DriveResult<StagedContent> {
+        let is_contended = self.is_saved_within(&head, CONTENTION_PERIOD);
         let head_slot = head.record.map_or(0, |record| record.slot);
         let base = head.file.filter(|_| reuses_base(&mode));
         let options = UploadOptions {
@@ -159,7 +162,14 @@ impl FileSaver {
         if write.is_unconditional() {
             content.follow_proposals(self.namespace.clone(), key_version, head_slot);
         }
+        content.wait_for_upload(is_contended).await;
         Ok(content)
+    }
+
+    /// Compares wall clocks, so the result may choose a route or an order, but never an outcome.
+    fn is_saved_within(&self, head: &PredictedHead, period: Duration) -> bool {
+        let now_ns = self.environment.runtime.get_wall_time_ns();
+        head.file.as_ref().is_some_and(|file| file.manifest.saved_ns.abs_diff(now_ns) < period.as_nanos() as u64)
     }
 
     async fn read_past_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<Body> {

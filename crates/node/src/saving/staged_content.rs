@@ -21,6 +21,8 @@ use crate::saving::uploader::{UploadedBody, collect_receipts};
 const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
 /// A build that replaces an unfinished one sends the body again, so a prediction does that only up to this length.
 const MAX_RESENT_BYTES: u64 = 256 << 10;
+/// A shorter upload runs beside the Prepare.
+const MAX_UPLOAD_TIME_IN_TURN: Duration = Duration::from_millis(30);
 
 /// Returns whether a write in `mode` keeps bytes of its base version.
 pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
@@ -81,6 +83,20 @@ impl StagedContent {
                 state.get_build(base.as_ref(), key_version, head_slot);
             }
         })));
+    }
+
+    /// Waits until the Prepare should leave. From the promise on, the commit holds the log's turn and other writers
+    /// wait, so the upload must be nearly done by then. For a file with other writers, `is_contended`, it must be done.
+    pub async fn wait_for_upload(&self, is_contended: bool) {
+        let (body, build) = {
+            let state = self.state.lock();
+            (state.body.clone(), state.build.clone())
+        };
+        let upload_time = body.upload.wait_for_stream().await;
+        if let Some(build) = build.filter(|_| upload_time > MAX_UPLOAD_TIME_IN_TURN) {
+            let timeout = if is_contended { Duration::MAX } else { upload_time };
+            tokio::time::timeout(timeout, build.result).await.ok();
+        }
     }
 
     /// Returns a function that tells whether a commit has asked for this content.

@@ -106,6 +106,22 @@ impl Upload {
         ReceiptCollector::new(self, tree, base, placement, objects).collect().await
     }
 
+    /// Waits until a streamed upload has reached its holders. Returns how long this site's uplink then still needs,
+    /// at least, for the objects that travel with the requests for receipts.
+    pub async fn wait_for_stream(&self) -> Duration {
+        let stream = match &*self.mode.lock() {
+            Mode::Streamed(stream) => stream.clone(),
+            Mode::Inline { length, .. } => {
+                let topology = self.swarm.get_topology();
+                let upload_rate = topology.get_link_class(topology.local_peer).get_upload_rate();
+                return Duration::from_secs_f64(*length as f64 / upload_rate as f64);
+            }
+        };
+        // The collection of the receipts reports an error.
+        stream.flush().await.ok();
+        Duration::ZERO
+    }
+
     /// Buffers or sends `object`. Returns the stream if the upload is streamed.
     fn add_object(&self, object: TreeRoot, bytes: Bytes) -> Result<Option<Arc<UploadStream>>, ContentError> {
         let mut mode = self.mode.lock();
