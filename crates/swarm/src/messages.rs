@@ -112,6 +112,15 @@ pub struct FetchRequest {
     pub ids: Vec<ObjectId>,
     pub priority: Priority,
     pub mode: FetchMode,
+    /// Further objects for the reply.
+    pub subtree: Option<Subtree>,
+}
+
+/// The objects below `root` that are not below `known_root`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Subtree {
+    pub root: TreeRoot,
+    pub known_root: Option<TreeRoot>,
 }
 
 /// What the receiver of a [`FetchRequest`] does besides reading its store.
@@ -119,8 +128,6 @@ pub struct FetchRequest {
 pub enum FetchMode {
     /// Nothing.
     Stored,
-    /// It adds the objects below `root` that are not below `known_root`.
-    Subtree { root: TreeRoot, known_root: Option<TreeRoot> },
     /// It waits for the objects that it is fetching under a lower ticket.
     Neighbour { scope: Scope, pattern: Pattern, ticket: Ticket },
     /// It fetches missing objects in `scope`.

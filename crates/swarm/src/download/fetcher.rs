@@ -266,7 +266,7 @@ impl Fetcher {
                     sources.extend(selector.find_substitute().map(Source::Holder));
                 }
                 let holders = selector.list_holders(id, self.is_page, self.pattern);
-                if self.pattern == Pattern::Chain
+                if (self.pattern == Pattern::Chain || self.is_small_read)
                     && !holders.first().is_some_and(|&peer| selector.topology.is_local(peer))
                 {
                     sources.extend(selector.find_supplier().map(Source::Supplier));

@@ -10,10 +10,10 @@ use meshdrive_core::environment::StorageError;
 use meshdrive_core::ids::{ObjectId, PeerId};
 
 use super::fetcher::{Fetcher, SizedObject};
-use crate::messages::{FetchMode, FetchRequest, Ticket};
+use crate::messages::{FetchMode, FetchRequest, Subtree, Ticket};
 use crate::monitor::Tolerance;
 use crate::policy::sources::Origin;
-use crate::policy::tracker::Scope;
+use crate::policy::tracker::{Pattern, Scope};
 
 /// The longest time that a request for objects stays open, at either end.
 pub const MAX_FETCH_TIME: Duration = Duration::from_secs(120);
@@ -27,7 +27,7 @@ pub enum Source {
     Neighbour(PeerId, Ticket),
     /// A server of this site, which fetches from other sites.
     Gateway(PeerId),
-    /// A well-connected server, which fetches for this slow site as a reader of its own site would.
+    /// A well-connected server, which fetches for this slow site.
     Supplier(PeerId),
     /// A peer that should have stored the objects.
     Holder(PeerId),
@@ -107,8 +107,12 @@ impl Fetcher {
                     self.send_request(peer, &ids, FetchMode::Neighbour { scope, pattern, ticket }).await?;
                 }
                 Source::Gateway(peer) => self.send_request(peer, &ids, self.build_proxy_mode(Scope::Wan)).await?,
-                Source::Supplier(peer) => self.send_request(peer, &ids, self.build_proxy_mode(Scope::Lan)).await?,
-                Source::Holder(peer) => self.send_request(peer, &ids, self.select_holder_mode(&ids)).await?,
+                Source::Supplier(peer) => {
+                    // Only as a gateway does the supplier fetch a small file's objects together with its root page.
+                    let scope = if pattern == Pattern::Chain { Scope::Lan } else { Scope::Wan };
+                    self.send_request(peer, &ids, self.build_proxy_mode(scope)).await?;
+                }
+                Source::Holder(peer) => self.send_request(peer, &ids, FetchMode::Stored).await?,
                 Source::OtherSites => Self { scope: Scope::Wan, ..self.clone() }.attempt_batch(&ids).await?,
             }
         }
@@ -127,26 +131,23 @@ impl Fetcher {
     }
 
     /// A request for the root page of a small file also asks for the rest, so that a cold read takes one round trip.
-    fn select_holder_mode(&self, ids: &[ObjectId]) -> FetchMode {
-        match self.origin.root {
-            Some(root) if self.is_small_read && self.is_page && ids == [root.id] => {
-                let known_root = self.swarm.downloads.recent_roots.lock().get(&self.origin.file_key).copied();
-                FetchMode::Subtree { root, known_root: known_root.filter(|known| self.swarm.store.contains(known.id)) }
-            }
-            _ => FetchMode::Stored,
-        }
+    fn select_subtree(&self, ids: &[ObjectId]) -> Option<Subtree> {
+        let is_small_page = self.scope == Scope::Wan && self.is_small_read && self.is_page;
+        let root = self.origin.root.filter(|root| is_small_page && ids == [root.id])?;
+        let known_root = self.swarm.downloads.recent_roots.lock().get(&self.origin.file_key).copied();
+        Some(Subtree { root, known_root: known_root.filter(|known| self.swarm.store.contains(known.id)) })
     }
 
     async fn send_request(&self, peer: PeerId, ids: &[ObjectId], mode: FetchMode) -> Result<(), StorageError> {
-        let subtree_root = if let FetchMode::Subtree { root, .. } = mode { Some(root) } else { None };
+        let subtree = self.select_subtree(ids);
         // A slow neighbour is bypassed, since the gateway may be much faster.
         let is_neighbour = matches!(mode, FetchMode::Neighbour { .. });
         let _registration = (!is_neighbour).then(|| self.swarm.open_requests.register_request(peer, ids));
-        let request = FetchRequest { ids: ids.to_vec(), priority: self.priority, mode };
+        let request = FetchRequest { ids: ids.to_vec(), priority: self.priority, mode, subtree };
         match self.swarm.call_while_responsive(peer, request, MAX_FETCH_TIME).await {
             Ok(objects) if objects.is_empty() => tracing::trace!(%peer, "the source has none of the objects"),
             Ok(mut objects) => {
-                if let Some(root) = subtree_root {
+                if let Some(Subtree { root, .. }) = subtree {
                     self.swarm.downloads.recent_roots.lock().insert(self.origin.file_key, root);
                     // The root is stored last, because its arrival ends this fetch and wakes the readers.
                     objects.reverse();

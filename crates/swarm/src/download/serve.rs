@@ -12,7 +12,7 @@ use meshdrive_core::ids::{ObjectId, PeerId};
 use super::fetcher::Fetcher;
 use super::in_flight::Route;
 use super::requests::MAX_FETCH_TIME;
-use crate::messages::{FetchMode, FetchRequest, MAX_REQUEST_ITEMS};
+use crate::messages::{FetchMode, FetchRequest, MAX_REQUEST_ITEMS, Subtree};
 use crate::policy::MAX_MESSAGE_BYTES;
 use crate::service::Swarm;
 use crate::tree_walk::TreeWalk;
@@ -50,13 +50,9 @@ impl Swarm {
 
     /// Does what the mode of `request` asks for, and returns the objects to send, most important first.
     async fn obtain_objects(self: &Arc<Self>, request: FetchRequest) -> Vec<ObjectId> {
-        let FetchRequest { mut ids, priority, mode } = request;
+        let FetchRequest { mut ids, priority, mode, subtree } = request;
         match mode {
             FetchMode::Stored => {}
-            FetchMode::Subtree { root, known_root } => {
-                let objects = TreeWalk::new(root, known_root).list_objects(&self.store).await.unwrap_or_default();
-                ids.extend(objects.iter().skip(1).map(|object| object.id));
-            }
             FetchMode::Neighbour { scope, pattern, ticket } => {
                 for &id in &ids {
                     if let Some(transfer) = self.downloads.in_flight.find_transfer(Route::Fetch(scope, pattern), id) {
@@ -71,6 +67,10 @@ impl Swarm {
                     tracing::warn!(%error, "cannot cache objects for another peer");
                 }
             }
+        }
+        if let Some(Subtree { root, known_root }) = subtree {
+            let objects = TreeWalk::new(root, known_root).list_objects(&self.store).await.unwrap_or_default();
+            ids.extend(objects.iter().skip(1).map(|object| object.id));
         }
         ids
     }

@@ -53,20 +53,11 @@ impl SourceSelector<'_> {
         servers.into_iter().take_while(|&server| server != topology.local_peer).take(MAX_ALTERNATIVES).collect()
     }
 
-    /// Returns the well-connected server through which this peer fetches a long transfer, if its own site is slow.
+    /// Returns the well-connected server through which this peer fetches, if its own site is slow.
     ///
-    /// It is the same for all content, because on a long round trip each new connection starts slowly.
+    /// It is the hub through which the transport routes the site's content anyway.
     pub fn find_supplier(&self) -> Option<PeerId> {
-        let Self { topology, get_health, .. } = *self;
-        if topology.is_well_connected(topology.local_peer) {
-            return None;
-        }
-        let servers = topology.iterate_servers().map(|server| server.id);
-        let (mut suppliers, slow): (Vec<PeerId>, Vec<_>) = servers.partition(|&peer| topology.is_well_connected(peer));
-        let index = slow.iter().position(|&peer| peer == topology.local_peer).unwrap_or(topology.local_peer.0 as usize);
-        let first = index.checked_rem(suppliers.len()).unwrap_or(0);
-        suppliers.rotate_left(first);
-        suppliers.into_iter().find(|&peer| get_health(peer) == Health::Responsive)
+        self.topology.get_suppliers().iter().copied().find(|&peer| (self.get_health)(peer) == Health::Responsive)
     }
 
     /// Returns the other server of this site that receives the file's pushes, if it is responsive.

@@ -31,6 +31,7 @@ pub struct Topology {
     /// This peer's site. It is `None` until the roster version that adds this peer has arrived.
     pub local_site: Option<SiteId>,
     servers_by_site: Vec<Vec<PeerId>>,
+    suppliers: Vec<PeerId>,
 }
 
 impl Topology {
@@ -41,7 +42,9 @@ impl Topology {
             servers_by_site[usize::from(server.site.0)].push(server.id);
         }
         let local_site = roster.get_peer(local_peer).map(|peer| peer.site);
-        Self { roster, local_peer, local_site, servers_by_site }
+        let slow_site = local_site.filter(|site| !roster.sites[usize::from(site.0)].is_well_connected());
+        let suppliers = slow_site.map(|site| roster.list_site_hubs(site, &servers_by_site)).unwrap_or_default();
+        Self { roster, local_peer, local_site, suppliers, servers_by_site }
     }
 
     /// Returns every site.
@@ -52,6 +55,11 @@ impl Topology {
     /// Returns the servers that are not removed, without visiting the laptops.
     pub fn iterate_servers(&self) -> impl Iterator<Item = &Peer> {
         self.servers_by_site.iter().flatten().filter_map(|&server| self.roster.get_peer(server))
+    }
+
+    /// Returns the well-connected servers that supply this peer's site, best first, or none if it is well connected.
+    pub fn get_suppliers(&self) -> &[PeerId] {
+        &self.suppliers
     }
 
     /// Returns the servers of `site`.

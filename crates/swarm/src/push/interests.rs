@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use hashlink::LruCache;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, PeerId, SiteId, compute_rendezvous_weight};
-use meshdrive_core::roster::LinkClass;
+use meshdrive_core::ids::{DirectoryId, PeerId, SiteId};
 use parking_lot::Mutex;
 
 use crate::messages::InterestRequest;
@@ -23,6 +22,8 @@ use crate::service::Swarm;
 const INTEREST_LIFETIME: Duration = Duration::from_secs(600);
 /// A directory that is still being read is registered again this often, which also repairs a lost registration.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// The share of a typical downlink that pushes may take.
+const PUSH_SHARE: f64 = 0.25;
 /// Directories remembered at either end.
 const MAX_DIRECTORIES: usize = 16_384;
 
@@ -43,16 +44,6 @@ impl Default for Interests {
     }
 }
 
-/// Returns the bytes a second that pushes may take of a site's downlink: about a quarter of a typical one.
-fn get_push_rate(link: LinkClass) -> f64 {
-    match link {
-        LinkClass::Fibre => 30e6,
-        LinkClass::Starlink => 3e6,
-        LinkClass::Lte => 1.2e6,
-        LinkClass::Geo => 0.6e6,
-    }
-}
-
 impl Swarm {
     /// Records that a peer of this site reads in `directory`. Only a server at a slow site acts on it.
     pub(crate) fn register_interest(&self, directory: DirectoryId) {
@@ -63,9 +54,8 @@ impl Swarm {
         let mut renewal_times = self.interests.renewal_times.lock();
         if renewal_times.get(&directory).is_none_or(|&renew_at| renew_at <= now) {
             renewal_times.insert(directory, now + RENEWAL_INTERVAL);
-            let servers = topology.iterate_servers().filter(|server| topology.is_well_connected(server.id));
-            let sites = servers.filter(|server| self.liveness.is_live(server.id)).map(|server| server.site);
-            let supplier = sites.max_by_key(|site| compute_rendezvous_weight(&topology.local_site, site));
+            let supplier = topology.get_suppliers().iter().find(|&&server| self.liveness.is_live(server));
+            let supplier = supplier.and_then(|&server| topology.roster.get_peer(server)).map(|server| server.site);
             self.environment
                 .notify(topology.get_site_servers(supplier).iter().copied(), &InterestRequest { directory });
         }
@@ -97,7 +87,8 @@ impl Swarm {
         let server_count = topology.get_site_servers(topology.local_site).len();
         let plan_edge = |(site, expires_at)| {
             let receiver = find_gateway(Some(site)).filter(|_| expires_at > now)?;
-            let cost = (length * server_count) as f64 / get_push_rate(topology.get_link_class(receiver));
+            let cost = (length * server_count) as f64
+                / (PUSH_SHARE * topology.get_link_class(receiver).get_download_rate() as f64);
             let is_admitted =
                 self.interests.budgets.lock().entry(site).or_default().try_acquire(Duration::from_secs_f64(cost), now);
             is_admitted.then(|| PushEdge {
