@@ -8,4 +8,5 @@ mod api_limits;
 mod api_reads;
 mod bad_environment;
 mod scenarios;
+mod slow_site;
 mod support;

@@ -149,8 +149,8 @@ pub struct ProgressRequest {
 pub struct ProgressReply {
     /// Whether it has one of them.
     pub is_stored: bool,
-    /// Whether its own fetch of one of them is progressing.
-    pub is_receiving: bool,
+    /// Whether its own fetch of one of them is progressing, or its queue of replies to the sender's slow site.
+    pub is_progressing: bool,
 }
 
 /// Registers the sender at a tracker as a downloader of `ids`.

@@ -58,16 +58,17 @@ impl Swarm {
 
     pub(crate) async fn handle_progress(
         self: Arc<Self>,
-        _sender: PeerId,
+        sender: PeerId,
         mut request: ProgressRequest,
     ) -> ProgressReply {
         request.ids.truncate(MAX_REQUEST_ITEMS);
         let is_stored = request.ids.iter().any(|&id| self.store.contains(id));
-        let is_receiving = match request.proxy_limit.min(MAX_PROXY_COUNT).checked_sub(1) {
+        let is_progressing = match request.proxy_limit.min(MAX_PROXY_COUNT).checked_sub(1) {
+            _ if is_stored && self.is_supplying_site(sender, request.period) => true,
             Some(proxy_limit) => self.query_sources(ProgressRequest { proxy_limit, ..request }).await,
             None => false,
         };
-        ProgressReply { is_stored, is_receiving }
+        ProgressReply { is_stored, is_progressing }
     }
 
     async fn query_sources(&self, request: ProgressRequest) -> bool {
@@ -75,7 +76,7 @@ impl Swarm {
         let query_source = |source| async move {
             let Ok(reply) = self.environment.call(source, request, request.period).await else { return false };
             let idle_time = self.environment.transport.get_reply_idle_time(source);
-            reply.is_receiving || (reply.is_stored && idle_time.is_some_and(|idle_time| idle_time < request.period))
+            reply.is_progressing || (reply.is_stored && idle_time.is_some_and(|idle_time| idle_time < request.period))
         };
         let queries: FuturesUnordered<_> =
             self.open_requests.list_sources(&request.ids).into_iter().map(query_source).collect();

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshdrive_core::environment::Priority;
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::environment::{MonotonicTime, Priority, Runtime};
+use meshdrive_core::ids::{PeerId, SiteId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -14,17 +14,26 @@ const MAX_TOTAL_BYTES: usize = 48 << 20;
 /// Unsent replies for one requester, so that a paused one cannot use up the total.
 const MAX_REPLIES_PER_PEER: usize = 8;
 
+type SharedTime = Arc<Mutex<Option<MonotonicTime>>>;
+
 /// Admits replies in order of arrival. Interactive replies never wait for bulk ones.
 pub struct ReplyLimiter {
     bulk_bytes: Arc<Semaphore>,
     interactive_bytes: Arc<Semaphore>,
     replies_by_peer: Mutex<HashMap<(PeerId, Priority), Arc<Semaphore>>>,
+    /// When the transport last finished a reply to each slow site.
+    completion_times: Mutex<HashMap<SiteId, SharedTime>>,
 }
 
 impl Default for ReplyLimiter {
     fn default() -> Self {
         let create_total = || Arc::new(Semaphore::new(MAX_TOTAL_BYTES));
-        Self { bulk_bytes: create_total(), interactive_bytes: create_total(), replies_by_peer: Mutex::default() }
+        Self {
+            bulk_bytes: create_total(),
+            interactive_bytes: create_total(),
+            replies_by_peer: Mutex::default(),
+            completion_times: Mutex::default(),
+        }
     }
 }
 
@@ -37,7 +46,18 @@ impl ReplyLimiter {
         ReplyPermit {
             _reply: replies.acquire_owned().await.expect("the semaphore is never closed"),
             bytes: total.clone().acquire_many_owned(length).await.expect("the semaphore is never closed"),
+            completion: None,
         }
+    }
+
+    /// Makes the end of `permit` count in [`Self::get_completion_time`] of `site`.
+    pub fn track_completion(&self, permit: &mut ReplyPermit, site: SiteId, runtime: Arc<dyn Runtime>) {
+        permit.completion = Some((self.completion_times.lock().entry(site).or_default().clone(), runtime));
+    }
+
+    /// Returns when the last tracked reply to `site` ended.
+    pub fn get_completion_time(&self, site: SiteId) -> Option<MonotonicTime> {
+        *self.completion_times.lock().get(&site)?.lock()
     }
 }
 
@@ -45,6 +65,15 @@ impl ReplyLimiter {
 pub struct ReplyPermit {
     _reply: OwnedSemaphorePermit,
     bytes: OwnedSemaphorePermit,
+    completion: Option<(SharedTime, Arc<dyn Runtime>)>,
+}
+
+impl Drop for ReplyPermit {
+    fn drop(&mut self) {
+        if let Some((time, runtime)) = &self.completion {
+            *time.lock() = Some(runtime.get_time());
+        }
+    }
 }
 
 impl ReplyPermit {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::environment::Request;
-use meshdrive_core::ids::{ObjectId, PeerId};
+use meshdrive_core::ids::{ObjectId, PeerId, SiteId};
 
 use super::fetcher::Fetcher;
 use super::in_flight::Route;
@@ -39,13 +39,30 @@ impl Swarm {
         let chunk_size = self.get_topology().roster.chunk_size;
         let permit = self.downloads.reply_limiter.acquire_permit(sender, request.priority, chunk_size);
         if let Ok(ids) = self.environment.run_with_timeout(MAX_FETCH_TIME, self.obtain_objects(request)).await
-            && let Ok(permit) = self.environment.run_with_timeout(max_backlog, permit).await
+            && let Ok(mut permit) = self.environment.run_with_timeout(max_backlog, permit).await
         {
             let objects = self.read_objects(&ids).await;
             self.record_sent(sender, &objects);
+            if let Some(site) = self.find_slow_site(sender).filter(|_| !objects.is_empty()) {
+                self.downloads.reply_limiter.track_completion(&mut permit, site, self.environment.runtime.clone());
+            }
             return permit.attach_to(encode(&objects));
         }
         encode::<[Bytes]>(&[]).into()
+    }
+
+    /// Returns whether `peer` is at a slow site to which a reply was sent within `period`. All replies to such a site
+    /// share one queue, so those to `peer` may be waiting behind others.
+    pub(crate) fn is_supplying_site(&self, peer: PeerId, period: Duration) -> bool {
+        let time = self.find_slow_site(peer).and_then(|site| self.downloads.reply_limiter.get_completion_time(site));
+        time.is_some_and(|time| self.environment.get_time().saturating_sub(time) < period)
+    }
+
+    /// Returns the site of `peer`, if that is slow and not this peer's own.
+    fn find_slow_site(&self, peer: PeerId) -> Option<SiteId> {
+        let topology = self.get_topology();
+        let is_slow = !topology.is_local(peer) && !topology.is_well_connected(peer);
+        topology.roster.get_peer(peer).filter(|_| is_slow).map(|peer| peer.site)
     }
 
     /// Does what the mode of `request` asks for, and returns the objects to send, most important first.
