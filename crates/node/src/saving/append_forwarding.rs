@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
 use meshdrive_core::record::Record;
-use meshdrive_core::roster::{LinkClass, Role, Roster};
+use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{DriveError, DriveResult, VersionInfo, WriteMode};
 use meshdrive_namespace::{PendingWrite, PredictedHead};
 
+use crate::saving::FileSaver;
 use crate::saving::append_batcher::ForwardedAppend;
-use crate::saving::{CONTENTION_PERIOD, FileSaver};
 
 /// A writer that has waited this many round trips for its turn is behind several others.
 const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
@@ -142,19 +142,13 @@ impl FileSaver {
         congested_files.insert(file_key, Instant::now());
     }
 
-    /// A file is hot if this peer has just had to wait for it, or if its head is a recent batch. A turn from a slow
-    /// site delays other writers for long, so there any recent save counts.
+    /// A file is hot if this peer has just had to wait for it, or if its head is a recent batch.
     fn is_hot(&self, file_key: FileKey, head: &PredictedHead) -> bool {
         if self.congested_files.lock().get(&file_key).is_some_and(|time| time.elapsed() < HOT_DURATION) {
             return true;
         }
         let is_batch = |record: &Record| record.list_new_entries().len() > 1;
-        let roster = self.roster.get_roster();
-        let is_slow = roster
-            .get_peer(self.environment.peer_id)
-            .is_some_and(|peer| roster.get_site(peer).link != LinkClass::Fibre);
-        (is_slow && self.is_saved_within(head, CONTENTION_PERIOD))
-            || (head.record.as_ref().is_some_and(|record| is_batch(record)) && self.is_saved_within(head, HOT_DURATION))
+        head.record.as_ref().is_some_and(|record| is_batch(record)) && self.is_saved_within(head, HOT_DURATION)
     }
 
     /// Returns the server that all writers with the same view of the servers choose.
