@@ -1,0 +1,41 @@
+# The transport, read against quinn
+
+`crates/net` was compared with the docs and source of quinn 0.11.12 and quinn-proto 0.11.19.
+
+## Fixed
+
+| Mismatch | Effect | Fix |
+| --- | --- | --- |
+| quinn sends ECN-capable packets, and reports a mark as a congestion event with 0 lost bytes. The controller only summed lost bytes. | Behind a router that marks instead of dropping, it never backed off. | A mark counts as heavy loss. |
+| `on_sent` is also called for packets that only acknowledge. | Any received message ended the idle period, so a reduced window recovered late. | A short packet leaves the connection idle. |
+| The window limits the bytes in flight as well as the pacing rate. A window of 0.8 of the bandwidth-delay product paces at the link's rate, but then idles for a fifth of each round trip. | Uploads from a radio link began at 80% of it, and urgent ones could fall to 64%. | [congestion-control.md](congestion-control.md) |
+
+## Left as they are
+
+- A connection whose window or pacer blocks its data sends no acknowledgements either, whatever `max_ack_delay` says. On a
+  geostationary uplink they then wait for the pacer's next burst, 39 ms at the full rate. With one busy connection for
+  each site ([slow-site-trunk.md](slow-site-trunk.md)), that is within the stall timeout's quarter of a round trip.
+- A write returns when the bytes are buffered. So the tail probe follows only messages that fit in one burst.
+- The controller ignores the flag for persistent congestion. The same event reports more than 8% loss, which already cuts the
+  window to 0.7 of the bytes that arrived, unless at most 3 packets were in flight.
+- `min_rtt` never rises. After a route change that adds more than 250 ms, the connection seems stalled until the margin has
+  grown or a new dial has replaced it.
+- `stopped()` leaves a map entry until the connection ends if the stream is then reset and the peer does not stop it. That
+  takes an abandoned notification, so a stall.
+
+Checked and in agreement: 10 segments of 6,500 bytes fit one system call; a dropped `SendStream` finishes unless it is reset;
+a migration builds the controller from the same factory, so the acknowledgement counter survives; `send_datagram` drops the
+oldest probe when its buffer is full; lost MTU probes are no congestion events.
+
+## Timeouts that counted no progress
+
+`timeout_ms` is the longest wait without progress. Four waits measured something else. The first was the failed save of
+each `field` run. The causes of its failed reads had not been recorded, and three runs before any fix showed one in all, so
+the others were found by reading the code.
+
+| Wait | Failed when | Now |
+| --- | --- | --- |
+| For this peer's earlier commit to the log | That commit was uploading 11 MB over a geostationary link. | The wait lasts while that commit progresses. |
+| For a chunk | No whole chunk arrived for the timeout, or for 3 timeouts at a slow site: a download limit of 100 KB/s, or a dozen concurrent reads on a geostationary link. | The reader follows its open requests upstream, and arriving bytes count. |
+| For the receipts of a small save | The first copies took longer than the timeout under an upload limit. Only slow sites had an allowance. | Objects on their way to a server that answers pings count, for up to 120 s. |
+| For a streamed chunk's holders | The 24 MiB window took over 60 s, below 400 KB/s. Healthy holders were replaced, and chunks sent again. | The 60 s count from the previous chunk's reply. |
