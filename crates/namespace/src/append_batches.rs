@@ -1,12 +1,16 @@
 //! Commits several peers' appends to one file in one slot. Each append still gets its own version.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, Shared, pending, select};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{FileKey, PeerId, RequestId};
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{FileKey, PeerId, RequestId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{DriveError, DriveResult, VersionInfo};
@@ -58,14 +62,43 @@ impl Namespace {
             claim: LeaseClaim::Unleased,
             timeout,
         };
-        let mut builder = BatchBuilder { namespace: self, file_key, origins, contents, decided: Vec::new() };
-        let committed = self.consensus.commit(request, &mut builder).await;
+        let prediction = self.build_on_local_head(file_key, origins.len(), contents).boxed().shared();
+        let background = prediction.clone().then(|_| pending());
+        let prediction = Some(prediction);
+        let mut builder =
+            BatchBuilder { namespace: self, file_key, origins, contents, prediction, decided: Vec::new() };
+        let committed = select(pin!(self.consensus.commit(request, &mut builder)), background).await.factor_first().0;
         let committed = committed.map_err(|error| self.convert_commit_error(error))?;
         // An author may be among the 3 other peers that synced the record. This peer's copy then takes its place.
         self.environment.database.sync().await?;
         builder.decided.extend(committed.record.list_new_entries().into_iter().cloned());
         Ok(SavedAppends { head: committed.head, entries: builder.decided })
     }
+
+    /// Builds all `append_count` contents on this peer's head, so that their receipts arrive with the promises.
+    async fn build_on_local_head(
+        &self,
+        file_key: FileKey,
+        append_count: usize,
+        contents: &dyn AppendBuilder,
+    ) -> Option<PredictedBatch> {
+        let head = self.heads.get_head(LogId::File(file_key)).filter(|head| head.get_intent().is_none())?;
+        let base = self.open_version(file_key, head.entry.clone()?).ok().filter(FileVersion::is_file)?;
+        let contents = contents.build_contents(&base, &Vec::from_iter(0..append_count)).await.ok()?;
+        Some(PredictedBatch {
+            head_slot: head.slot,
+            contents,
+            expiry_time: self.environment.get_time() + PreparedContent::MAX_RECEIPT_AGE,
+        })
+    }
+}
+
+/// The contents of every append of a batch, built on the record of `head_slot`.
+#[derive(Clone)]
+struct PredictedBatch {
+    head_slot: Slot,
+    contents: Vec<PreparedContent>,
+    expiry_time: MonotonicTime,
 }
 
 struct BatchBuilder<'a> {
@@ -73,8 +106,28 @@ struct BatchBuilder<'a> {
     file_key: FileKey,
     origins: &'a [AppendOrigin],
     contents: &'a dyn AppendBuilder,
+    /// Only the first attempt may use it, because a later one must not seal the same keys again.
+    prediction: Option<Shared<BoxFuture<'a, Option<PredictedBatch>>>>,
     /// The appends that the log has already.
     decided: Vec<Entry>,
+}
+
+impl BatchBuilder<'_> {
+    async fn build_contents(
+        &mut self,
+        base: &FileVersion,
+        head_slot: Slot,
+        indexes: &[usize],
+    ) -> DriveResult<Vec<PreparedContent>> {
+        let is_usable = |batch: &PredictedBatch| {
+            (batch.head_slot, batch.contents.len()) == (head_slot, indexes.len())
+                && self.namespace.environment.get_time() < batch.expiry_time
+        };
+        match OptionFuture::from(self.prediction.take()).await.flatten().filter(is_usable) {
+            Some(batch) => Ok(batch.contents),
+            None => self.contents.build_contents(base, indexes).await,
+        }
+    }
 }
 
 #[async_trait]
@@ -101,7 +154,7 @@ impl RecordBuilder for BatchBuilder<'_> {
             return Err(DriveError::Unavailable("the file is missing or sealed under an older key".to_owned()));
         };
         let (mut entries, mut receipts) = (Vec::new(), Vec::new());
-        for (content, &index) in self.contents.build_contents(base, &indexes).await?.into_iter().zip(&indexes) {
+        for (content, &index) in self.build_contents(base, state.head_slot, &indexes).await?.into_iter().zip(&indexes) {
             let new_version = NewVersion { content, ..self.namespace.draft_version(&state, EntryKind::File, "") };
             let mut version = self.namespace.seal_version(&state, &new_version, self.origins[index].request_id)?;
             version.entry.author = self.origins[index].author;
@@ -122,8 +175,8 @@ impl PendingWrite<'_> {
     /// Asks a quorum whether the file is free of leases. Afterwards this peer's roster has every removal that
     /// returned before the call, so the body cannot be handed to a removed server.
     pub async fn prepare_forwarding(&self) -> DriveResult<bool> {
-        let latest = self.namespace.consensus.read_latest(LogId::File(self.get_file_key()), self.options.timeout).await;
-        latest.map(|latest| latest.lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
+        let lease = self.namespace.consensus.peek_lease(LogId::File(self.get_file_key()), self.options.timeout).await;
+        lease.map(|lease| lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
     }
 
     /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.

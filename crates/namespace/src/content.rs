@@ -23,6 +23,11 @@ pub struct PreparedContent {
     pub receipts: Vec<Signature>,
 }
 
+impl PreparedContent {
+    /// Older receipts are collected again, because a holder may have lost its disk since.
+    pub const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
+}
+
 /// Supplies the content of one write.
 #[async_trait]
 pub trait ContentBuilder: Send {

@@ -65,6 +65,7 @@ impl Namespace {
     /// also while directories above the path are missing.
     async fn read_newest(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Option<(Location, FileVersion)>> {
         let (parent, name) = split_path(path)?;
+        self.prefetch_path(path, policy.timeout);
         if policy.min_version == 0 {
             let components = self.resolve_path(path, policy).await?;
             let last = components.into_iter().nth(parent.iterate_names().count());

@@ -6,11 +6,16 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::path::derive_file_key;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::PeerKind;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult};
-use meshdrive_gossip::ReadPolicy;
+use meshdrive_gossip::{Exposure, ReadPolicy};
 
 use crate::errors::convert_read_error;
 use crate::{FileVersion, Namespace};
+
+/// Bounds the lookups that a wrong guess wastes.
+const MAX_PREFETCHED_COMPONENTS: usize = 8;
 
 /// The log of one name, and the path that led to it.
 #[derive(Clone, Debug)]
@@ -101,6 +106,24 @@ impl Namespace {
     ) -> DriveResult<Option<FileVersion>> {
         let found = self.catalog.find_directory(directory_id, policy).await.map_err(convert_read_error)?;
         found.map(|(file_key, entry)| self.open_version(file_key, entry)).transpose()
+    }
+
+    /// On a laptop, starts the lookups of the components of `path` below the first unknown one. They then share its
+    /// round trip. It guesses the ID that a directory gets at a new path, so below a moved one it gains nothing.
+    pub(crate) fn prefetch_path(&self, path: &DrivePath, timeout: Duration) -> Option<()> {
+        self.roster.get_roster().get_peer(self.environment.peer_id).filter(|peer| peer.kind == PeerKind::Laptop)?;
+        let (naming_key, mut names) = (self.roster.get_naming_key()?, path.iterate_names().peekable());
+        let mut file_key = derive_file_key(&naming_key, DirectoryId::ROOT, names.next()?);
+        while let Some(head) = names.peek().and_then(|_| self.heads.get_head(LogId::File(file_key))) {
+            file_key = derive_file_key(&naming_key, head.entry.as_ref()?.directory_id?, names.next()?);
+        }
+        let policy = ReadPolicy { exposure: Exposure::Peek, ..ReadPolicy::new(Consistency::Offline, timeout) };
+        for name in names.take(MAX_PREFETCHED_COMPONENTS) {
+            file_key = derive_file_key(&naming_key, DirectoryId::derive(file_key, 1), name);
+            let catalog = self.catalog.clone();
+            self.environment.spawn(async move { drop(catalog.get_entry(file_key, policy).await) });
+        }
+        Some(())
     }
 
     /// Resolves the components of `path`, up to and including the first that cannot be entered.

@@ -80,6 +80,7 @@ impl Namespace {
             _ = self.consensus.read_latest(LogId::Roster, options.timeout).await;
         }
         self.check_writer_role()?;
+        self.prefetch_path(path, options.timeout);
         if let Some(location) = self.locate_idempotent_write(path, &options).await? {
             return Ok(self.begin_write_at(location, base_rule, options));
         }
@@ -163,7 +164,14 @@ impl PendingWrite<'_> {
     pub async fn predict_head(&self) -> PredictedHead {
         let policy =
             ReadPolicy { exposure: Exposure::Peek, ..ReadPolicy::new(Consistency::Local, self.options.timeout) };
-        let version = self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten();
+        // An import's logs are almost always empty, and each lookup would subscribe a laptop to its own write.
+        let is_import = (self.base_rule, &self.options.base_etag) == (BaseRule::RequiredIfExists, &None)
+            && self.namespace.consensus.is_busy();
+        let version = if is_import {
+            None
+        } else {
+            self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten()
+        };
         let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
         PredictedHead { record, file: version.filter(FileVersion::is_file) }
     }

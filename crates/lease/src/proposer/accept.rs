@@ -86,9 +86,14 @@ impl Consensus {
         Ok(Decision { head, replicas })
     }
 
+    /// Returns whether this peer has so many commits in progress that throughput matters more than latency.
+    pub fn is_busy(&self) -> bool {
+        self.commit_locks.count_busy_logs() >= BUSY_LOG_COUNT
+    }
+
     /// Returns the acceptors that a busy peer does not ask for votes at first. Those that have just promised are alive.
     fn list_spare_acceptors(&self, prepared: &Prepared) -> Vec<PeerId> {
-        if self.commit_locks.count_busy_logs() < BUSY_LOG_COUNT {
+        if !self.is_busy() {
             return Vec::new();
         }
         let has_promised = |peer: &PeerId| prepared.view.answers.iter().any(|answer| answer.acceptor == *peer);

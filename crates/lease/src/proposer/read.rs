@@ -11,7 +11,7 @@ use super::prepare::Purpose;
 use super::view::QuorumView;
 use crate::consensus::get_slot;
 use crate::messages::{ReadLog, Rejection};
-use crate::{Consensus, ConsensusError, Draft, LatestState, LeaseClaim};
+use crate::{Consensus, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease};
 
 /// What to do with a slot in which a quorum of promises shows no usable vote.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +33,12 @@ impl Consensus {
     /// Decides `slot` of `log`, with a no-op if it has no usable vote. The slot before it must be decided.
     pub async fn fill_slot(&self, log: LogId, slot: Slot, timeout: Duration) -> Result<(), ConsensusError> {
         Ok(self.decide_slot(log, slot, &mut Retry::new(self, timeout)).await?)
+    }
+
+    /// Returns the live lease that a quorum shows, and fetches that quorum's newest roster. It takes one round trip
+    /// even on a busy log, because it ignores undecided slots. So unlike [`Self::read_latest`] it is not linearizable.
+    pub async fn peek_lease(&self, log: LogId, timeout: Duration) -> Result<Option<LiveLease>, ConsensusError> {
+        Ok(self.read_quorum(log, Vec::new(), &mut Retry::new(self, timeout)).await?.get_live_lease())
     }
 
     pub(super) async fn read_latest_state(&self, log: LogId, retry: &mut Retry<'_>) -> Result<LatestState, Rejection> {
