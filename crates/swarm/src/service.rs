@@ -20,7 +20,7 @@ use crate::monitor::{ActivityTable, Tolerance};
 use crate::policy::token_bucket::TokenBucket;
 use crate::policy::topology::{Health, Topology};
 use crate::progress::OpenRequests;
-use crate::push::Interests;
+use crate::push::{Interests, PushBudget};
 
 /// Stores, serves and fetches encrypted content. Every peer runs one.
 pub struct Swarm {
@@ -35,6 +35,7 @@ pub struct Swarm {
     pub(crate) open_requests: OpenRequests,
     /// Limits the saves of this peer that spend extra bandwidth to cut latency.
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
+    pub(crate) push_budget: Mutex<PushBudget>,
     roster: Arc<RosterStore>,
     topology: Mutex<Arc<Topology>>,
     sent_bytes: TrafficCounter,
@@ -62,6 +63,7 @@ impl Swarm {
             interests: Interests::default(),
             open_requests: OpenRequests::default(),
             eager_save_budget: Mutex::default(),
+            push_budget: Mutex::default(),
             sent_bytes: TrafficCounter::default(),
             received_bytes: TrafficCounter::default(),
         });

@@ -36,7 +36,7 @@ impl Swarm {
             return ReceiptReply::Unavailable("this peer is not a server".into());
         }
         if let Some(plan) = push {
-            self.forward_push(&plan, &objects);
+            self.start_push(plan, &objects);
         }
         let protection = self.store.protect([]);
         if let Err(error) = self.receive_objects(writer, objects, Some(&protection)).await {

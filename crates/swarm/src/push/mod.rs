@@ -3,6 +3,7 @@
 //! The push runs during the commit, so a reader finds the content on its LAN when the record arrives. A lost push
 //! costs that reader a WAN round trip, and nothing else.
 
+mod budget;
 mod interests;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use meshdrive_content::ContentError;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::ids::PeerId;
 
+pub use self::budget::PushBudget;
 pub use self::interests::Interests;
 use crate::download::Fetcher;
 use crate::messages::{MAX_REQUEST_ITEMS, PushPlan, PushRequest};
@@ -28,6 +30,7 @@ impl Swarm {
     pub(crate) async fn handle_push(self: Arc<Self>, sender: PeerId, request: PushRequest) {
         let PushRequest { plan, objects, .. } = request;
         self.forward_push(&plan, &objects);
+        self.charge_push_budget(&objects);
         let result = async {
             self.receive_objects(sender, objects, None).await?;
             match plan.origin.root.filter(|_| plan.completes_tree) {
@@ -40,8 +43,24 @@ impl Swarm {
         }
     }
 
+    /// Forwards the objects that this holder has from the writer. Over the budget, only other holders get them.
+    pub(crate) fn start_push(&self, mut plan: PushPlan, objects: &[Bytes]) {
+        if self.push_budget.lock().is_exhausted(self.environment.get_time()) {
+            plan.edges.retain(|edge| plan.origin.placement.iterate_peers().any(|holder| holder == edge.receiver));
+        } else {
+            self.charge_push_budget(objects);
+        }
+        self.forward_push(&plan, objects);
+    }
+
+    fn charge_push_budget(&self, objects: &[Bytes]) {
+        let topology = self.get_topology();
+        let server_count = topology.get_site_servers(topology.local_site).len();
+        self.push_budget.lock().record_push(sum_lengths(objects), server_count, self.environment.get_time());
+    }
+
     /// Sends `objects` along the edges of `plan` that start at this peer, and to the slow sites that it supplies.
-    pub(crate) fn forward_push(&self, plan: &PushPlan, objects: &[Bytes]) {
+    fn forward_push(&self, plan: &PushPlan, objects: &[Bytes]) {
         let mut edges = self.plan_slow_site_pushes(&plan.origin, sum_lengths(objects));
         edges.splice(0..0, plan.edges.iter().copied().take(MAX_REQUEST_ITEMS));
         for (index, edge) in edges.iter().enumerate().filter(|(_, edge)| edge.sender == self.environment.peer_id) {

@@ -1,9 +1,10 @@
 //! Small saves reach other sites before their records do.
 
+use futures::future::try_join_all;
 use meshdrive_core::ids::PeerId;
 
 use crate::cluster::{Cluster, WAN_ROUND_TRIP};
-use crate::files::{SMALL_LENGTH, SavedFile, assert_copies, assert_round_trips};
+use crate::files::{SMALL_LENGTH, SavedFile, TIMEOUT, assert_copies, assert_round_trips};
 use crate::uploads::make_first_site_slow;
 
 const SITE_COUNT: u16 = 9;
@@ -63,4 +64,25 @@ fn slow_site_receives_pushes_only_after_it_has_read_in_the_directory() {
     cluster.run(cluster.peers[2].read_file(&first)).unwrap();
     assert_read_from_lan(&cluster, 0, &save_and_announce(&cluster, None, 10_000));
     assert_copies(cluster.count_wan_bytes(0, "received"), 20_000, 1.02);
+}
+
+#[test]
+fn pushes_pause_while_all_writers_together_exceed_the_budget() {
+    const ROUND_COUNT: usize = 14;
+    const SAVES_PER_WRITER: usize = 10;
+    const LENGTH: usize = 1000;
+    let cluster = Cluster::start(SITE_COUNT, 2, 1);
+    let writers = || cluster.peers.iter().skip(2).step_by(3).flat_map(|writer| [writer; SAVES_PER_WRITER]);
+    let count_copies =
+        || (0..SITE_COUNT).map(|site| cluster.count_wan_bytes(site.into(), "received")).sum::<usize>() / LENGTH;
+    let copy_counts = [(); ROUND_COUNT].map(|()| {
+        let earlier_count = count_copies();
+        cluster.run(try_join_all(writers().map(|writer| writer.save_file(None, LENGTH)))).unwrap();
+        cluster.run_for(WAN_ROUND_TRIP);
+        count_copies() - earlier_count
+    });
+    assert!(copy_counts.iter().sum::<usize>() < copy_counts[0] * ROUND_COUNT * 2 / 3, "{copy_counts:?}");
+    cluster.run_for(TIMEOUT);
+    let file = save_and_announce(&cluster, None, LENGTH);
+    (0..SITE_COUNT).for_each(|site| assert_read_from_lan(&cluster, site, &file));
 }
