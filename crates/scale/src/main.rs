@@ -2,11 +2,12 @@
 
 mod idle;
 mod many_files;
+mod plot;
 mod population;
 
 use clap::Parser;
 
-/// Each command starts a fleet in a new directory under TMPDIR, and deletes it afterwards.
+/// Each measurement starts a fleet in a new directory under TMPDIR, and deletes it afterwards.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
@@ -14,6 +15,8 @@ enum Command {
     Idle(idle::IdleOptions),
     /// Measure restarts, saves, reads and listings on servers that already hold many files.
     ManyFiles(many_files::ManyFilesOptions),
+    /// Plot reports of `meshdrive-testbed bench --json` against the number of peers.
+    Plot(plot::PlotOptions),
 }
 
 #[tokio::main]
@@ -21,5 +24,6 @@ async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Idle(options) => idle::measure_idle_fleet(&options).await,
         Command::ManyFiles(options) => many_files::measure_large_drive(&options).await,
+        Command::Plot(options) => plot::plot_reports(&options),
     }
 }
