@@ -1,8 +1,10 @@
 //! `serve`: runs one peer in the foreground.
 
+use std::cell::Cell;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
@@ -25,6 +27,8 @@ struct ThreadLimits {
 /// Two workers overlap the HTTP and QUIC halves of a transfer. Each further thread costs memory on an idle laptop.
 const LAPTOP_THREADS: ThreadLimits = ThreadLimits { workers: 2, blocking: 4 };
 const SERVER_THREADS: ThreadLimits = ThreadLimits { workers: 4, blocking: 16 };
+/// Memory that is used again after a release costs page faults, which are negligible at this interval.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct ServeArguments {
@@ -52,8 +56,18 @@ fn build_runtime(kind: PeerKind, worker_count: Option<u8>) -> io::Result<Runtime
     runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .max_blocking_threads(limits.blocking)
+        .on_thread_park(release_free_memory)
         .enable_all()
         .build()
+}
+
+/// Returns free pages to the operating system. The allocator itself does so only while the peer keeps allocating.
+fn release_free_memory() {
+    thread_local!(static RELEASE_TIME: Cell<Instant> = Cell::new(Instant::now()));
+    if RELEASE_TIME.get().elapsed() >= MEMORY_RELEASE_INTERVAL {
+        RELEASE_TIME.set(Instant::now());
+        mimalloc::collect(true);
+    }
 }
 
 async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments) -> Result<()> {

@@ -10,7 +10,8 @@ mod runtime;
 mod saving;
 mod status;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use meshdrive_core::environment::{Database, Environment};
 use meshdrive_core::ids::BootId;
@@ -33,6 +34,9 @@ use crate::runtime::TokioRuntime;
 use crate::saving::{FileSaver, Uploader};
 
 const MEBIBYTE: usize = 1 << 20;
+/// A laptop reuses a chunk in memory within milliseconds or not at all. Each one that stays keeps a whole allocator page
+/// of up to 4 MiB resident.
+const LAPTOP_CACHE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// One running peer.
 pub struct Node {
@@ -66,6 +70,9 @@ impl Node {
             database: database.clone(),
             signer: directory.identity.clone(),
         };
+        if directory.config.kind == PeerKind::Laptop {
+            environment.spawn(expire_memory_cache(Arc::downgrade(&store)));
+        }
         let roster =
             RosterStore::start(environment.clone(), &directory.genesis, directory.identity.derive_grant_seed())?;
         network::follow_roster(network.clone(), roster.clone());
@@ -161,6 +168,12 @@ impl Node {
         if let Err(error) = self.database.sync().await {
             tracing::warn!(%error, "cannot store the cached metadata");
         }
+    }
+}
+
+async fn expire_memory_cache(store: Weak<ChunkStore>) {
+    while store.upgrade().inspect(|store| store.clear_memory_cache()).is_some() {
+        tokio::time::sleep(LAPTOP_CACHE_LIFETIME).await;
     }
 }
 

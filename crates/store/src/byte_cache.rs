@@ -37,6 +37,10 @@ impl<K: Eq + Hash, V: Clone> ByteCache<K, V> {
         }
     }
 
+    pub fn clear(&mut self) {
+        *self = Self::new(self.capacity_bytes);
+    }
+
     pub fn remove(&mut self, key: &K) {
         self.used_bytes -= self.entries.remove(key).map_or(0, |(_, entry_bytes)| entry_bytes);
     }

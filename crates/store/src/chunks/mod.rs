@@ -150,6 +150,11 @@ impl ChunkStore {
         result.inspect_err(|error| tracing::warn!(%id, %error, "cannot read an object")).ok()?
     }
 
+    /// Frees the copies of objects in memory. They stay on the disk.
+    pub fn clear_memory_cache(&self) {
+        self.packs.memory_cache.lock().clear();
+    }
+
     /// Returns whether a copy of `id` is stored, without verifying it.
     pub fn contains(&self, id: ObjectId) -> bool {
         self.packs.find_location(id).is_some()
