@@ -1,5 +1,7 @@
 //! One version of one path.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -38,7 +40,8 @@ pub struct Entry {
     pub content: Option<Content>,
     /// The move or file set that this version is a part of.
     pub transaction: Option<Transaction>,
-    /// The newest earlier version of this log that is a part of a move or file set, or 0.
+    /// The newest earlier version of this log that is a part of a move or file set, or 0. It may skip parts whose
+    /// transactions [`Entry::transaction`] supersedes in every log.
     pub previous_part_version: Version,
     /// The name, size and content key.
     pub manifest: SealedManifest,
@@ -48,6 +51,21 @@ impl Entry {
     /// Returns the [`Entry::previous_part_version`] of the next version.
     pub fn get_last_part_version(&self) -> Version {
         if self.transaction.is_some() { self.version } else { self.previous_part_version }
+    }
+
+    /// Makes this successor of `base` a part of `transaction`.
+    ///
+    /// Saving the same file set, or renaming the same temporary name, again and again leaves one part for readers to
+    /// check. Directories keep every link, by which a peer that skipped versions notices their moves.
+    pub fn into_part(self, transaction: Transaction, base: Option<&Self>) -> Self {
+        let file_keys: BTreeSet<FileKey> = transaction.other_parts.iter().map(|&(file_key, _)| file_key).collect();
+        let is_superseded = |base: &&Self| {
+            let mut earlier_parts = base.transaction.iter().flat_map(|earlier| &earlier.other_parts);
+            base.directory_id.or(self.directory_id).is_none()
+                && earlier_parts.all(|(file_key, _)| file_keys.contains(file_key))
+        };
+        let previous_part_version = base.filter(is_superseded).unwrap_or(&self).previous_part_version;
+        Self { transaction: Some(transaction), previous_part_version, ..self }
     }
 }
 
@@ -162,6 +180,36 @@ impl SealedManifest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn create_successor(base: Option<&Entry>, other_names: &[u8]) -> Entry {
+        let entry = Entry {
+            version: base.map_or(1, |base| base.version + 1),
+            kind: EntryKind::File,
+            request_id: RequestId([1; 16]),
+            author: PeerId(2),
+            lease_epoch: 3,
+            directory_id: None,
+            content: None,
+            transaction: None,
+            previous_part_version: base.map_or(0, Entry::get_last_part_version),
+            manifest: SealedManifest::default(),
+        };
+        let other_parts = other_names.iter().map(|&name| (FileKey::from_bytes([name; 32]), 1)).collect();
+        let transaction = Transaction { id: TransactionId([4; 16]), other_parts };
+        if other_names.is_empty() { entry } else { entry.into_part(transaction, base) }
+    }
+
+    #[test]
+    fn link_skips_only_transactions_that_are_superseded_in_every_log() {
+        let mut base = None;
+        let versions: [(&[u8], Version); 6] = [(&[], 0), (&[1], 0), (&[1, 2], 0), (&[2], 3), (&[2], 3), (&[], 5)];
+        for (other_names, expected_link) in versions {
+            let entry = create_successor(base.as_ref(), other_names);
+            assert_eq!(entry.previous_part_version, expected_link, "version {}", entry.version);
+            assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));
+            base = Some(entry);
+        }
+    }
 
     #[test]
     fn manifest_opens_only_with_its_key_and_position() {

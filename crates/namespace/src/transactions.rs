@@ -187,6 +187,6 @@ impl Part<'_> {
             return Err(AttemptError::Aborted);
         }
         let entry = self.write.namespace.seal_version(state, &self.new_version, request_id)?.entry;
-        Ok(Entry { transaction: Some(self.transaction.clone()), ..entry })
+        Ok(entry.into_part(self.transaction.clone(), state.current.as_ref().map(|base| &base.entry)))
     }
 }
