@@ -1,8 +1,11 @@
 //! A peer's private identity, and signatures.
 
+mod key_tables;
+
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use parking_lot::Mutex;
 
+use self::key_tables::KeyTables;
 use crate::codec::truncate_hash;
 use crate::encryption::SecretKey;
 use crate::ids::{PublicKey, Signature};
@@ -25,6 +28,7 @@ pub struct Identity {
     seed: SecretKey,
     key_pair: Ed25519KeyPair,
     valid_signatures: SignatureCache,
+    key_tables: KeyTables,
 }
 
 impl Identity {
@@ -32,7 +36,7 @@ impl Identity {
     pub fn from_seed(seed: SecretKey) -> Self {
         let key_pair = Ed25519KeyPair::from_seed_unchecked(seed.derive_key("signing", &()).as_bytes())
             .expect("any 32 bytes are an Ed25519 seed");
-        Self { seed, key_pair, valid_signatures: SignatureCache::default() }
+        Self { seed, key_pair, valid_signatures: SignatureCache::default(), key_tables: KeyTables::default() }
     }
 
     /// Returns the Ed25519 key pair, which also authenticates the peer's connections.
@@ -59,7 +63,8 @@ impl Signer for Identity {
     }
 
     fn verify(&self, public_key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
-        let verify = || UnparsedPublicKey::new(&ED25519, &public_key.0).verify(digest, &signature.0).is_ok();
+        let verify_directly = || UnparsedPublicKey::new(&ED25519, &public_key.0).verify(digest, &signature.0).is_ok();
+        let verify = || self.key_tables.verify(public_key, digest, signature).unwrap_or_else(verify_directly);
         self.valid_signatures.verify_once(public_key, digest, signature, verify)
     }
 }
