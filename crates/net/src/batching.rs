@@ -16,7 +16,7 @@ use meshdrive_core::environment::{Method, Priority};
 use meshdrive_core::ids::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::network::{LocalRequest, Network};
 use crate::wire::Failure;
@@ -32,7 +32,11 @@ const FULL_BATCH_BYTES: usize = 48 << 10;
 const BUSY_CALL_COUNT: u32 = 8;
 /// A batch waits this long for each such call, so the delay stays a small part of the time that the calls take.
 const DELAY_PER_CALL: Duration = Duration::from_micros(125);
-const MAX_DELAY: Duration = Duration::from_millis(5);
+const MAX_DELAY: Duration = Duration::from_millis(10);
+/// A peer that has received batched requests within this time is serving a busy peer, and batches the resulting notifications.
+const BUSY_PERIOD: Duration = Duration::from_millis(5);
+/// How long those notifications wait.
+const NOTIFICATION_DELAY: Duration = Duration::from_millis(3);
 /// No stream reports that the destination has lost a batched request, so after this time it is also sent alone.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -58,6 +62,7 @@ struct Batch {
 #[derive(Default)]
 pub(crate) struct Batcher {
     control_call_counts: HashMap<PeerId, u32>,
+    last_batch_arrival: Option<Instant>,
     /// Each waiting batch, with its size.
     batches: HashMap<PeerId, (Batch, usize)>,
     reply_senders: HashMap<(PeerId, CallId), oneshot::Sender<CallResult>>,
@@ -69,15 +74,21 @@ impl Network {
     /// Returns how long `request` may wait for other messages, or `None` if it is sent alone.
     fn get_batch_delay(&self, request: &LocalRequest) -> Option<Duration> {
         let batcher = self.batcher.lock();
-        let call_count = *batcher.control_call_counts.get(&request.destination)?;
-        let is_batched = call_count >= BUSY_CALL_COUNT
-            && request.payload.len() <= MAX_ITEM_BYTES
+        let call_count = batcher.control_call_counts.get(&request.destination).copied().unwrap_or(0);
+        let delay = if call_count >= BUSY_CALL_COUNT {
+            (DELAY_PER_CALL * call_count).min(MAX_DELAY)
+        } else if !request.expects_reply && batcher.last_batch_arrival?.elapsed() < BUSY_PERIOD {
+            NOTIFICATION_DELAY
+        } else {
+            return None;
+        };
+        let is_batched = request.payload.len() <= MAX_ITEM_BYTES
             && !(request.expects_reply && request.priority == Priority::Bulk)
             && !batcher.download_methods.contains(&request.method)
             && request.destination != self.local_id
             // A batch has one priority, and on a slow link priorities matter more than processor time.
             && !self.get_topology().is_radio_path(request.destination);
-        is_batched.then(|| (DELAY_PER_CALL * call_count).min(MAX_DELAY))
+        is_batched.then_some(delay)
     }
 
     /// Adds the notification `request` to a batch and returns `true`, if its destination is busy.
@@ -173,6 +184,10 @@ impl Network {
         let max_count = FULL_BATCH_BYTES / ITEM_OVERHEAD_BYTES;
         if items.len() > max_count {
             return Err(Failure::Refused(format!("a batch of {} items exceeds the limit of {max_count}", items.len())));
+        }
+        // Batched notifications do not count, or peers would keep each other in this state.
+        if items.iter().any(|item| matches!(item, Item::Request { .. })) {
+            self.batcher.lock().last_batch_arrival = Some(Instant::now());
         }
         let handlers = items.into_iter().map(|item| self.handle_item(origin, item, delay.min(MAX_DELAY)));
         FuturesUnordered::from_iter(handlers).collect::<()>().await;

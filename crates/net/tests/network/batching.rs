@@ -76,3 +76,25 @@ async fn batched_call_ends_after_the_destination_restarts() {
     cluster.start_peer(0);
     timeout(TEST_TIMEOUT, call).await.unwrap().unwrap().unwrap_err();
 }
+
+#[tokio::test]
+async fn malformed_batches_are_refused_and_the_destination_survives() {
+    const BATCH: Method = Method(99);
+    /// No delay, and 3 items: a notification and a request of [`ECHO`], and a reply.
+    const VALID_BATCH: [u8; 18] = [0, 0, 3, 0, 1, 1, 7, 1, 9, 1, 2, 1, 7, 2, 9, 0, 1, 7];
+    let cluster = Cluster::new(&[(0, Server), (0, Server)]).start_peers().await;
+    let send_batch = |bytes: Vec<u8>| {
+        timeout(TEST_TIMEOUT, cluster.get_network(1).call(DESTINATION, BATCH, Priority::Control, bytes.into()))
+    };
+    for index in 0..VALID_BATCH.len() {
+        send_batch(VALID_BATCH[..index].to_vec()).await.unwrap().unwrap_err();
+        for replacement in [&[0][..], &[1], &[2], &[99], &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1]] {
+            let result = send_batch([&VALID_BATCH[..index], replacement, &VALID_BATCH[index + 1..]].concat()).await;
+            assert!(result.unwrap().err().is_none_or(|error| error.to_string().contains("cannot decode")));
+        }
+    }
+    let long_batch = [&[0, 0, 0x80, 0x10][..], &[0, 1, 0].repeat(2048)].concat();
+    let error = send_batch(long_batch).await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("2048 items exceeds the limit"), "{error}");
+    send_batch(VALID_BATCH.to_vec()).await.unwrap().unwrap();
+}
