@@ -67,7 +67,7 @@ pub(crate) struct Batcher {
     batches: HashMap<PeerId, (Batch, usize)>,
     reply_senders: HashMap<(PeerId, CallId), oneshot::Sender<CallResult>>,
     /// The methods that have fetched long content. Such a reply needs a stream, so that the caller can cancel it.
-    pub(crate) download_methods: HashSet<Method>,
+    download_methods: HashSet<Method>,
 }
 
 impl Network {

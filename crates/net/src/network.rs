@@ -1,7 +1,5 @@
 //! The transport's public interface and shared state.
 
-mod tcp;
-
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
@@ -79,7 +77,6 @@ pub struct Network {
     neighbors: Mutex<HashMap<PeerId, Neighbor>>,
     /// From the last relayed reply of each site. It also estimates the peers there that were never called.
     relayed_round_trips: Mutex<HashMap<SiteId, Duration>>,
-    tcp_pool: Option<tcp::TcpPool>,
     runtime: Handle,
     shutdown: CancellationToken,
     weak_self: Weak<Self>,
@@ -105,7 +102,6 @@ impl Network {
         congestion_control: CongestionControl,
     ) -> io::Result<Arc<Self>> {
         let endpoint = Endpoint::bind(options.listen, identity, roster.drive_id, congestion_control)?;
-        let drive_id = roster.drive_id;
         endpoint.start_listening();
         let metrics = Metrics::default();
         let network = Arc::new_cyclic(|weak_self| Self {
@@ -126,12 +122,10 @@ impl Network {
             topology_changes: Event::new(),
             neighbors: Mutex::default(),
             relayed_round_trips: Mutex::default(),
-            tcp_pool: tcp::TcpPool::from_environment(crate::tls::Credentials::new(identity, drive_id)),
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
             weak_self: weak_self.clone(),
         });
-        network.listen_on_tcp(network.get_local_address()?)?;
         network.spawn_task(network.clone().accept_connections());
         network.spawn_task(network.clone().maintain_connections());
         Ok(network)
@@ -246,9 +240,6 @@ impl Network {
 
     /// Sends a message that originates here. Dropping the future cancels it.
     async fn send_request(self: Arc<Self>, request: LocalRequest) -> Result<Bytes, Failure> {
-        if let Some(reply) = self.try_tcp_call(&request).await {
-            return Ok(reply);
-        }
         let LocalRequest { destination, method, priority, expects_reply, payload } = request;
         check_length(payload.len(), MAX_MESSAGE_BYTES)?;
         if destination == self.local_id {

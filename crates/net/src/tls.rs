@@ -45,7 +45,7 @@ impl Credentials {
         }
     }
 
-    pub(crate) fn build_tls_client_config(&self, server_key: PublicKey) -> rustls::ClientConfig {
+    pub(crate) fn build_client_config(&self, server_key: PublicKey) -> quinn::ClientConfig {
         let mut config = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(PROVIDER_SUPPORTS_QUIC)
@@ -54,15 +54,10 @@ impl Credentials {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone())));
         config.alpn_protocols = vec![self.protocol.clone()];
         config.resumption = Resumption::disabled();
-        config
-    }
-
-    pub(crate) fn build_client_config(&self, server_key: PublicKey) -> quinn::ClientConfig {
-        let config = self.build_tls_client_config(server_key);
         quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(config).expect(PROVIDER_SUPPORTS_QUIC)))
     }
 
-    pub(crate) fn build_tls_server_config(&self) -> rustls::ServerConfig {
+    pub(crate) fn build_server_config(&self) -> quinn::ServerConfig {
         let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(PROVIDER_SUPPORTS_QUIC)
@@ -70,11 +65,6 @@ impl Credentials {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.key.clone())));
         config.alpn_protocols = vec![self.protocol.clone()];
         config.send_tls13_tickets = 0;
-        config
-    }
-
-    pub(crate) fn build_server_config(&self) -> quinn::ServerConfig {
-        let config = self.build_tls_server_config();
         quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(config).expect(PROVIDER_SUPPORTS_QUIC)))
     }
 
@@ -89,7 +79,7 @@ pub(crate) fn get_remote_key(connection: &quinn::Connection) -> PublicKey {
     key_infos.and_then(|key_infos| parse_key(key_infos.first()?)).expect("the handshake requires an Ed25519 key")
 }
 
-pub(crate) fn parse_key(key_info: &[u8]) -> Option<PublicKey> {
+fn parse_key(key_info: &[u8]) -> Option<PublicKey> {
     key_info.strip_prefix(&KEY_INFO_PREFIX)?.try_into().ok().map(PublicKey)
 }
 
