@@ -65,6 +65,8 @@ pub struct DirectoryEntry {
     /// Length in bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub size: Option<u64>,
+    /// Versions compare within one `file_id`.
+    pub file_id: String,
     /// The exposed version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,
@@ -73,6 +75,10 @@ pub struct DirectoryEntry {
     pub etag: Option<String>,
     /// The member who saved it.
     pub member: String,
+    /// The peer on which it was saved.
+    pub peer: String,
+    /// The saving peer's clock at the save, in nanoseconds since 1970.
+    pub saved_ns: i64,
     /// Modification time in nanoseconds since 1970.
     pub modified_ns: i64,
     /// Unix permission bits.
