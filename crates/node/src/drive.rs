@@ -17,7 +17,7 @@ use crate::reading::VersionReader;
 impl Node {
     fn build_read_policy(&self, path: &DrivePath, options: ReadOptions) -> ReadPolicy {
         let exposure =
-            if options.prefer_pinned && self.pins.overlaps(path) { Exposure::Shown } else { Exposure::Newest };
+            if options.prefer_pinned && self.pins.overlaps_path(path) { Exposure::Shown } else { Exposure::Newest };
         ReadPolicy {
             consistency: options.consistency,
             min_version: options.min_version,

@@ -64,10 +64,10 @@ impl Removal {
 
     /// Returns the union with `other`, sorted and without duplicates.
     pub fn merge(&self, other: &Self) -> Self {
-        fn unite<T: Copy + Ord>(left: &[T], right: &[T]) -> Vec<T> {
+        fn compute_union<T: Copy + Ord>(left: &[T], right: &[T]) -> Vec<T> {
             left.iter().chain(right).copied().collect::<BTreeSet<T>>().into_iter().collect()
         }
-        Self { members: unite(&self.members, &other.members), peers: unite(&self.peers, &other.peers) }
+        Self { members: compute_union(&self.members, &other.members), peers: compute_union(&self.peers, &other.peers) }
     }
 
     /// Drops the members and peers that `roster` does not have or has removed.

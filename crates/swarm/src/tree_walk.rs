@@ -22,13 +22,13 @@ impl TreeWalk {
         Self { visited: Vec::new(), frontier, known: known_root.into_iter().collect() }
     }
 
-    /// Returns the index pages that the next call of [`Self::descend`] reads. None are left at the end.
+    /// Returns the index pages that the next call of [`Self::expand_frontier`] reads. None are left at the end.
     pub fn list_next_pages(&self) -> Vec<ObjectId> {
         self.frontier.iter().filter(|object| object.height > 0).map(|page| page.id).collect()
     }
 
     /// Replaces each page of the frontier by its children. Fails, with no change, if a page is not in `store`.
-    pub async fn descend(&mut self, store: &ChunkStore) -> Result<(), ContentError> {
+    pub async fn expand_frontier(&mut self, store: &ChunkStore) -> Result<(), ContentError> {
         let (mut children, mut distinct) = (Vec::new(), HashSet::new());
         for &page in self.frontier.iter().filter(|object| object.height > 0) {
             children.extend(read_children(store, page).await?.into_iter().filter(|&child| distinct.insert(child)));
@@ -47,7 +47,7 @@ impl TreeWalk {
     /// Finishes the traversal and returns every object that is not below the known root.
     pub async fn list_objects(mut self, store: &ChunkStore) -> Result<Vec<TreeRoot>, ContentError> {
         while self.frontier.iter().any(|object| object.height > 0) {
-            self.descend(store).await?;
+            self.expand_frontier(store).await?;
         }
         self.visited.append(&mut self.frontier);
         Ok(self.visited)

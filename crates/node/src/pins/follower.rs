@@ -50,7 +50,7 @@ impl PinFollower {
         Self { pins, pin, path, progress, queued, failed, running, downloads }
     }
 
-    pub async fn run(mut self) {
+    pub async fn follow_pin(mut self) {
         loop {
             if let Err(error) = self.follow_anchor().await {
                 tracing::debug!(pin = %self.pin, %error, "cannot list a pinned path");

@@ -101,13 +101,14 @@ impl Pins {
     }
 
     pub fn list_pins(&self) -> Vec<PinStatus> {
-        let mut pins: Vec<_> = self.active.lock().values().map(|pin| pin.progress.lock().describe(&pin.path)).collect();
+        let mut pins: Vec<_> =
+            self.active.lock().values().map(|pin| pin.progress.lock().describe_pin(&pin.path)).collect();
         pins.sort_by(|left, right| left.path.cmp(&right.path));
         pins
     }
 
     /// Returns whether `path` is pinned, or is a directory that directly contains a pinned path.
-    pub fn overlaps(&self, path: &DrivePath) -> bool {
+    pub fn overlaps_path(&self, path: &DrivePath) -> bool {
         let is_parent_of =
             |pinned: &DrivePath| pinned.split_last().is_some_and(|(parent, _)| parent.fold() == path.fold());
         self.active.lock().values().any(|pin| path.starts_with(&pin.path) || is_parent_of(&pin.path))
@@ -118,9 +119,9 @@ impl Pins {
             let active_pin = active.entry(pin).or_insert_with(|| {
                 let progress = Arc::new(Mutex::new(PinProgress::new(self.trees.sum_sizes(pin))));
                 let follower = PinFollower::new(self.clone(), pin, path.clone(), progress.clone());
-                ActivePin { path, progress, follower: AbortOnDropHandle::new(tokio::spawn(follower.run())) }
+                ActivePin { path, progress, follower: AbortOnDropHandle::new(tokio::spawn(follower.follow_pin())) }
             });
-            active_pin.progress.lock().describe(&active_pin.path)
+            active_pin.progress.lock().describe_pin(&active_pin.path)
         })
     }
 

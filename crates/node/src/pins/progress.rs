@@ -27,7 +27,7 @@ impl PinProgress {
         Self { complete_bytes, pending: BTreeMap::new(), is_listed: false }
     }
 
-    pub fn describe(&self, path: &DrivePath) -> PinStatus {
+    pub fn describe_pin(&self, path: &DrivePath) -> PinStatus {
         let sum_pending = |get_bytes: fn(&PendingFile) -> u64| self.pending.values().map(get_bytes).sum::<u64>();
         let current_bytes = self.complete_bytes - sum_pending(|file| file.replaced_size);
         PinStatus {

@@ -87,7 +87,7 @@ impl Swarm {
         let mut walk = TreeWalk::new(root, known_root);
         while let pages @ [_, ..] = walk.list_next_pages().as_slice() {
             self.top_up(Fetcher { is_page: true, ..fetcher.clone() }, pages).await?;
-            walk.descend(&self.store).await?;
+            walk.expand_frontier(&self.store).await?;
         }
         walk.list_objects(&self.store).await
     }
