@@ -3,6 +3,7 @@
 //! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
 //! act recreates the directory or, if its name is taken, moves its entries to `lost+found`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, WriteOptions};
 use meshdrive_gossip::ReadPolicy;
 use meshdrive_heads::HeadChange;
+use parking_lot::Mutex;
 
 use crate::reads::MAX_PAGE_LENGTH;
 use crate::resolution::Directory;
@@ -26,16 +28,20 @@ const SUSPECTED_DIRECTORIES: Table = Table(70);
 /// so that usually one server acts and the others find nothing left to do.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
 const CHECK_STAGGER: Duration = Duration::from_millis(250);
+/// Bounds the remembered links at about 300 KB. Reaching it drops them all.
+const MAX_RECENT_LINKS: usize = 4096;
 const LOST_AND_FOUND: &str = "lost+found";
 
 pub(crate) struct OrphanRecovery {
     namespace: Arc<Namespace>,
     suspicions: Event,
+    /// The log that last showed each directory. Checking it again spares a scan for each new file.
+    recent_links: Mutex<BTreeMap<DirectoryId, FileKey>>,
 }
 
 impl OrphanRecovery {
     pub fn start(namespace: Arc<Namespace>) {
-        let recovery = Arc::new(Self { namespace, suspicions: Event::new() });
+        let recovery = Arc::new(Self { namespace, suspicions: Event::new(), recent_links: Mutex::default() });
         let observer = Arc::downgrade(&recovery);
         recovery.namespace.heads.add_change_observer(Box::new(move |change| {
             if let Some(recovery) = observer.upgrade() {
@@ -73,8 +79,17 @@ impl OrphanRecovery {
             let entry = head.as_ref().and_then(|head| head.entry.as_ref());
             entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
         };
-        directory_id == DirectoryId::ROOT
-            || self.namespace.heads.find_directory_logs(directory_id).into_iter().any(is_link)
+        let recent_link = self.recent_links.lock().get(&directory_id).copied();
+        if directory_id == DirectoryId::ROOT || recent_link.is_some_and(is_link) {
+            return true;
+        }
+        let link = self.namespace.heads.find_directory_logs(directory_id).into_iter().find(|log| is_link(*log));
+        let mut recent_links = self.recent_links.lock();
+        if recent_links.len() >= MAX_RECENT_LINKS {
+            recent_links.clear();
+        }
+        recent_links.extend(link.map(|link| (directory_id, link)));
+        link.is_some()
     }
 
     /// Returns whether `head` is an intent whose transaction has ended, so that its entry may be out of date.

@@ -1,5 +1,6 @@
 //! A least-recently-used cache whose capacity is in bytes.
 
+use std::borrow::Borrow;
 use std::hash::Hash;
 
 use hashlink::LruCache;
@@ -39,6 +40,17 @@ impl<K: Eq + Hash, V: Clone> ByteCache<K, V> {
 
     pub fn clear(&mut self) {
         *self = Self::new(self.capacity_bytes);
+    }
+
+    /// Like [`ByteCache::insert`], but only if `key` has an entry.
+    pub fn update<Q: Eq + Hash + ?Sized>(&mut self, key: &Q, value: &V, heap_bytes: usize)
+    where
+        K: Borrow<Q>,
+    {
+        if let Some((key, (_, entry_bytes))) = self.entries.remove_entry(key) {
+            self.used_bytes -= entry_bytes;
+            self.insert(key, value.clone(), heap_bytes);
+        }
     }
 
     pub fn remove(&mut self, key: &K) {

@@ -46,7 +46,7 @@ struct State {
     pending: Overlay,
     /// Older than `pending`. SQLite has all of it or none.
     committing: Arc<Overlay>,
-    /// The current values of recently used keys; `None` for a missing key.
+    /// The current values of recently read keys; `None` for a missing key.
     row_cache: ByteCache<Vec<u8>, Option<Bytes>>,
     /// The encodings of the newest batches, which are neither in the redo log nor in SQLite.
     unlogged_batches: VecDeque<Bytes>,
@@ -250,7 +250,7 @@ impl Database for SqliteDatabase {
         state.unlogged_bytes += encoded_batch.len();
         state.unlogged_batches.push_back(encoded_batch);
         for (key, value) in batch {
-            state.row_cache.insert(key.to_vec(), value.clone(), count_row_bytes(&key, &value));
+            state.row_cache.update(&key[..], &value, count_row_bytes(&key, &value));
             state.pending.insert(key.into(), value);
         }
         if was_idle || state.pending.memory_bytes >= self.shared.commit_bytes {
