@@ -47,6 +47,8 @@ impl Location {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum WriteClass {
     Cache,
+    /// Linux serializes the writes to one file, so a backlog of cache entries is spread over further packs.
+    OverflowCache(u8),
     SmallDurable,
     BulkDurable,
 }

@@ -10,7 +10,7 @@ mod retention;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use bytes::Bytes;
 use meshdrive_core::environment::{Database, StorageError};
@@ -31,6 +31,11 @@ use crate::byte_cache::ByteCache;
 const MAX_INLINE_WRITE_BYTES: u64 = 64 << 10;
 /// Reads and writes of objects that run at a time, each on a thread that ends when idle.
 const MAX_IO_THREADS: usize = 6;
+/// While this much waits for the disk, cache entries go to [`OVERFLOW_PACK_COUNT`] packs at once.
+const MIN_OVERFLOW_BACKLOG_BYTES: u64 = 2 << 20;
+const OVERFLOW_PACK_COUNT: u8 = 4;
+/// The quota is checked only when a pack is full, so it must be far larger than the overflow packs.
+const MIN_OVERFLOW_QUOTA: u64 = 1 << 30;
 /// Index rows that [`ChunkStore::list_retained`] reads at a time.
 const SCAN_ROW_COUNT: usize = 512;
 
@@ -64,6 +69,9 @@ pub struct Usage {
 /// The encrypted objects of one peer.
 pub struct ChunkStore {
     packs: Arc<Packs>,
+    cache_quota: u64,
+    /// Selects the next overflow pack.
+    overflow_count: AtomicU8,
 }
 
 impl ChunkStore {
@@ -107,6 +115,7 @@ impl ChunkStore {
             memory_cache: Mutex::new(ByteCache::new(options.memory_cache_bytes)),
             reclaimer: Reclaimer::new(options.cache_quota),
             io_queue: JobQueue::new(io_mode, MAX_IO_THREADS),
+            unwritten_bytes: 0.into(),
             corrupt_count: 0.into(),
             synced_change_count: 0.into(),
         });
@@ -115,7 +124,7 @@ impl ChunkStore {
         } else if has_packs {
             packs.request_reclamation();
         }
-        Ok(Arc::new(Self { packs }))
+        Ok(Arc::new(Self { packs, cache_quota: options.cache_quota, overflow_count: 0.into() }))
     }
 
     /// Stores `object`, whose hash the caller has verified to be `id`, as an evictable cache entry. It does not sync.
@@ -127,10 +136,25 @@ impl ChunkStore {
         if self.packs.find_location(id).is_some_and(is_intact) {
             Ok(())
         } else if object.len() as u64 <= MAX_INLINE_WRITE_BYTES {
-            add_cache_entry(&self.packs, id, object)
+            add_cache_entry(&self.packs, WriteClass::Cache, id, object)
         } else {
-            self.packs.run_blocking(move |packs| add_cache_entry(packs, id, object)).await
+            let length = object.len() as u64;
+            let class = self.choose_cache_class(self.packs.unwritten_bytes.fetch_add(length, Ordering::Relaxed));
+            scopeguard::defer! { self.packs.unwritten_bytes.fetch_sub(length, Ordering::Relaxed); }
+            self.packs.run_blocking(move |packs| add_cache_entry(packs, class, id, object)).await
         }
+    }
+
+    fn choose_cache_class(&self, unwritten_bytes: u64) -> WriteClass {
+        if unwritten_bytes < MIN_OVERFLOW_BACKLOG_BYTES || self.cache_quota < MIN_OVERFLOW_QUOTA {
+            return WriteClass::Cache;
+        }
+        WriteClass::OverflowCache(self.overflow_count.fetch_add(1, Ordering::Relaxed) % OVERFLOW_PACK_COUNT)
+    }
+
+    /// Returns the bytes of the objects that [`ChunkStore::put`] holds in memory until the disk takes them.
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        self.packs.unwritten_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the object with the hash `id`. A copy that fails verification is dropped, even if it is retained.
@@ -236,8 +260,8 @@ impl Drop for ChunkStore {
     }
 }
 
-fn add_cache_entry(packs: &Arc<Packs>, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
-    let copy = packs.write_copy(WriteClass::Cache, id, &object)?;
+fn add_cache_entry(packs: &Arc<Packs>, class: WriteClass, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
+    let copy = packs.write_copy(class, id, &object)?;
     let (extent, mut index) = (copy.extent, packs.index.lock());
     let old = index.get_location(id);
     if !old.is_some_and(|old| old.is_retained() && index.is_within_file(old.extent)) {

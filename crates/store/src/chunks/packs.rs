@@ -39,6 +39,8 @@ pub(super) struct Packs {
     pub reclaimer: Reclaimer,
     /// Bounds the threads that read and write objects.
     pub io_queue: JobQueue,
+    /// The bytes of the objects that wait in `io_queue` or are being written.
+    pub unwritten_bytes: AtomicU64,
     pub corrupt_count: AtomicU64,
     /// The value of [`Index::retention_change_count`] that is known to be durable.
     pub synced_change_count: AtomicU64,

@@ -14,6 +14,8 @@ use crate::service::Swarm;
 
 /// The most requested bytes of one download. Most of them are waiting upstream, not in this peer's memory.
 const MAX_WINDOW_BYTES: u64 = 256 << 20;
+/// If the network is faster than the disk, requested objects do pile up here. The window shrinks to keep them below this.
+const MAX_UNWRITTEN_BYTES: u64 = 32 << 20;
 /// A group shares one request to the tracker. Several groups are in flight, so that the window drains smoothly.
 const GROUPS_PER_WINDOW: u64 = 4;
 /// The most full chunks in a group.
@@ -28,6 +30,8 @@ struct FinishedGroup {
 pub struct Pipeline<'a> {
     swarm: &'a Swarm,
     window: Window,
+    /// The bytes in flight that the disk keeps up with.
+    disk_window_bytes: u64,
     max_group_bytes: u64,
     started_count: usize,
     groups: FuturesUnordered<BoxFuture<'static, Result<FinishedGroup, ContentError>>>,
@@ -40,6 +44,7 @@ impl<'a> Pipeline<'a> {
         Self {
             swarm,
             window: Window::new(&topology, MAX_WINDOW_BYTES),
+            disk_window_bytes: MAX_WINDOW_BYTES,
             max_group_bytes: MAX_GROUP_CHUNKS * u64::from(topology.roster.chunk_size),
             started_count: 0,
             groups: FuturesUnordered::new(),
@@ -54,7 +59,10 @@ impl<'a> Pipeline<'a> {
     /// Starts to fetch as long a prefix of `objects` as the window admits, and returns its length.
     pub fn start_objects(&mut self, fetcher: &Fetcher, objects: &[SizedObject]) -> usize {
         let mut remaining = objects.iter();
-        while self.window.has_capacity() && remaining.len() > 0 {
+        while self.window.has_capacity()
+            && self.window.get_in_flight_bytes() < self.disk_window_bytes
+            && remaining.len() > 0
+        {
             let max_length = (self.window.get_size() / GROUPS_PER_WINDOW).min(self.max_group_bytes);
             let (mut group, mut length) = (Vec::new(), 0);
             while length < max_length
@@ -79,6 +87,12 @@ impl<'a> Pipeline<'a> {
     pub async fn wait_for_group(&mut self) -> Result<Option<Range<usize>>, ContentError> {
         let Some(group) = self.groups.next().await.transpose()? else { return Ok(None) };
         self.window.record_completion(group.length, self.swarm.environment.get_time());
+        let unwritten_bytes = self.swarm.store.get_unwritten_bytes();
+        self.disk_window_bytes = if unwritten_bytes > MAX_UNWRITTEN_BYTES {
+            self.window.get_in_flight_bytes().saturating_sub(unwritten_bytes) + MAX_UNWRITTEN_BYTES
+        } else {
+            self.disk_window_bytes + group.length
+        };
         Ok(Some(group.indexes))
     }
 }

@@ -51,6 +51,11 @@ impl Window {
         (self.min_bytes + self.completed_bytes).min(self.max_bytes)
     }
 
+    /// Returns the bytes that are in flight.
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
     /// Returns whether more may be sent.
     pub fn has_capacity(&self) -> bool {
         self.in_flight_bytes < self.get_size()
