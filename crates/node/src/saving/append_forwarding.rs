@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
-use meshdrive_core::record::Record;
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{DriveError, DriveResult, VersionInfo, WriteMode};
 use meshdrive_namespace::{PendingWrite, PredictedHead};
@@ -26,6 +25,9 @@ const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// A file counts as hot for this long after a batch or a wait. Wall clocks affect only the route here, never the result.
 const HOT_DURATION: Duration = Duration::from_secs(1);
+/// The same after a batch of one append. It covers a chance gap in a busy stream, after which all writers would
+/// otherwise queue at the log, and lets a sparse stream return to direct commits.
+const SINGLE_APPEND_HOT_DURATION: Duration = Duration::from_millis(400);
 
 enum Forwarding {
     Saved(Box<VersionInfo>),
@@ -147,8 +149,11 @@ impl FileSaver {
         if self.congested_files.lock().get(&file_key).is_some_and(|time| time.elapsed() < HOT_DURATION) {
             return true;
         }
-        let is_batch = |record: &Record| record.list_new_entries().len() > 1;
-        head.record.as_ref().is_some_and(|record| is_batch(record)) && self.is_saved_within(head, HOT_DURATION)
+        head.record.as_ref().is_some_and(|record| match record.list_new_entries()[..] {
+            [] => false,
+            [entry] => entry.author != record.writer && self.is_saved_within(head, SINGLE_APPEND_HOT_DURATION),
+            _ => self.is_saved_within(head, HOT_DURATION),
+        })
     }
 
     /// Returns the server that all writers with the same view of the servers choose.

@@ -17,8 +17,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::reading::convert_content_error;
 use crate::saving::uploader::{UploadedBody, collect_receipts};
 
-/// Older receipts are collected again, because a holder may have lost its disk since.
-const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
 /// A build that replaces an unfinished one sends the body again, so a prediction does that only up to this length.
 const MAX_RESENT_BYTES: u64 = 256 << 10;
 /// A shorter upload runs beside the Prepare.
@@ -112,7 +110,8 @@ impl BuildState {
         let inputs =
             (base.and_then(|base| base.entry.content.as_ref()).map(|content| content.root), key_version, head_slot);
         self.build.take_if(|build| {
-            build.inputs != inputs || build.result.peek().is_some_and(|(_, time)| time.elapsed() > MAX_RECEIPT_AGE)
+            build.inputs != inputs
+                || build.result.peek().is_some_and(|(_, time)| time.elapsed() > PreparedContent::MAX_RECEIPT_AGE)
         });
         self.build.get_or_insert_with(|| {
             let mut earlier_versions =
@@ -139,7 +138,7 @@ impl ContentBuilder for StagedContent {
         loop {
             let build = self.state.lock().get_build(base, key_version, head_slot).clone();
             let (result, time) = build.result.await;
-            if time.elapsed() <= MAX_RECEIPT_AGE {
+            if time.elapsed() <= PreparedContent::MAX_RECEIPT_AGE {
                 self.state.lock().first_key_version.get_or_insert(key_version);
                 return result;
             }
