@@ -16,7 +16,8 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, UnixListener, UnixSocket};
+use socket2::SockRef;
+use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
 use tokio::task::JoinSet;
 
 use crate::SocketPath;
@@ -28,6 +29,8 @@ use crate::limits::{MAX_CONCURRENT_REQUESTS, RequestSlots, discard_unread_body, 
 const MAX_CONNECTIONS: usize = 2 * MAX_CONCURRENT_REQUESTS;
 /// Closes a TCP connection that sends no request. It exceeds the 90 s for which common clients reuse a connection.
 const TCP_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Holds a whole chunk, so that the next is decrypted while the client reads. TCP sizes its own buffers.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 /// The bound listeners of one peer. Dropping it removes the Unix socket.
 pub struct ApiServer {
@@ -63,7 +66,10 @@ impl ApiServer {
 
     /// Serves `router` until the returned future is dropped, which also closes every connection.
     pub async fn serve(self, router: Router) -> Infallible {
-        let serve_unix = accept_connections(self.unix_listener, router.clone(), None);
+        // Without the larger buffer a download is only slower.
+        let enlarge_buffer =
+            |stream: &mut UnixStream| drop(SockRef::from(&*stream).set_send_buffer_size(SEND_BUFFER_BYTES));
+        let serve_unix = accept_connections(self.unix_listener.tap_io(enlarge_buffer), router.clone(), None);
         let Some(tcp_listener) = self.tcp_listener else { return serve_unix.await };
         tokio::select! {
             never = serve_unix => never,
