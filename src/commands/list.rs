@@ -92,7 +92,7 @@ pub async fn list_history(session: &Session, LogArguments { path, consistency }:
 }
 
 pub async fn watch_versions(session: &Session, arguments: WatchArguments) -> Result<()> {
-    let mut versions = session.drive.subscribe_events(arguments.prefix.trim_start_matches('/')).await?;
+    let mut versions = session.drive.subscribe_events(&arguments.prefix).await?;
     while let Some(info) = versions.try_next().await? {
         session.format.print_result(&info, format!("{}{}", format_version(&info), info.path))?;
     }

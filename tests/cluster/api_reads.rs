@@ -121,7 +121,7 @@ async fn a_file_that_cannot_be_fetched_is_unavailable_and_never_looks_deleted() 
 #[tokio::test]
 async fn events_announce_each_version_under_the_prefix() -> Result<()> {
     let (fleet, writer, laptop) = launch_small_fleet().await?;
-    let streams = [laptop.watch_events("watched").await?, fleet.peers[1].client.watch_events("watched").await?];
+    let streams = [laptop.watch_events("watched").await?, fleet.peers[1].client.watch_events("/watched").await?];
     let mut streams = streams.map(|stream| stream.try_filter(|event| std::future::ready(event.kind == "file")));
     let mut expect_event = async |saved: &meshdrive_testbed::client::Version| {
         for stream in &mut streams {

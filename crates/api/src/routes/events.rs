@@ -22,7 +22,7 @@ pub async fn subscribe_events(
     State(backend): State<Backend>,
     Parameters(query): Parameters<EventQuery>,
 ) -> ApiResult<impl IntoResponse> {
-    let versions = backend.drive.subscribe_events(&query.prefix.unwrap_or_default()).await?;
+    let versions = backend.drive.subscribe_events(query.prefix.unwrap_or_default().trim_start_matches('/')).await?;
     let events = versions.map(|result| match result {
         Ok(info) => Event::default().json_data(info),
         Err(error) => Event::default().event(ERROR_EVENT).json_data(ProblemDetails::from(error)),
