@@ -76,3 +76,25 @@ Both were plaintext on the local disk, although a peer stores none.
 Content uses AES-256-CTR. AES-GCM in blocks would rewrite a boundary block when the unchanged parts are fetched later,
 and a crash in that write could destroy changed bytes. A draft is overwritten in place, so it maps each range to a nonce,
 in memory, and takes a new nonce whenever a write goes backward.
+
+## Lookups after a listing
+
+Timing each feature through each interface showed the worst gap in `ls -l`: 8.6 s for 5,000 files on a laptop's mount,
+and 0.25 s with `meshdrive ls -l`. Each `stat` was a request, and the laptop then asked its servers.
+
+| Option | Verdict |
+| --- | --- |
+| `READDIRPLUS` | Not built. It creates an inode for every name, also for a plain `ls`. |
+| Answer one lookup of each name from the last second's listings | Chosen. Any change on the mount and any repeated `open` void the listings, so a lookup never undoes what this mount has done. `stat` may now lag by 2 s instead of 1. |
+
+In 3 alternating runs on loopback, on a heavily loaded machine, `ls -l` took 8.1 to 9.9 s before and 0.7 to 1.4 s after,
+and `du` 7.9 to 8.5 s and 0.7 to 1.1 s. The peers and the new mount were debug builds, and the old mount a release build.
+
+The next gap is `cp -r`: 500 small files took 8 s, and `put -r` 0.6 s. `cp` is serial, and each file takes three commits.
+A save that also ends its lease would remove one, and acceptors already accept such a record. It was not built, because
+it raises the epoch under a live lease, which the simulator's fencing check forbids.
+
+## Interrupts
+
+fuser lets a wait end with `EINTR`, but for any handled signal and despite `SA_RESTART`. Programs with timers would see
+reads fail, so the mount ignores interrupts, and its timeouts bound the wait.

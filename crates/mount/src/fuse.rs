@@ -22,7 +22,7 @@ use crate::error::MountResult;
 use crate::inodes::Inode;
 use crate::volume::{AttributeChanges, Volume, get_current_time, select_file_type};
 
-/// How long `stat` may show an older version. `open` always checks for a newer one.
+/// How long the kernel keeps names and attributes. `open` always checks for a newer one.
 const CACHE_TTL: Duration = Duration::from_secs(1);
 /// The size of a read or write that the mount asks programs to use, and the largest that the kernel sends.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
@@ -88,12 +88,20 @@ fn describe_handle(handle: FileHandle, flags: OFlags) -> OpenResponse {
 }
 
 impl FuseAdapter {
+    /// Runs `change`. No lookup during or after it uses an earlier listing, also when the kernel repeats it after `ESTALE`.
+    async fn run_change<T>(&self, change: impl Future<Output = MountResult<T>>) -> Result<T> {
+        self.0.listed_versions.lock().invalidate_all();
+        let result = change.await;
+        self.0.listed_versions.lock().invalidate_all();
+        Ok(result?)
+    }
+
     /// Runs `change`, which adds or removes the entry `name` of the directory `parent`.
     async fn change_entry<T, F>(&self, parent: INodeNo, name: &OsStr, change: impl FnOnce(DrivePath) -> F) -> Result<T>
     where
         F: Future<Output = MountResult<T>>,
     {
-        let result = change(self.0.get_child_path(parent, name)?).await?;
+        let result = self.run_change(change(self.0.get_child_path(parent, name)?)).await?;
         self.0.touch_directory(parent);
         Ok(result)
     }
@@ -138,7 +146,7 @@ impl AsyncFilesystem for FuseAdapter {
         let modified_ns = changes.mtime.map(convert_to_nanoseconds).transpose()?;
         let changes =
             AttributeChanges { size: changes.size, mode: changes.mode.map(|mode| mode.bits().into()), modified_ns };
-        self.0.set_attributes(context.pid(), &inode, changes).await?;
+        self.run_change(self.0.set_attributes(context.pid(), &inode, changes)).await?;
         Ok(AttrResponse::new(CACHE_TTL, describe_inode(&inode)))
     }
 

@@ -11,6 +11,7 @@ mod encrypted_file;
 mod error;
 mod fuse;
 mod inodes;
+mod listed_versions;
 mod opened_versions;
 mod opened_versions_file;
 mod processes;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{Errno, FileHandle, FileType, INodeNo};
 use meshdrive_drive::{Drive, DrivePath, FileKind, PageRequest, ReadOptions};
@@ -70,7 +71,9 @@ impl Volume {
             && let Some(request) = listing.next_page.clone()
         {
             let options = ReadOptions { prefer_pinned: true, ..self.create_read_options() };
+            let request_time = Instant::now();
             let page = self.drive.list_directory(path, request, options).await?;
+            self.listed_versions.lock().insert_page(path, &page.entries, request_time);
             listing.page_offset += listing.page.len() as u64;
             listing.next_page = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
             let entries = page.entries.into_iter().filter(|entry| !listing.new_files.contains(&entry.name));

@@ -34,6 +34,7 @@ use crate::UnsavedStore;
 use crate::block_cache::BlockCache;
 use crate::error::MountResult;
 use crate::inodes::{Inode, InodeTable, Metadata};
+use crate::listed_versions::ListedVersions;
 use crate::opened_versions_file::OpenedVersionsFile;
 use crate::processes::ProcessKey;
 use crate::recent_drafts::RecentDrafts;
@@ -51,6 +52,7 @@ pub struct Volume {
     recent_drafts: RecentDrafts,
     pub inodes: Mutex<InodeTable>,
     pub opened_versions: OpenedVersionsFile,
+    pub listed_versions: Mutex<ListedVersions>,
     open_files: Mutex<HashMap<FileHandle, Arc<OpenFile>>>,
     open_directories: Mutex<HashMap<FileHandle, Arc<tokio::sync::Mutex<DirectoryListing>>>>,
     next_handle: AtomicU64,
@@ -78,6 +80,7 @@ impl Volume {
             inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755))),
             recent_drafts: RecentDrafts::new(),
             opened_versions: OpenedVersionsFile::load(unsaved.get_directory(), &mount_point),
+            listed_versions: Mutex::new(ListedVersions::new()),
             open_files: Mutex::default(),
             open_directories: Mutex::default(),
             rename_lock: Default::default(),
@@ -128,6 +131,10 @@ impl Volume {
         if let Some(inode) = self.inodes.lock().resolve_local_change(path) {
             return Ok(inode);
         }
+        let listed_version = self.listed_versions.lock().take_version(path);
+        if let Some(version) = listed_version.filter(|_| prefer_pinned) {
+            return Ok(self.inodes.lock().resolve_version(path.clone(), version));
+        }
         let result = self.drive.get_info(path, ReadOptions { prefer_pinned, ..self.create_read_options() }).await;
         let mut inodes = self.inodes.lock();
         if let Err(DriveError::NotFound { version, .. }) = &result {
@@ -162,6 +169,7 @@ impl Volume {
             Some(old_version) => self.opened_versions.lock().advance_version(&old_version, Some(&version)),
             None => self.opened_versions.lock().record_creation(&version),
         }
+        self.listed_versions.lock().invalidate_all();
         inode.set_saved_version(version);
     }
 }

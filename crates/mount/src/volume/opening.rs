@@ -50,6 +50,7 @@ impl Volume {
     /// After `ESTALE` the kernel looks the path up again and repeats the `open` once. The repetition accepts the version
     /// that it finds, or keeps `lease`, so that even a file that changes constantly can be opened.
     fn request_reopening(&self, thread_id: u32, lease: Option<Lease>) -> MountError {
+        self.listed_versions.lock().invalidate_all();
         self.reopening_threads.lock().insert(thread_id, Reopening { lease, current_inode: None });
         Errno::ESTALE.into()
     }
