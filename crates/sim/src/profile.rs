@@ -127,5 +127,16 @@ const CONTENTION: Profile = Profile {
     ..MIXED
 };
 
-pub const PROFILES: [&Profile; 8] =
-    [&MIXED, &MIXED, &DISK_LOSS, &DISK_LOSS, &REPLACEMENT, &ROTATION, &GATE, &CONTENTION];
+/// The pace is slow enough for most transactions to commit.
+const EVENTS: Profile = Profile {
+    name: "events",
+    server_counts: &[4, 5, 6],
+    min_pace_ms: 200.0,
+    operations: &[SaveFileSet, SaveFileSet, MoveFile, ChangeTree, ChangeTree, Watch, Watch],
+    timed_faults: &[Pause, Isolation],
+    announcement_loss_probability: 0.1,
+    ..GATE
+};
+
+pub const PROFILES: [&Profile; 9] =
+    [&MIXED, &MIXED, &DISK_LOSS, &DISK_LOSS, &REPLACEMENT, &ROTATION, &GATE, &CONTENTION, &EVENTS];
