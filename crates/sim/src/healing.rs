@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join_all, select, try_join};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT};
@@ -16,19 +16,24 @@ use crate::checker::{CheckResult, Rule, Violation};
 use crate::cluster::Cluster;
 use crate::plan::MIN_SERVER_COUNT;
 use crate::random::Distributions;
-use crate::workload::{Client, Target, Write};
+use crate::workload::{Client, SAVED_WRITES, Target, Write};
 
 /// The virtual time for each step. It covers a request that was lost just before healing and has the longest timeout,
 /// and several handovers in a row on the slowest links.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
+/// Two round trips on the longest link, which has 1.5 times the plan's latency, and an upload.
+const LATENCIES_PER_COMMIT: u32 = 7;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
-pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
-    if let Either::Right(_) = select(pin!(operations), cluster.world.sleep(STEP_TIMEOUT)).await {
-        let cause = check_readiness(cluster).err().unwrap_or_default();
-        return Err(Violation::new(Rule::Recovery, format!("a client's or the admin's call does not finish. {cause}")));
-    }
+/// Checks that the admin's `changes` and the clients' `operations` return, and that the drive then converges, saves,
+/// and survives further crashes.
+pub async fn verify_recovery(cluster: &Arc<Cluster>, changes: impl Future, operations: impl Future) -> CheckResult {
+    let commit_duration = cluster.plan.latency * LATENCIES_PER_COMMIT;
+    try_join(
+        wait_for_calls(cluster, "the admin", changes, Duration::ZERO),
+        wait_for_calls(cluster, "a client", operations, commit_duration),
+    )
+    .await?;
 
     let roster = cluster.find_newest_roster();
     roster.peers.iter().filter(|peer| peer.removed_at.is_some()).for_each(|peer| cluster.decommission_peer(peer.id));
@@ -46,6 +51,22 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
         result.map_err(|error| format!("peer {} cannot save: {error}", client.peer))
     })
     .await
+}
+
+/// Waits for `calls`. Writes to one file take turns, so each that is saved meanwhile adds `extension` to the timeout.
+async fn wait_for_calls(cluster: &Cluster, caller: &str, calls: impl Future, extension: Duration) -> CheckResult {
+    let count_saves = || cluster.checker.get_count(SAVED_WRITES) as u32;
+    let (start_time, initial_count, mut calls) = (cluster.world.get_time(), count_saves(), pin!(calls));
+    let get_deadline = || start_time + STEP_TIMEOUT + extension * (count_saves() - initial_count);
+    while cluster.world.get_time() < get_deadline() {
+        if let Either::Left(_) =
+            select(&mut calls, cluster.world.sleep(get_deadline() - cluster.world.get_time())).await
+        {
+            return Ok(());
+        }
+    }
+    let cause = check_readiness(cluster).err().unwrap_or_default();
+    Err(Violation::new(Rule::Recovery, format!("a call of {caller} does not finish. {cause}")))
 }
 
 /// Polls `condition`, whose error says what is still missing.
