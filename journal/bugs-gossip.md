@@ -12,3 +12,4 @@
 | Simulator, after its event rule was made strict | The event of a part was lost when a later version passed first. | The part waited for another part's content, and the later version dropped it. | The later version proves that all parts are known, so the part's event goes first. | `later_version_does_not_skip_the_event_of_a_blocked_transaction` |
 | Reading the code | A stream went on with a gap when the skipped versions could not be fetched for 60 s, or were more than 1,000. | Deliberate, but against the documentation. | The stream ends. | `stream_ends_when_skipped_versions_cannot_be_fetched` |
 | Simulator with the strict event rules, 1 schedule in 3,000 | A laptop's stream lost a version when its servers changed. | A new session counted as continuous once an old one was drained. But the new server had the version before its session began, and the old one did not have it yet. | The old server first runs a quorum sync. Until then the new session's changes are held. | `new_session_does_not_hide_a_version_that_the_old_one_lacks` |
+| Simulator, 2 in 14,000 schedules of the `events` profile | A laptop's second stream skipped a version. | One server still had the tree of the first stream, so the laptop announced it to none. The other server's poll without a tree then counted as continuous. | A tree is announced if any session lacks it. | `reopened_stream_reaches_a_server_that_had_dropped_its_tree` |

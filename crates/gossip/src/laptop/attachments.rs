@@ -104,6 +104,11 @@ impl Attachments {
         self.iterate_connected().any(|attachment| attachment.is_continuous && attachment.has_tree(tree))
     }
 
+    /// Returns whether a server may hold a poll without `tree`, although another still has it from an earlier stream.
+    pub fn has_poll_without(&self, tree: Option<DirectoryId>) -> bool {
+        self.servers.values().any(|attachment| attachment.is_claimed && !attachment.has_tree(tree))
+    }
+
     pub fn are_all_watching(&self, tree: Option<DirectoryId>) -> bool {
         self.iterate_connected().all(|attachment| attachment.has_tree(tree))
     }

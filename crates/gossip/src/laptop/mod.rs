@@ -145,7 +145,7 @@ impl HeadSource for LaptopSource {
     async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError> {
         let (attachments, session_changes) = (&self.poller.attachments, &self.poller.session_changes);
         let is_watching = || attachments.lock().is_watching(tree);
-        if !is_watching() {
+        if !is_watching() || attachments.lock().has_poll_without(tree) {
             self.poller.announce_trees();
         }
         if !self.context.wait_for_condition(session_changes, deadline, is_watching).await {

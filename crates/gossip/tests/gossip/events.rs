@@ -129,6 +129,26 @@ fn server_that_is_ahead_of_the_stream_causes_no_gap() {
 }
 
 #[test]
+fn reopened_stream_reaches_a_server_that_had_dropped_its_tree() {
+    let (cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(SLOW_SITE));
+    let leading_server = &cluster.get_peer(get_server(SLOW_SITE, 0)).heads;
+    let write_through_leading_server = |file_key| {
+        cluster.write_file(file_key);
+        leading_server.add_verified_record(cluster.get_peer(WRITER).heads.get_head(LogId::File(file_key)).unwrap());
+        cluster.run_for(SECOND / 10);
+    };
+    cluster.drop_gossip();
+    drop(Watcher::start(&cluster, laptop, DirectoryId::ROOT));
+    // The next poll of this server has no tree, while the other server still holds a poll that has it.
+    write_through_leading_server(create_root_key("other"));
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    write_through_leading_server(file_key);
+    cluster.run_for(SECOND * 10);
+    write_through_leading_server(file_key);
+    assert_eq!(watcher.collect_events(&cluster), [(file_key, 1), (file_key, 2)]);
+}
+
+#[test]
 fn later_version_does_not_skip_the_event_of_a_blocked_transaction() {
     for reader in list_readers() {
         let (cluster, pair) = prepare_pair(reader);
