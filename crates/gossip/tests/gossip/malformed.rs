@@ -12,18 +12,6 @@ use crate::writer::{WRITER, create_root_key};
 
 const MUTATIONS_PER_METHOD: usize = 1500;
 
-fn mutate_payload(cluster: &Cluster, payload: &[u8]) -> Vec<u8> {
-    let mut payload = payload.to_vec();
-    let index = cluster.draw_range(0..payload.len());
-    match cluster.draw_range(0..4) {
-        0 => payload.truncate(index),
-        // The largest integer.
-        1 => drop(payload.splice(index..=index, [0xff; 9].into_iter().chain([1]))),
-        _ => payload[index] = cluster.draw_range(0..=u8::MAX),
-    }
-    payload
-}
-
 #[test]
 fn mutated_requests_are_harmless() {
     let (cluster, file_key, laptop) = (Cluster::start(), create_root_key("file"), get_laptop(SLOW_SITE));
@@ -56,7 +44,7 @@ fn mutated_requests_are_harmless() {
     for messages in samples.values().cycle().take(samples.len() * MUTATIONS_PER_METHOD) {
         let Message { source, destination, method, payload, .. } = &messages[cluster.draw_range(0..messages.len())];
         let destination = if cluster.draw_bool(0.5) { *destination } else { cut_off_server };
-        let payload = mutate_payload(&cluster, payload).into();
+        let payload = cluster.mutate_payload(payload).into();
         cluster.get_peer(*source).environment.transport.notify(destination, *method, Priority::Control, payload);
     }
     cluster.run_for(VISIBILITY_LIMIT);

@@ -23,4 +23,14 @@ impl TokenBucket {
         }
         is_admitted
     }
+
+    /// Takes `cost` even if the bucket holds less, up to a debt of `max_debt`.
+    pub fn charge_cost(&mut self, cost: Duration, max_debt: Duration, now: MonotonicTime) {
+        self.full_at = (self.full_at.max(now) + cost).min(now + BURST + max_debt);
+    }
+
+    /// Returns the cost that was charged beyond the bucket's tokens and is not repaid yet.
+    pub fn get_debt(&self, now: MonotonicTime) -> Duration {
+        self.full_at.saturating_sub(now + BURST)
+    }
 }

@@ -7,27 +7,27 @@ use std::time::Duration;
 
 use meshdrive_core::environment::MonotonicTime;
 
+use crate::policy::token_bucket::TokenBucket;
+
 /// The bytes that a site receives in pushes: an eighth of a gigabit link, or 4 times the volume of 50 saves a second.
 const SITE_BYTES_PER_SECOND: f64 = 16e6;
 /// The same limit in messages, each of which costs a server about as much CPU as a record does.
 const SITE_PUSHES_PER_SECOND: f64 = 300.0;
-/// The burst that stops no push, as time at the sustained rate.
-const BURST: Duration = Duration::from_secs(2);
+/// The debt that stops no push, as time at the sustained rate.
+const TOLERATED_DEBT: Duration = Duration::from_secs(1);
 
 /// A token bucket that is charged for each received push, also beyond its capacity.
 #[derive(Default)]
-pub struct PushBudget {
-    full_at: MonotonicTime,
-}
+pub struct PushBudget(TokenBucket);
 
 impl PushBudget {
     /// Charges a push of `length` bytes to one of a site's `server_count` servers.
     pub fn record_push(&mut self, length: usize, server_count: usize, now: MonotonicTime) {
         let seconds = (length as f64 / SITE_BYTES_PER_SECOND).max(1.0 / SITE_PUSHES_PER_SECOND) * server_count as f64;
-        self.full_at = (self.full_at.max(now) + Duration::from_secs_f64(seconds)).min(now + BURST * 2);
+        self.0.charge_cost(Duration::from_secs_f64(seconds), TOLERATED_DEBT * 3, now);
     }
 
     pub fn is_exhausted(&self, now: MonotonicTime) -> bool {
-        self.full_at > now + BURST
+        self.0.get_debt(now) > TOLERATED_DEBT
     }
 }
