@@ -13,3 +13,4 @@
 | Reading the code | A stream went on with a gap when the skipped versions could not be fetched for 60 s, or were more than 1,000. | Deliberate, but against the documentation. | The stream ends. | `stream_ends_when_skipped_versions_cannot_be_fetched` |
 | Simulator with the strict event rules, 1 schedule in 3,000 | A laptop's stream lost a version when its servers changed. | A new session counted as continuous once an old one was drained. But the new server had the version before its session began, and the old one did not have it yet. | The old server first runs a quorum sync. Until then the new session's changes are held. | `new_session_does_not_hide_a_version_that_the_old_one_lacks` |
 | Simulator, 2 in 14,000 schedules of the `events` profile | A laptop's second stream skipped a version. | One server still had the tree of the first stream, so the laptop announced it to none. The other server's poll without a tree then counted as continuous. | A tree is announced if any session lacks it. | `reopened_stream_reaches_a_server_that_had_dropped_its_tree` |
+| Simulator, `events` profile | A stream that began between an intent and its primary never got that part, whose writer left it unsettled. | Only a head that was the first proof of the outcome named the intents. The proof can also come from the history. | The primary's head always names them, and so does the event of a superseded part. | `intent_from_before_the_stream_gets_its_event_although_the_primary_head_was_skipped` |

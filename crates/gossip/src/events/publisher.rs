@@ -109,11 +109,7 @@ impl EventPublisher {
         let Some(file_key) = head.get_file_key() else { return };
         let batched = if let RecordKind::Write { batched } = &head.kind { &batched[..] } else { &[] };
         let entries = batched.iter().chain(&head.entry).filter(|entry| entry.version > *previous_version);
-        // A stream that began after an intent has no backlog for it.
-        for &(part_key, version) in committed_intents {
-            let base_version = version.saturating_sub(1);
-            self.add_backlog(part_key, Backlog { base_version, awaited_version: version, ..Backlog::default() });
-        }
+        self.await_intents(committed_intents);
         let backlog = Backlog {
             base_version: *previous_version,
             entries: entries.map(|entry| (entry.version, entry.clone())).collect(),
@@ -121,6 +117,14 @@ impl EventPublisher {
             ..Backlog::default()
         };
         self.add_backlog(file_key, backlog);
+    }
+
+    /// Adds a backlog for each of the committed `intents`. A stream that began after an intent has none for it.
+    fn await_intents(self: &Arc<Self>, intents: &[(FileKey, Version)]) {
+        for &(part_key, version) in intents {
+            let base_version = version.saturating_sub(1);
+            self.add_backlog(part_key, Backlog { base_version, awaited_version: version, ..Backlog::default() });
+        }
     }
 
     fn add_backlog(self: &Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
@@ -179,7 +183,7 @@ impl EventPublisher {
     }
 
     /// Sends the versions of `backlog` that pass the gate, and drops the ones that those supersede.
-    async fn publish_versions(&self, file_key: FileKey, backlog: &mut Backlog) {
+    async fn publish_versions(self: &Arc<Self>, file_key: FileKey, backlog: &mut Backlog) {
         let Catalog { context, gate, feed, .. } = &*self.catalog;
         let now = context.environment.get_time();
         let is_abandoned = now > backlog.last_change_time + ABANDONMENT_TIMEOUT;
@@ -222,6 +226,10 @@ impl EventPublisher {
                 gate.record_shown(file_key, entry);
             }
             feed.send_event(&ancestors, file_key, entry.clone());
+            // No change names the other parts of a version that came from the history.
+            if entry.version < backlog.get_last_version() {
+                self.await_intents(&gate.list_committed_intents(entry));
+            }
             published_version = Some(entry.version);
         }
         if let Some(version) = published_version {

@@ -19,7 +19,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::content::Availability;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{FileKey, TransactionId, Version};
-use meshdrive_core::record::{LogId, Record};
+use meshdrive_core::record::{LogId, Record, RecordKind};
 
 use self::floors::{Floor, Floors};
 use self::transactions::{MAX_CONCURRENT_FETCHES, Transactions};
@@ -349,11 +349,19 @@ impl Gate {
         {
             self.context.store_past_part(file_key, previous_entry);
         }
+        let Some(entry) = &head.entry else { return Vec::new() };
+        let is_first_proof = self.transactions.record_outcome(entry, true);
+        // The gate may have learned the outcome from a quorum before the primary's record arrives.
+        let is_primary = matches!(head.kind, RecordKind::Write { .. });
+        if is_first_proof || is_primary { self.list_committed_intents(entry) } else { Vec::new() }
+    }
+
+    /// Returns the other parts of the transaction of `entry`, which has taken effect, whose local heads are intents.
+    pub fn list_committed_intents(&self, entry: &Entry) -> Vec<(FileKey, Version)> {
         let is_intent = |&(part_key, version): &(FileKey, Version)| {
             let part_head = self.context.heads.get_head(LogId::File(part_key));
             part_head.is_some_and(|head| head.get_intent().is_some_and(|intent| intent.entry.version == version))
         };
-        let new_part = head.entry.iter().filter(|entry| self.transactions.record_outcome(entry, true));
-        new_part.flat_map(iterate_other_parts).filter(is_intent).collect()
+        iterate_other_parts(entry).filter(is_intent).collect()
     }
 }

@@ -149,6 +149,23 @@ fn reopened_stream_reaches_a_server_that_had_dropped_its_tree() {
 }
 
 #[test]
+fn intent_from_before_the_stream_gets_its_event_although_the_primary_head_was_skipped() {
+    for reader in list_readers() {
+        let (cluster, pair) = prepare_pair(reader);
+        cluster.commit_intent(&pair);
+        cluster.run_for(SECOND);
+        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        cluster.isolate_site(SLOW_SITE);
+        cluster.commit_primary(&pair);
+        cluster.write_file(pair.primary.0);
+        cluster.run_for(VISIBILITY_LIMIT);
+        cluster.heal_network();
+        cluster.run_for(VISIBILITY_LIMIT);
+        assert_eq!(watcher.collect_events(&cluster), [pair.primary, (pair.primary.0, 3), pair.secondary]);
+    }
+}
+
+#[test]
 fn later_version_does_not_skip_the_event_of_a_blocked_transaction() {
     for reader in list_readers() {
         let (cluster, pair) = prepare_pair(reader);
