@@ -11,6 +11,7 @@ use meshdrive_core::record::SignedRecord;
 
 use super::Retry;
 use super::accept::{Decision, Durability};
+use super::locks::LogLock;
 use super::prepare::{Prepared, Purpose};
 use super::replication::get_required_replica_count;
 use super::retry::MAX_TIMEOUT;
@@ -64,8 +65,15 @@ impl Consensus {
             ConsensusError::Unavailable(format!("earlier commits of this peer occupy the log: {error}"))
         })?;
         let retry = Retry::new(self, timeout);
-        let mut commit =
-            Commit { consensus: self, request, retry, open_slot: None, build_count: 0, sent_key_version: None };
+        let mut commit = Commit {
+            consensus: self,
+            lock: &lock,
+            request,
+            retry,
+            open_slot: None,
+            build_count: 0,
+            sent_key_version: None,
+        };
         // Boxed, because callers nest this future several levels deep.
         let result = Box::pin(commit.run_attempts(builder)).await;
         match result {
@@ -88,6 +96,7 @@ impl Consensus {
 
 struct Commit<'a> {
     consensus: &'a Consensus,
+    lock: &'a LogLock<'a>,
     request: CommitRequest,
     retry: Retry<'a>,
     /// The slot for which a record of this call has left the peer, until the slot is known to hold another.
@@ -208,7 +217,7 @@ impl Commit<'_> {
         };
         self.build_count += 1;
         let start_time = consensus.environment.get_time();
-        let draft = builder.build_draft(&context).await;
+        let draft = self.lock.run_builder(&consensus.environment, builder.build_draft(&context)).await;
         self.retry.extend_deadline(consensus.environment.get_time() - start_time);
         let draft = draft.map_err(|error| Failure::Refused(CommitError::Refused(error)))?;
         if consensus.roster.get_roster().key_version != prepared.roster.key_version {

@@ -13,8 +13,10 @@ use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 #[derive(Default)]
 struct LogQueue {
     mutex: AsyncMutex<()>,
-    /// When a commit in this queue last got a definite outcome.
+    /// When a commit in this queue last got a draft or a definite outcome.
     progress_time: Mutex<MonotonicTime>,
+    /// Has a second reference while a builder runs.
+    build_marker: Arc<()>,
 }
 
 /// The queue of each log that has commits in progress, with their number.
@@ -49,8 +51,12 @@ impl LogLock<'_> {
         timeout: Duration,
     ) -> Result<(MutexGuard<'_, ()>, Duration), TimeoutError> {
         let start_time = environment.get_time();
-        let get_remaining_time =
-            || environment.get_remaining_time(start_time.max(*self.queue.progress_time.lock()).saturating_add(timeout));
+        let get_remaining_time = || match Arc::strong_count(&self.queue.build_marker) {
+            1 => {
+                environment.get_remaining_time(start_time.max(*self.queue.progress_time.lock()).saturating_add(timeout))
+            }
+            _ => timeout,
+        };
         let mut acquisition = pin!(self.queue.mutex.lock());
         loop {
             match environment.run_with_timeout(get_remaining_time(), &mut acquisition).await {
@@ -59,6 +65,14 @@ impl LogLock<'_> {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Suspends the timeouts of the waiting commits during `build`, which may upload slowly and fails by itself if it stalls.
+    pub async fn run_builder<T>(&self, environment: &Environment, build: impl Future<Output = T>) -> T {
+        let _marker = self.queue.build_marker.clone();
+        let draft = build.await;
+        self.record_progress(environment.get_time());
+        draft
     }
 
     /// Restarts the timeouts of the waiting commits.

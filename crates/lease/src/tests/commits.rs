@@ -175,6 +175,29 @@ fn queued_commits_of_one_peer_time_out_only_without_progress() {
 }
 
 #[test]
+fn queued_commit_outlasts_a_slow_builder_of_its_peer() {
+    struct SlowBuilder(meshdrive_core::environment::Environment);
+
+    #[async_trait::async_trait]
+    impl RecordBuilder for SlowBuilder {
+        type Error = ();
+
+        async fn build_draft(&mut self, _: &crate::BuildContext) -> Result<Draft, ()> {
+            self.0.sleep(ROUND_TRIP * 100).await;
+            Err(())
+        }
+    }
+
+    let cluster = Cluster::launch(5, 1);
+    let (writer, consensus) = (cluster.laptops[0], cluster.get_peer(cluster.laptops[0]));
+    let mut builder = SlowBuilder(consensus.environment.clone());
+    let _slow = cluster.spawn_on(writer, async move { consensus.commit(create_request(1), &mut builder).await });
+    cluster.run_for(ROUND_TRIP / 2);
+    let queued = cluster.spawn_append(writer, CommitRequest { timeout: ROUND_TRIP * 10, ..create_request(2) });
+    assert!(cluster.wait_for_result(queued).is_ok());
+}
+
+#[test]
 fn distant_writer_gets_through_while_a_near_one_never_stops() {
     let cluster = Cluster::launch(5, 2);
     let [near, distant] = [cluster.laptops[0], cluster.laptops[1]];
