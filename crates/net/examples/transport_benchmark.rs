@@ -151,10 +151,9 @@ async fn start_tcp_upload(wan: &Wan, tasks: &mut JoinSet<()>) -> io::Result<()> 
     Ok(())
 }
 
-/// Returns the output of `operation` and the payload bytes per second that all peers received meanwhile.
-async fn measure_throughput<T>(cluster: &Cluster, operation: impl Future<Output = T>) -> (T, f64) {
-    let count_bytes =
-        || (0..cluster.addresses.len()).map(|index| cluster.read_metric(index, "received_bytes_total")).sum::<u64>();
+/// Returns the output of `operation` and the payload bytes per second that `receivers` received meanwhile.
+async fn measure_throughput<T>(cluster: &Cluster, receivers: &[usize], operation: impl Future<Output = T>) -> (T, f64) {
+    let count_bytes = || receivers.iter().map(|&index| cluster.read_metric(index, "received_bytes_total")).sum::<u64>();
     let (start, start_bytes) = (Instant::now(), count_bytes());
     let output = operation.await;
     (output, (count_bytes() - start_bytes) as f64 / start.elapsed().as_secs_f64())
@@ -182,15 +181,16 @@ async fn measure_loss_recovery(arguments: &Arguments) {
 }
 
 async fn measure_contention(arguments: &Arguments) {
-    // Peers 0 to 3 are at a fibre site and peers 4 to 8 at the site under test. Peer 8 sends only control requests.
-    let peers: Vec<_> = (0..9).map(|index| (u16::from(index >= 4), Server)).collect();
+    // Peers 0 to 4 are at a fibre site and peers 5 to 10 at the site under test. Peers 0 and 5 end its trunk, and only
+    // relay. Peer 10 sends only control requests.
+    let peers: Vec<_> = (0..11).map(|index| (u16::from(index >= 5), Server)).collect();
     let workloads = [
-        ("1 upload", vec![(4, 0)]),
-        ("16 uploads", (0..16).map(|index| (4 + index / 4, index % 4)).collect()),
-        ("3 downloads", vec![(0, 4), (1, 5), (2, 6)]),
-        ("both directions", vec![(4, 0), (0, 4)]),
-        ("upload and download", vec![(4, 0), (1, 5)]),
-        (TCP_WORKLOAD, vec![(4, 0)]),
+        ("1 upload", vec![(6, 1)]),
+        ("16 uploads", (0..16).map(|index| (6 + index / 4, 1 + index % 4)).collect()),
+        ("3 downloads", vec![(1, 6), (2, 7), (3, 8)]),
+        ("both directions", vec![(6, 1), (1, 6)]),
+        ("upload and download", vec![(6, 1), (2, 7)]),
+        (TCP_WORKLOAD, vec![(6, 1)]),
     ];
     for (workload, pairs) in workloads.iter().filter(|(name, _)| name.contains(&arguments.workload)) {
         let measure_link = async |link: meshdrive_wan::Link| {
@@ -202,11 +202,12 @@ async fn measure_contention(arguments: &Arguments) {
                 start_tcp_upload(wan, &mut load).await.expect("site 0 accepts TCP connections");
             }
             sleep(Duration::from_secs(8)).await;
-            let sample_control = |source| sample_latency(&cluster, (source, 0), 100, 150, Duration::from_millis(100));
-            let sampling = futures::future::join(sample_control(4), sample_control(8));
-            let ((shared, separate), throughput) = measure_throughput(&cluster, sampling).await;
+            let sample_control = |source| sample_latency(&cluster, (source, 1), 100, 150, Duration::from_millis(100));
+            let sampling = futures::future::join(sample_control(6), sample_control(10));
+            let ((shared, separate), throughput) =
+                measure_throughput(&cluster, &[1, 2, 3, 4, 6, 7, 8, 9], sampling).await;
             let (class, megabits) = (link.class, throughput * 8e-6);
-            format!("{class}, {workload}: {megabits:.1} Mbit/s; same connection {shared}; other peer {separate}")
+            format!("{class}, {workload}: {megabits:.1} Mbit/s; same peer {shared}; other peer {separate}")
         };
         let results = futures::future::join_all(Profile::Field.build_links(4).into_iter().map(measure_link)).await;
         println!("{}", results.join("\n"));
@@ -240,7 +241,7 @@ async fn measure_loopback(arguments: &Arguments) {
     for (length, concurrency) in [(MEBIBYTE, 8), (100, 1), (100, 256)] {
         let cluster = arguments.start_cluster(&[(0, Server), (0, Server)], None).await;
         let _load = start_load(&cluster, &[(0, 1)], length, concurrency);
-        let ((), throughput) = measure_throughput(&cluster, sleep(Duration::from_secs(3))).await;
+        let ((), throughput) = measure_throughput(&cluster, &[1], sleep(Duration::from_secs(3))).await;
         let (megabytes, request_rate) = (throughput / 1e6, throughput / length as f64);
         println!("{length} bytes, {concurrency} in flight: {megabytes:.0} MB/s, {request_rate:.0} requests/s");
     }
