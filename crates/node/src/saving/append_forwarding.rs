@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
-use meshdrive_core::roster::{Role, Roster};
+use meshdrive_core::roster::{LinkClass, Role, Roster};
 use meshdrive_drive::{DriveError, DriveResult, VersionInfo, WriteMode};
 use meshdrive_namespace::{PendingWrite, PredictedHead};
 
-use crate::saving::FileSaver;
 use crate::saving::append_batcher::ForwardedAppend;
+use crate::saving::{CONTENTION_PERIOD, FileSaver};
 
 /// A writer that has waited this many round trips for its turn is behind several others.
 const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
@@ -147,6 +147,12 @@ impl FileSaver {
     /// A file is hot if this peer has just had to wait for it, or if its head is a recent batch.
     fn is_hot(&self, file_key: FileKey, head: &PredictedHead) -> bool {
         if self.congested_files.lock().get(&file_key).is_some_and(|time| time.elapsed() < HOT_DURATION) {
+            return true;
+        }
+        // A turn over a geostationary link stops other writers for up to 2 s, so there any recent save counts.
+        let roster = self.roster.get_roster();
+        let link = roster.get_peer(self.environment.peer_id).map(|peer| roster.get_site(peer).link);
+        if link == Some(LinkClass::Geo) && self.is_saved_within(head, CONTENTION_PERIOD) {
             return true;
         }
         head.record.as_ref().is_some_and(|record| match record.list_new_entries()[..] {
