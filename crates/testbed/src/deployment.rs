@@ -52,6 +52,9 @@ pub struct FleetOptions {
     /// What each peer may send in a second, such as 50MB. Default: the profile's limit, if it has one.
     #[arg(long)]
     pub upload_limit: Option<ByteSize>,
+    /// The number of laptops, from the middle of the list on, that get only a quarter of --upload-limit.
+    #[arg(long, default_value_t = 0, requires = "upload_limit")]
+    slow_laptops: usize,
     /// The size of each peer's chunk cache. Default: the binary's.
     #[arg(long)]
     cache_quota: Option<ByteSize>,
@@ -73,6 +76,9 @@ impl FleetOptions {
         for peer in &mut spec.peers {
             peer.upload_limit = self.upload_limit.map(|limit| limit.0);
             peer.cache_quota = self.cache_quota.map(|quota| quota.0);
+        }
+        for laptop in spec.peers.iter_mut().skip(self.servers + self.laptops / 2).take(self.slow_laptops) {
+            laptop.upload_limit = laptop.upload_limit.map(|limit| limit.div_ceil(4));
         }
         Ok(spec)
     }

@@ -56,6 +56,8 @@ pub struct Fetcher {
     /// Callers add the objects to it before they fetch them.
     pub protection: Arc<Protection>,
     pub last_progress_at: Arc<Mutex<MonotonicTime>>,
+    /// The overloads of this peer's uplink that precede the fetch, and so do not delay it.
+    pub initial_overload_count: u32,
 }
 
 impl Fetcher {
@@ -74,6 +76,7 @@ impl Fetcher {
             timeout,
             protection: Arc::new(swarm.store.protect([])),
             last_progress_at: Arc::new(Mutex::new(swarm.environment.get_time())),
+            initial_overload_count: swarm.downloads.uplink.get_overload_count(),
         }
     }
 
@@ -84,6 +87,11 @@ impl Fetcher {
 
     /// Stores all of `objects`, retrying until nothing has arrived for the timeout.
     pub async fn fetch_group(&self, mut objects: Vec<SizedObject>) -> Result<(), ContentError> {
+        if self.pattern == Pattern::Chain
+            && let Some(delay) = self.swarm.downloads.uplink.compute_request_delay(self.initial_overload_count)
+        {
+            self.swarm.environment.sleep(delay).await;
+        }
         let attempts = async {
             let mut delay = MIN_RETRY_DELAY;
             loop {

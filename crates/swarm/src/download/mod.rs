@@ -12,6 +12,7 @@ mod reply_limiter;
 mod requests;
 mod serve;
 mod subscriptions;
+mod uplink;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -47,6 +48,7 @@ pub struct DownloadState {
     tracker: Mutex<Tracker>,
     chain_members: locate::ChainMembers,
     reply_limiter: reply_limiter::ReplyLimiter,
+    uplink: uplink::UplinkMonitor,
     /// A holder omits the objects of this tree when it sends the file's next one.
     pub recent_roots: Mutex<LruCache<FileKey, TreeRoot>>,
     subscriptions: subscriptions::Subscriptions,
@@ -60,6 +62,7 @@ impl Default for DownloadState {
             tracker: Mutex::default(),
             chain_members: locate::ChainMembers::default(),
             reply_limiter: reply_limiter::ReplyLimiter::default(),
+            uplink: uplink::UplinkMonitor::default(),
             recent_roots: Mutex::new(LruCache::new(MAX_RECENT_ROOTS)),
             subscriptions: subscriptions::Subscriptions::default(),
             prefetches: Mutex::default(),

@@ -38,17 +38,21 @@ impl Swarm {
         let max_backlog = if is_neighbour { MAX_NEIGHBOUR_BACKLOG } else { MAX_FETCH_TIME };
         let chunk_size = self.get_topology().roster.chunk_size;
         let permit = self.downloads.reply_limiter.acquire_permit(sender, request.priority, chunk_size);
-        if let Ok(ids) = self.environment.run_with_timeout(MAX_FETCH_TIME, self.obtain_objects(request)).await
-            && let Ok(mut permit) = self.environment.run_with_timeout(max_backlog, permit).await
-        {
-            let objects = self.read_objects(&ids).await;
-            self.record_sent(sender, &objects);
-            if let Some(site) = self.find_slow_site(sender).filter(|_| !objects.is_empty()) {
-                self.downloads.reply_limiter.track_completion(&mut permit, site, self.environment.runtime.clone());
-            }
-            return permit.attach_to(encode(&objects));
+        let encode_empty_reply = || encode::<[Bytes]>(&[]).into();
+        let Ok(ids) = self.environment.run_with_timeout(MAX_FETCH_TIME, self.obtain_objects(request)).await else {
+            return encode_empty_reply();
+        };
+        let permit = self.environment.run_with_timeout(max_backlog, permit).await;
+        if is_neighbour {
+            self.downloads.uplink.record_request(permit.is_err());
         }
-        encode::<[Bytes]>(&[]).into()
+        let Ok(mut permit) = permit else { return encode_empty_reply() };
+        let objects = self.read_objects(&ids).await;
+        self.record_sent(sender, &objects);
+        if let Some(site) = self.find_slow_site(sender).filter(|_| !objects.is_empty()) {
+            self.downloads.reply_limiter.track_completion(&mut permit, site, self.environment.runtime.clone());
+        }
+        permit.attach_to(encode(&objects))
     }
 
     /// Returns whether `peer` is at a slow site to which a reply was sent within `period`. All replies to such a site

@@ -155,7 +155,8 @@ impl<'a> FanOut<'a> {
         if let Some(change_size) = self.options.change_size {
             self.measure_changes(saved, change_size.0).await?;
         }
-        if !self.options.unpinned {
+        // A peer may evict a copy once its pin is removed, so the pins stay for `verify-copies`.
+        if !self.options.unpinned && self.options.verified_copies.is_none() {
             try_join_all(
                 self.iterate_survivors().map(|peer| self.get_client(peer).remove_pin(&self.file.path).into_future()),
             )
@@ -246,6 +247,10 @@ impl<'a> FanOut<'a> {
 
     /// Compares each link class with its own bound: the floor, or one copy on its downlink if that is longer.
     fn print_completions(&self, completions: Vec<(usize, f64)>) {
+        if let Some(&(peer, _)) = completions.iter().max_by(|left, right| left.1.total_cmp(&right.1)) {
+            let endpoint = &self.deployment.endpoints[peer];
+            println!("last peer: {} at {}", endpoint.name, endpoint.site);
+        }
         let mut classes = BTreeMap::<String, (f64, Vec<f64>)>::new();
         for (peer, seconds) in completions {
             let wan_site = self.deployment.fleet.as_ref().and_then(|fleet| fleet.peers[peer].get_wan_site());
