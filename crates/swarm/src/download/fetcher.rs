@@ -87,10 +87,9 @@ impl Fetcher {
 
     /// Stores all of `objects`, retrying until nothing has arrived for the timeout.
     pub async fn fetch_group(&self, mut objects: Vec<SizedObject>) -> Result<(), ContentError> {
-        if self.pattern == Pattern::Chain
-            && let Some(delay) = self.swarm.downloads.uplink.compute_request_delay(self.initial_overload_count)
-        {
-            self.swarm.environment.sleep(delay).await;
+        if self.pattern == Pattern::Chain {
+            let uplink = &self.swarm.downloads.uplink;
+            uplink.wait_for_successors(&self.swarm.environment, self.initial_overload_count).await;
         }
         let attempts = async {
             let mut delay = MIN_RETRY_DELAY;

@@ -44,7 +44,7 @@ impl Swarm {
         };
         let permit = self.environment.run_with_timeout(max_backlog, permit).await;
         if is_neighbour {
-            self.downloads.uplink.record_request(permit.is_err());
+            self.downloads.uplink.record_request(permit.is_err(), self.environment.get_time());
         }
         let Ok(mut permit) = permit else { return encode_empty_reply() };
         let objects = self.read_objects(&ids).await;

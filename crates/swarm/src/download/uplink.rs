@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use meshdrive_core::environment::{Environment, MonotonicTime};
 use parking_lot::Mutex;
 
 /// An overload is counted when refusals outnumber replies by this many. A burst of one window stays below it.
@@ -15,6 +16,9 @@ const BASE_DELAY: Duration = Duration::from_secs(1);
 const DELAY_STEP: Duration = Duration::from_millis(500);
 /// The largest window still covers this delay at the full rate.
 const MAX_DELAY: Duration = Duration::from_secs(3);
+/// After an overload no request starts for this long. Unlike the delay, such pauses add up, so successors overtake
+/// this peer however far they have fallen behind.
+const PAUSE: Duration = Duration::from_secs(2);
 
 /// How well this peer's uplink keeps up with its neighbours' requests.
 #[derive(Default)]
@@ -24,16 +28,21 @@ pub struct UplinkMonitor(Mutex<Counts>);
 struct Counts {
     excess_refusal_count: u32,
     overload_count: u32,
+    paused_until: MonotonicTime,
 }
 
 impl UplinkMonitor {
     /// Records that a neighbour's request was answered, or refused because of a backlog.
-    pub fn record_request(&self, is_refused: bool) {
+    pub fn record_request(&self, is_refused: bool, now: MonotonicTime) {
         let mut counts = self.0.lock();
         counts.excess_refusal_count =
             counts.excess_refusal_count.saturating_add_signed(if is_refused { 1 } else { -1 });
         if counts.excess_refusal_count == OVERLOAD_THRESHOLD {
-            *counts = Counts { excess_refusal_count: 0, overload_count: counts.overload_count.wrapping_add(1) };
+            *counts = Counts {
+                excess_refusal_count: 0,
+                overload_count: counts.overload_count.wrapping_add(1),
+                paused_until: now + PAUSE,
+            };
         }
     }
 
@@ -42,8 +51,16 @@ impl UplinkMonitor {
         self.0.lock().overload_count
     }
 
-    /// Returns the delay for the requests of a download that began at `initial_overload_count`.
-    pub fn compute_request_delay(&self, initial_overload_count: u32) -> Option<Duration> {
+    /// Waits before a request of a download that began at `initial_overload_count`, if the count has risen since.
+    pub async fn wait_for_successors(&self, environment: &Environment, initial_overload_count: u32) {
+        let mut delay = self.compute_request_delay(initial_overload_count).unwrap_or_default();
+        while !delay.is_zero() {
+            environment.sleep(delay).await;
+            delay = environment.get_remaining_time(self.0.lock().paused_until);
+        }
+    }
+
+    fn compute_request_delay(&self, initial_overload_count: u32) -> Option<Duration> {
         let overload_count = self.get_overload_count().wrapping_sub(initial_overload_count);
         (overload_count > 0).then(|| (BASE_DELAY + DELAY_STEP * overload_count).min(MAX_DELAY))
     }
@@ -55,12 +72,12 @@ mod tests {
 
     #[test]
     fn only_a_download_during_which_most_requests_were_refused_is_delayed() {
-        let monitor = UplinkMonitor::default();
-        (0..1000).for_each(|index| monitor.record_request(index % 2 == 0));
+        let (monitor, now) = (UplinkMonitor::default(), MonotonicTime::default());
+        (0..1000).for_each(|index| monitor.record_request(index % 2 == 0, now));
         assert_eq!(monitor.compute_request_delay(0), None);
-        (0..100).for_each(|index| monitor.record_request(index % 4 != 0));
+        (0..100).for_each(|index| monitor.record_request(index % 4 != 0, now));
         assert_eq!(monitor.compute_request_delay(0), Some(Duration::from_millis(1500)));
-        (0..1000).for_each(|_| monitor.record_request(true));
+        (0..1000).for_each(|_| monitor.record_request(true, now));
         assert_eq!(monitor.compute_request_delay(0), Some(MAX_DELAY));
         assert_eq!(monitor.compute_request_delay(monitor.get_overload_count()), None);
     }
