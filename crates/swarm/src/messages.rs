@@ -161,6 +161,8 @@ pub struct LocateRequest {
     pub pattern: Pattern,
     /// Whether the sender fetches for another peer.
     pub is_proxy: bool,
+    /// Whether the objects belong to a running upload from the sender's site.
+    pub is_local_upload: bool,
     pub ids: Vec<ObjectId>,
 }
 

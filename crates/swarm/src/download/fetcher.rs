@@ -198,10 +198,13 @@ impl Fetcher {
         if !is_tracked {
             return None;
         }
+        let first_holder = self.origin.placement.iterate_peers().next();
+        let is_local_upload = self.origin.root.is_none() && first_holder.is_some_and(|peer| topology.is_local(peer));
         for tracker in self.select_sources(&self.origin, |selector| selector.list_trackers(self.scope)) {
             let ids = objects.iter().map(|object| object.id).collect();
             let Self { scope, pattern, is_proxy, .. } = *self;
-            let request = LocateRequest { file_key: self.origin.file_key, scope, pattern, is_proxy, ids };
+            let request =
+                LocateRequest { file_key: self.origin.file_key, scope, pattern, is_proxy, is_local_upload, ids };
             let reply = pin!(self.swarm.call_peer(tracker, request, self.timeout / 2));
             let failure = pin!(self.swarm.wait_until_unresponsive(tracker, self.tolerance));
             if let Either::Left((Ok(reply), _)) = select(reply, failure).await {

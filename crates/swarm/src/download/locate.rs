@@ -101,7 +101,10 @@ impl Swarm {
     pub(crate) async fn handle_locate(self: Arc<Self>, peer: PeerId, mut request: LocateRequest) -> LocateReply {
         request.ids.truncate(MAX_REQUEST_ITEMS);
         let (scope, pattern, topology) = (request.scope, request.pattern, self.get_topology());
-        let root_count = compute_root_count(scope, pattern, topology.get_site_servers(topology.local_site).len());
+        // Every other site waits for the servers at the writer's, so they keep one more uplink's worth idle.
+        let server_count = topology.get_site_servers(topology.local_site).len();
+        let root_count =
+            compute_root_count(scope, pattern, server_count.saturating_sub(request.is_local_upload.into()));
         let chain_request = ChainRequest { swarm: &self, topology: &topology, request: &request, peer };
         let is_member = chain_request.is_member(peer);
         // A supplier runs at a slow site's rate. So it is usually last in a chain, where an uplink is idle.
