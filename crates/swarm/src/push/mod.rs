@@ -5,6 +5,7 @@
 
 mod budget;
 mod interests;
+mod striped_trees;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use meshdrive_core::ids::PeerId;
 
 pub use self::budget::PushBudget;
 pub use self::interests::Interests;
+pub use self::striped_trees::StripedTrees;
 use crate::download::Fetcher;
 use crate::messages::{MAX_REQUEST_ITEMS, PushPlan, PushRequest};
 use crate::metrics::sum_lengths;
