@@ -44,8 +44,6 @@ define_request!(SubscribeRequest, 607, BootId, |_| Priority::Control);
 define_request!(AnnounceRequest, 608, (), |_| Priority::Interactive);
 define_request!(InterestRequest, 609, (), |_| Priority::Bulk);
 define_request!(ProgressRequest, 610, ProgressReply, |_| Priority::Control);
-define_request!(TreePushRequest, 620, (), |_| Priority::Bulk);
-define_request!(PinQueryRequest, 621, bool, |_| Priority::Control);
 
 /// Tells a slow peer from a dead or paused one.
 #[derive(Serialize, Deserialize)]
@@ -57,8 +55,6 @@ pub struct StoreRequest {
     pub upload_id: UploadId,
     /// The holders after the receiver.
     pub chain: Vec<PeerId>,
-    /// Set if the object is a chunk that pinned peers receive before the commit.
-    pub push: Option<PushedChunk>,
     pub object: Bytes,
 }
 
@@ -242,30 +238,4 @@ pub struct AnnounceRequest {
     pub ids: Vec<ObjectId>,
     /// Whether the upload has ended, saved or abandoned.
     pub is_last: bool,
-}
-
-/// What the senders of a pushed chunk need to choose its receivers.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PushedChunk {
-    pub upload_id: UploadId,
-    /// The chunk's index in its upload, which selects its trees.
-    pub index: u32,
-    pub path_hashes: Vec<PathHash>,
-    /// The chunk's replication chain.
-    pub holders: Vec<PeerId>,
-}
-
-/// Delivers a chunk of a running upload, which the receiver passes on to `receivers`.
-#[derive(Serialize, Deserialize)]
-pub struct TreePushRequest {
-    pub scope: Scope,
-    pub receivers: Vec<PeerId>,
-    pub chunk: PushedChunk,
-    pub object: Bytes,
-}
-
-/// Asks whether a peer of the receiver's site has pinned one of `path_hashes`.
-#[derive(Serialize, Deserialize)]
-pub struct PinQueryRequest {
-    pub path_hashes: Vec<PathHash>,
 }

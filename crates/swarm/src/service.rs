@@ -20,7 +20,7 @@ use crate::monitor::{ActivityTable, Tolerance};
 use crate::policy::token_bucket::TokenBucket;
 use crate::policy::topology::{Health, Topology};
 use crate::progress::OpenRequests;
-use crate::push::{Interests, PushBudget, StripedTrees};
+use crate::push::{Interests, PushBudget};
 
 /// Stores, serves and fetches encrypted content. Every peer runs one.
 pub struct Swarm {
@@ -32,7 +32,6 @@ pub struct Swarm {
     pub(crate) downloads: DownloadState,
     pub(crate) holder: HolderState,
     pub(crate) interests: Interests,
-    pub(crate) striped_trees: StripedTrees,
     pub(crate) open_requests: OpenRequests,
     /// Limits the saves of this peer that spend extra bandwidth to cut latency.
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
@@ -62,7 +61,6 @@ impl Swarm {
             downloads: DownloadState::default(),
             holder: HolderState::default(),
             interests: Interests::default(),
-            striped_trees: StripedTrees::default(),
             open_requests: OpenRequests::default(),
             eager_save_budget: Mutex::default(),
             push_budget: Mutex::default(),
@@ -79,8 +77,6 @@ impl Swarm {
         environment.serve(&swarm, Self::handle_subscribe);
         environment.serve(&swarm, Self::handle_announce);
         environment.serve(&swarm, Self::handle_progress);
-        environment.serve(&swarm, Self::handle_tree_push);
-        environment.serve(&swarm, Self::handle_pin_query);
         swarm.register_fetch_handler();
         swarm
     }

@@ -60,11 +60,14 @@ impl Swarm {
                 let topology = self.get_topology();
                 let get_health = |server| self.get_health(server, Tolerance::High);
                 let rank_servers = |site| topology.rank_site_servers(Some(site), &request.ids.first(), &get_health);
-                let sites = topology.iterate_sites().filter(|(_, site)| !site.is_well_connected());
-                let servers = sites.filter_map(|(site, _)| rank_servers(site).first().copied());
+                let servers = topology.iterate_sites().filter_map(|(site, _)| rank_servers(site).first().copied());
                 (AnnounceHop::Site, servers.collect())
             }
-            AnnounceHop::Site => (AnnounceHop::Subscriber, self.list_subscribers(&request.path_hashes)),
+            AnnounceHop::Site => {
+                let subscribers = subscriptions.subscribers.lock();
+                let peers = subscribers.iter().filter(|(_, paths)| is_pinned(paths)).map(|(&peer, _)| peer);
+                (AnnounceHop::Subscriber, peers.collect())
+            }
             AnnounceHop::Subscriber => {
                 if subscriptions.pinned_paths.lock().as_deref().is_some_and(is_pinned) {
                     self.prefetch_chunks(request);
@@ -73,13 +76,6 @@ impl Swarm {
             }
         };
         self.environment.notify(receivers, &AnnounceRequest { hop, ..request });
-    }
-
-    /// Returns the peers of this site that have pinned one of `path_hashes`.
-    pub(crate) fn list_subscribers(&self, path_hashes: &[PathHash]) -> Vec<PeerId> {
-        let subscribers = self.downloads.subscriptions.subscribers.lock();
-        let matching = subscribers.iter().filter(|(_, paths)| path_hashes.iter().any(|path| paths.contains(path)));
-        matching.map(|(&peer, _)| peer).collect()
     }
 
     async fn maintain_subscriptions(self: Arc<Self>) {

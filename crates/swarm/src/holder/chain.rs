@@ -10,7 +10,7 @@ use meshdrive_core::environment::{MonotonicTime, TransportError, wait_for_reply}
 use meshdrive_core::ids::PeerId;
 use meshdrive_store::Protection;
 
-use crate::messages::{PushedChunk, StoreFailure, StoreRequest, UploadId};
+use crate::messages::{StoreFailure, StoreRequest, UploadId};
 use crate::service::Swarm;
 
 /// The objects of an upload that sends nothing for this long become evictable.
@@ -36,13 +36,10 @@ pub type IncomingUploads = HashMap<UploadId, (Arc<Protection>, MonotonicTime)>;
 
 impl Swarm {
     pub(crate) async fn handle_store(self: Arc<Self>, sender: PeerId, request: StoreRequest) -> Vec<StoreFailure> {
-        let StoreRequest { upload_id, mut chain, push, object } = request;
+        let StoreRequest { upload_id, mut chain, object } = request;
         chain.truncate(MAX_CHAIN_LENGTH);
         let protection = self.protect_upload(upload_id);
-        if let Some(chunk) = push.clone() {
-            self.environment.spawn(self.clone().push_from_holder(chunk, object.clone()));
-        }
-        let forwarding = self.send_along_chain(upload_id, &chain, push, object.clone());
+        let forwarding = self.send_along_chain(upload_id, &chain, object.clone());
         let (mut failures, result) =
             join(forwarding, self.receive_objects(sender, vec![object], protection.as_deref())).await;
         failures.extend(result.err().map(|error| StoreFailure { peer: self.environment.peer_id, error: Some(error) }));
@@ -54,18 +51,12 @@ impl Swarm {
         &self,
         upload_id: UploadId,
         chain: &[PeerId],
-        push: Option<PushedChunk>,
         object: Bytes,
     ) -> Vec<StoreFailure> {
         let mut failures = Vec::new();
         for (index, &peer) in chain.iter().enumerate() {
             self.record_sent(peer, std::slice::from_ref(&object));
-            let request = StoreRequest {
-                upload_id,
-                chain: chain[index + 1..].to_vec(),
-                push: push.clone(),
-                object: object.clone(),
-            };
+            let request = StoreRequest { upload_id, chain: chain[index + 1..].to_vec(), object: object.clone() };
             match self.send_store_request(peer, request).await {
                 Ok(later_failures) => {
                     failures.extend(later_failures);
@@ -104,8 +95,7 @@ impl Swarm {
         Ok(failures)
     }
 
-    /// Returns what keeps the objects of `upload_id` from eviction while the upload runs.
-    pub(crate) fn protect_upload(self: &Arc<Self>, upload_id: UploadId) -> Option<Arc<Protection>> {
+    fn protect_upload(self: &Arc<Self>, upload_id: UploadId) -> Option<Arc<Protection>> {
         let now = self.environment.get_time();
         let mut uploads = self.holder.uploads.lock();
         if !uploads.contains_key(&upload_id) && uploads.len() < MAX_INCOMING_UPLOADS {

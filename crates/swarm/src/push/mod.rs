@@ -5,7 +5,6 @@
 
 mod budget;
 mod interests;
-mod striped_trees;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +16,6 @@ use meshdrive_core::ids::PeerId;
 
 pub use self::budget::PushBudget;
 pub use self::interests::Interests;
-pub use self::striped_trees::StripedTrees;
 use crate::download::Fetcher;
 use crate::messages::{MAX_REQUEST_ITEMS, PushPlan, PushRequest};
 use crate::metrics::sum_lengths;

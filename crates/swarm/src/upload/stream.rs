@@ -12,7 +12,7 @@ use meshdrive_core::ids::{ObjectId, PeerId};
 use parking_lot::Mutex;
 
 use super::{RETRY_INTERVAL, UploadOptions};
-use crate::messages::{PushedChunk, StoreFailure, UploadId};
+use crate::messages::{StoreFailure, UploadId};
 use crate::monitor::Tolerance;
 use crate::policy::is_long_transfer;
 use crate::policy::placement::{Placement, Planner};
@@ -29,7 +29,6 @@ pub struct StreamState {
     pub unannounced_ids: Option<Vec<ObjectId>>,
     pub is_closed: bool,
     failed_servers: BTreeSet<PeerId>,
-    sent_object_count: u32,
     window: Window,
     error: Option<ContentError>,
 }
@@ -60,7 +59,6 @@ impl UploadStream {
             unannounced_ids: is_announced.then(Vec::new),
             is_closed: false,
             failed_servers: BTreeSet::new(),
-            sent_object_count: 0,
             window: Window::new(&topology, MAX_WINDOW_BYTES),
             error: None,
         };
@@ -81,14 +79,9 @@ impl UploadStream {
     /// Starts to send `object`.
     pub fn send_object(self: &Arc<Self>, object: TreeRoot, bytes: Bytes) {
         let (stream, length) = (self.clone(), bytes.len() as u64);
-        let push_index = {
-            let mut state = self.state.lock();
-            state.window.record_start(length);
-            state.sent_object_count += 1;
-            (object.height == 0 && state.unannounced_ids.is_some()).then_some(state.sent_object_count)
-        };
+        self.state.lock().window.record_start(length);
         self.swarm.environment.spawn(async move {
-            let result = stream.replicate_object(object.id, push_index, bytes).await;
+            let result = stream.replicate_object(object.id, bytes).await;
             let mut state = stream.state.lock();
             state.window.record_completion(length, stream.swarm.environment.get_time());
             match (result, &mut state.unannounced_ids) {
@@ -125,7 +118,7 @@ impl UploadStream {
     }
 
     /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
-    async fn replicate_object(&self, id: ObjectId, push_index: Option<u32>, bytes: Bytes) -> Result<(), ContentError> {
+    async fn replicate_object(&self, id: ObjectId, bytes: Bytes) -> Result<(), ContentError> {
         let environment = &self.swarm.environment;
         let deadline = environment.get_time() + self.options.timeout;
         loop {
@@ -134,13 +127,7 @@ impl UploadStream {
             // The object leaves this site once, and passes through no other slow site's uplink.
             let topology = self.swarm.get_topology();
             chain.sort_by_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
-            let push = push_index.map(|index| PushedChunk {
-                upload_id: self.id,
-                index,
-                path_hashes: self.options.path_hashes.clone(),
-                holders: chain.clone(),
-            });
-            let failures = self.swarm.send_along_chain(self.id, &chain, push, bytes.clone()).await;
+            let failures = self.swarm.send_along_chain(self.id, &chain, bytes.clone()).await;
             if failures.is_empty() || self.state.lock().is_closed {
                 return Ok(());
             }
