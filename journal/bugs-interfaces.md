@@ -10,4 +10,4 @@
 | The same run | One failed rename in 288 was not kept. | Probably the peer died between the two lookups that the kernel makes for a new version. The mount now remembers the versions of forgotten inodes. | `forgotten_inode_is_resolved_without_the_peer_until_its_absence_is_known` |
 | Rereading the caveats | An editor that outlived a restart of the mount replaced a colleague's save. | The opened versions were only in memory. Refusing every process older than the mount would also refuse the shell that started it, so they are now written to a file. | `stale_save_is_refused_after_a_restart_of_the_mount` |
 | Reading the WebDAV code | `state/` held WebDAV properties such as `displayname` in plaintext, and unkeyed hashes of names. | The tables were written without a key. | `plaintext_rows_are_converted_and_no_row_shows_a_name` |
-| The time of `.ci/run` | The rclone test took 190 s there and under 30 s alone. | Not the product: the test copied `crates/`, where the web page's check had just installed `node_modules`, and rclone paces its requests. | None |
+| The time of `.ci/run` | The rclone test took 190 s there and under 30 s alone. | Not the product: the test copied `crates/`, where the web page's check had just installed the 3,953 entries of `node_modules`, and rclone paces its requests. | None |

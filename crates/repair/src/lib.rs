@@ -5,6 +5,7 @@
 
 mod census;
 mod collection;
+mod copy_queue;
 mod passes;
 mod replication;
 mod reviews;
@@ -26,7 +27,6 @@ use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 use meshdrive_swarm::Swarm;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 /// The longest wait without progress in one step of background work. A later pass repeats a step that fails.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +44,7 @@ pub struct Repair {
     store: Arc<ChunkStore>,
     reviews: reviews::ReviewTable,
     census: Mutex<census::CensusState>,
-    copy_permits: Semaphore,
+    copy_queue: copy_queue::CopyQueue,
 }
 
 impl Repair {
@@ -60,7 +60,7 @@ impl Repair {
     ) -> Arc<Self> {
         let reviews = reviews::ReviewTable::open(environment.clone());
         let census = Mutex::default();
-        let copy_permits = Semaphore::new(replication::COPY_PERMITS);
+        let copy_queue = copy_queue::CopyQueue::new(environment.clone());
         let repair = Arc::new(Self {
             environment,
             roster,
@@ -71,7 +71,7 @@ impl Repair {
             store,
             reviews,
             census,
-            copy_permits,
+            copy_queue,
         });
         if repair.is_server() {
             repair.environment.serve(&repair, Self::handle_copy_request);

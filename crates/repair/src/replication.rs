@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot, count_replicas};
 use meshdrive_core::environment::{Method, Request};
@@ -18,10 +19,7 @@ use crate::server_view::ServerView;
 use crate::{Repair, STEP_TIMEOUT};
 
 /// A longer copy goes on at its target, and a later pass collects the result.
-const COPY_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bounds the copies that one server makes at once. A striped tree is large, and takes `LARGE_COPY_PERMITS` of these.
-pub(crate) const COPY_PERMITS: usize = 128;
-const LARGE_COPY_PERMITS: u32 = 32;
+pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Asks a server to become a holder.
 #[derive(Serialize, Deserialize)]
@@ -137,9 +135,7 @@ impl Repair {
         _sender: PeerId,
         request: CopyRequest,
     ) -> Result<Holder, String> {
-        let CopyRequest { file_key, root, stripes, version, holders, idle_duration } = request;
-        let is_large = stripes != StripeSet::ALL;
-        let _permits = self.copy_permits.acquire_many(if is_large { LARGE_COPY_PERMITS } else { 1 }).await;
+        let CopyRequest { file_key, root, stripes, version, ref holders, idle_duration } = request;
         let update_review = |own_holder: Option<Holder>| {
             let hold = self.swarm.get_hold(file_key, root).unwrap_or(Hold { file_key, root, stripes, nonce: 0 });
             let mut reviewed = self.reviews.load_review(hold);
@@ -150,8 +146,8 @@ impl Repair {
         // A failed or interrupted copy leaves a hold too, which must expire with the sender's.
         update_review(None);
         let acquisition =
-            self.swarm.acquire_hold(file_key, root, stripes, Placement::from_holders(&holders), STEP_TIMEOUT);
-        acquisition.await.map_err(|error| error.to_string())?;
+            self.swarm.acquire_hold(file_key, root, stripes, Placement::from_holders(holders), STEP_TIMEOUT);
+        self.copy_queue.run_copy(&request, acquisition.map_err(|error| error.to_string())).await?;
         let own_holder = Holder { peer: self.environment.peer_id, boot_id: self.environment.boot_id, stripes };
         self.swarm.get_hold(file_key, root).ok_or("the hold was released at once")?;
         update_review(Some(own_holder));

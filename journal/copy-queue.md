@@ -1,0 +1,10 @@
+# Repair's copy queue
+
+With a retention of 20 s and large files, a fault run's removal of a server did not finish in 300 s. The cause was found
+by reading the code beside the logs. Only 4 striped copies ran at once, a copy of a tree that had expired elsewhere took
+its whole timeout, each of up to 12 holders queued the same copy in every pass, and requests stayed queued after their
+senders had timed out. Copies of the newest versions waited behind all of those.
+
+Equal requests now share one copy, a superseded tree's failure answers requests for 60 s, and superseded trees get at most
+half of the permits. A request leaves the queue at its sender's timeout, and 16 striped trees of up to 64 chunks run at
+once. `failing_copies_of_superseded_trees_run_once_and_delay_no_newest_version` is the regression test.
