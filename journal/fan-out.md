@@ -22,14 +22,6 @@ Downloaders pull, and a tracker gives each one a parent for each chunk. Commit 0
 Chains win because they are balanced by construction. Their depth costs a fixed delay, here 3 s of a 10 s floor. Short
 transfers and index pages use the tree, where only delay counts.
 
-Not built:
-
-- **Push along striped trees.** It needs agreed membership, and does not serve readers of a range or late readers. Trees
-  ordered by hash need no agreement, but with 64 stripes a peer's load has a standard deviation of 12.5%, so the busiest of
-  1,500 would send about 1.4 copies. That is a calculation, not a measurement.
-- **TCP for bulk data on a LAN.** In a microbenchmark TLS over TCP cost 0.68 CPU seconds a GB and QUIC 3.0 to 3.3. At
-  50 MB/s that is a sixth of a core, and the real-size run reached 1.07 over QUIC. It would raise only the uncapped rate.
-
 ## From 100 peers to 1,500
 
 | Version | Pinned | Unpinned |
@@ -49,9 +41,93 @@ Not built:
   site started at 30 chunks a second instead of 50, and no uplink has the slack to catch up. The large window was not
   measured without the stable order.
 - Cost: p99 of small saves at the writer's site rose from 1.9 to 3.7 times the quiet value, and from 6.7 to 14 with unpinned
-  readers, though on differently laid-out machines. The cause is not established. That site's servers also push each small save to 30 sites, which is costly at
-  scaled rates. At real size the ratio was 1.17, before these changes.
+  readers, though on differently laid-out machines. The next section has the causes.
 - A scaled chunk costs about 0.9 ms of CPU with a flat profile, so 1,500 peers do not fit on one 32-core machine.
+
+## The first seconds of a read
+
+`--progress-interval` showed that unpinned readers lost their time at the start: the ends of the chains received nothing for
+8 s. A request that found no connection to its neighbour waited 20 ms for the handshake and then used a gateway as a relay.
+When 50 laptops dial at once that expires, so whole windows of 128 chunks passed through the servers' uplinks. The chunk
+counters omit relayed bytes, so the benchmark now reports all sent bytes too.
+
+140 unpinned readers at 4 emulated sites, floor 15 s, on 12 cores of a loaded machine:
+
+| Change | Last reader, s |
+| --- | --- |
+| None | 27.1 |
+| Bulk requests wait 1 s for the handshake, alone | 18.9 |
+| Index pages at bulk priority along the chains, alone | 25.6 |
+| Pages at bulk priority, order of arrival, aligned gateways | 25.4 |
+| Pages along the chains, order of arrival, aligned gateways | 20.1 |
+
+- Wrong guess: re-sorting a chain from its order of arrival to the order of peer IDs caused the loss. Keeping the order of
+  arrival was tried and dropped.
+- *Aligned gateways*: a chunk's gateway has the same index at every site, so chunks queue once and not at each of 27 hops. At
+  1,500 peers and a floor of 20 s, that and the order of arrival together gave 25.1 s against 25.7 s. Neither was measured alone.
+- With the changes that were kept, 1,500 unpinned readers took 1.17, 1.17 and 1.16.
+
+## Small saves at the writer's site
+
+p99 as a multiple of the quiet value, at 1,500 scaled peers:
+
+| Version | Pinned | Unpinned |
+| --- | --- | --- |
+| Before | 3.7 | 14 |
+| No relayed windows, pages along the chains (floor 20 s) | 1.66 | 2.18 |
+| A token bucket for each priority, and 8 cores instead of 5 for that site (floor 40 s) | 1.15 to 1.20 | 0.93 to 1.01 |
+
+The changes within a row were not measured apart, so the shares of these causes are not known:
+
+- All 30 sites fetched all 33 index pages from the 12 holders at interactive priority. By calculation that is 0.45 s of each
+  holder's scaled uplink, and a third of the holders are at the writer's site.
+- The rate limiter had one bucket. An urgent burst first paid for the last bulk slice and found no idle credit: up to 40 ms at each
+  hop at the scaled rate.
+- 54 peers share one machine, and all start their reads in the same instant.
+
+Pinned runs then took 1.26, 1.13, 1.13 and 1.21. In both slow ones a server sent 1.15 copies in all, against 1.05 in a fast one,
+so its uplink was full. The benchmark's 1 KB saves weigh like 64 KB ones at this scale, and the writer's site pushes half of them to 58 servers. That site
+now starts one chain instead of two while the upload runs.
+
+## Push along striped trees
+
+Commit 57cda3d has it, and the next one reverts it. A chunk's last holder pushes it down a binary tree of the sites with pins,
+and each gateway down one of its subscribers. Messages name the receivers below them, so no agreed membership is needed. The order
+rotates with each chunk, which balanced the laptops at 0.965 to 0.967 copies. We had expected 1.4, for trees ordered by hash.
+
+1,500 pinned scaled peers on 30 machines, floor 20 s:
+
+| | Pull | Push |
+| --- | --- | --- |
+| Median and last peer, s | 23.6, 24.6 | 22.9, 23.2 |
+| The same when 10% die or pause during the upload | 24.1, 28.2 | 25.8, 28.6 |
+| The same when one laptop a site has a quarter of the uplink | 30.2, 35.5 | 24.5, 32.4 |
+| p99 of small saves at the writer's site and elsewhere, times the quiet value | 1.66, 1.05 | 2.07, 1.37 |
+
+The fleet of the third push run had been restarted unevenly and reported missing replicas, so push may do better there.
+
+Pull stays. Push is faster for pins, by 3.5% of a 40 s floor. But it cannot serve unpinned, late or partial readers or slow sites,
+and it repairs its own losses by pulling. So it would be a second mechanism, with no flow control, for that gain.
+
+## A laptop with a slow uplink
+
+That comparison exposed a weakness of chains: such a laptop downloads in time, so nobody overtakes it. Now a peer that refuses
+more of its neighbours' requests than it answers delays its own. Median and last peer in seconds, with one such laptop a site:
+
+| Run | Floor | Before | Delay of up to 3 s | Also a pause after each overload |
+| --- | --- | --- | --- | --- |
+| 140 pinned, 4 sites | 15 | 18.4, 24.4 | 17.2, 19.9 | |
+| 140 pinned, 14 sites | 20 | 24.1, 29.7 | | 22.9, 24.4 |
+| 140 unpinned, 4 sites | 30 | 39.4, 43.5 | 36.3, 45.1 | 34.4, 41.9 |
+| 1,500 pinned, 30 sites | 20 | 30.2, 35.5 | 26.1, 43.8 and 25.7, 42.7 | not measured |
+
+The delay alone made the last peer worse, for unpinned readers and from the 11th site on. Probably successors there are more than 3 s
+behind and never overtake. Pauses add up, which should cover that, but the last row has to confirm it.
+
+## Verifying every copy
+
+`verify-copies` runs on each host, and fails if a peer fetches a byte during the read. Its first use failed on every host:
+the benchmark had removed its pins 100 s before, and the peers had dropped the copies. The pins now stay.
 
 ## Slow sites
 
