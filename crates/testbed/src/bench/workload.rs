@@ -27,7 +27,8 @@ const WRITE_MIX: [(WriteKind, f64); 4] =
     [(WriteKind::Overwrite, 50.0), (WriteKind::Create, 25.0), (WriteKind::Append, 20.0), (WriteKind::Delete, 5.0)];
 /// The largest default save takes three minutes on a geostationary uplink.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(300);
-const SETUP_CONCURRENCY: usize = 32;
+const MIN_SETUP_CONCURRENCY: usize = 32;
+const SETUP_CONCURRENCY_PER_WRITER: usize = 2;
 
 #[derive(Clone, Copy, Debug, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -122,14 +123,15 @@ impl Workload {
     pub async fn create_initial_files(&self) -> Result<()> {
         let endpoints = self.deployment.endpoints.iter();
         let best = endpoints.clone().map(|endpoint| (endpoint.kind, endpoint.link)).min();
-        let writers = endpoints.filter(|endpoint| Some((endpoint.kind, endpoint.link)) == best).cycle();
-        let saves = futures::stream::iter(self.paths.iter().zip(writers)).map(|(path, writer)| async move {
+        let writers = endpoints.filter(|endpoint| Some((endpoint.kind, endpoint.link)) == best);
+        let concurrency = MIN_SETUP_CONCURRENCY.max(writers.clone().count() * SETUP_CONCURRENCY_PER_WRITER);
+        let saves = futures::stream::iter(self.paths.iter().zip(writers.cycle())).map(|(path, writer)| async move {
             let write = self.recorder.build_write(path.clone(), WriteKind::Create, MEDIAN_SIZE as u64);
             let reply = self.recorder.send_call(writer, Request::Write(write)).await;
             ensure!(reply.is_success(), "cannot create the initial file {path} on {}: {reply:?}", writer.name);
             Ok(())
         });
-        saves.buffer_unordered(SETUP_CONCURRENCY).try_collect().await
+        saves.buffer_unordered(concurrency).try_collect().await
     }
 
     fn sample_write(&self, rng: &mut SmallRng, size: u64) -> Write {
