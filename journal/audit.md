@@ -12,29 +12,26 @@ passed. The review therefore went where neither reaches: the mount, the code abo
 | Revocation: every attempt that can have applied the write | Yes. It blamed an interrupted attempt. | Stricter after a refusal. It cannot judge a write with open attempts on both a removed and a remaining peer. |
 | JustifiedRefusal without an audit | Yes. An unseen version can exist. | Equal in fault runs; weaker only in benchmarks. |
 | The setup of `removal_finishes_after_the_admin_peer_dies` | Unknown: the first setup was never committed. | Sound by itself: it asserts `removal_pending` before the kill, and that the call failed. A second peer of the admin stays up, so it does not show that no admin is needed. |
-| Simulator: wait 15 s before the final crashes, and only in 10% of schedules | **No.** A server with an old disk reports `ready`, can be sent into a second catch-up for about 8 s, and with 2 crashes its shards then stall. | Weaker, so it was reverted. The simulator now exempts and counts exactly that stall. The limit is real and not fixed; it loses nothing. |
+| Simulator: wait 15 s before the final crashes, and only in 10% of schedules | **No.** A server with an old disk reports `ready`, can be sent into a second catch-up for about 8 s, and with 2 crashes its shards then stall. | Weaker, so it was reverted. The simulator then exempted exactly that stall, until it was fixed. |
 | Simulator: after a retry, either peer may be the writer | Yes, as in the first row. | Equal without a retry. |
 | Simulator: an intent counted twice; the base of a move onto itself | Yes, by their descriptions. | Equal. |
 | Simulator: an event may skip a denied version or any part of a transaction; its confirmation may precede the stream | Yes for denied versions. Not shown for transactions. | **Weaker**: a lost event of a move or file set would pass. |
 | Simulator: removed peers stop before the readiness check | Yes: the real transport disconnects them. The bug that it exposed was fixed too. | Equal for the remaining peers. |
+| Simulator: the stall's exemption is deleted; the bases of moves and file sets; the event rule is replaced (7a6f47f, 0aa4b51) | The stall and the lost events were real, and are fixed. | Stricter than both the first and the loosened rules. |
+| Simulator: each save after healing extends the clients' 120 s (8a0484f) | Not shown. The product had been changed to let a queued commit wait while its queue moves. | **Weaker**: a stall is still caught, a slow queue is not. |
+| Swarm: the bound on each peer's LAN traffic is restored (e5a1b31) | No, so the system was fixed. | Identical to the first bound. |
+| Gossip: `record_leaves_a_slow_site_once` allows 2 announcements for each peer (0e49005) | No; votes now reach the sites by a second route. | Equal for the slow site's uplink, **weaker** for the total, which was about 1 for each server. |
+| Repair: a test's setup reads the head from any peer (0e49005) | Yes. The crashed writer can lose its unsynced head. | Equal. |
 
 The verdicts come from the diffs and their unit tests, and from journal/simulation.md for changes that predate the
 simulator's first commit. No failing run was repeated.
 
 ## Promises and their checks
 
-P1 to P5 had checker rules for HTTP (docs/testing.md). The other pages promise more:
-
-| Promise | Under random faults | Otherwise |
-| --- | --- | --- |
-| Moves and file sets are atomic; a retry applies once; a refused write never applies | Testbed, simulator | `tests/drive` |
-| Mount: a confirmed edit is saved, a stale one is refused, a failed one is kept, an open file stays on one version | None before; now `tests/audit` | `tests/cli/mount_rules.rs` |
-| Repair restores 3 replicas | The testbed's final audit | `tests/drive/repair.rs` |
-| Collection spares what is needed | **None**: the default retention outlasts a run | `tests/drive/repair.rs` |
-| Pinned files can be read offline | **None**; `tests/audit` has pins, but accepts `EIO` | `tests/drive/pins.rs` |
-| WebDAV and `put` refuse stale saves; locks exclude other writers | **None** | `tests/webdav`, `tests/cli` |
-| Stored state has no plaintext; a removed member decrypts nothing new | Revocation, by key version only | `tests/membership/secrecy.rs`, which does not see the wire |
-| Saving goes on through two crashes of 6 servers | Simulator, with the exemption above | |
+P1 to P5 had checker rules for HTTP. The mount, collection, pins, directory moves and WebDAV had no random faults, and
+now have ([below](#the-mounts-fault-test), and [additional workloads](fault-testing.md#additional-workloads)).
+docs/testing.md lists the promises that still have only scripted tests. `tests/membership/secrecy.rs` does not see the
+wire.
 
 ## The mount's fault test
 
@@ -69,7 +66,7 @@ neither deletes shared files nor moves directories.
 | Mount test | An `open` right after a failed `close` read the refused draft. After the first fix a second `open` still did: a failed lookup had left the thread marked as repeating its `open`. | Fixed |
 | Other fleets | After a removal, an append to a large file never succeeded. Its re-encryption counted as waiting for a turn, and was dropped and restarted for ever. The first append to a new file behind a busy uplink failed alike. | Fixed |
 | Other fleets | A retry after a move of the directory applied the write a second time. | Fixed |
-| Other fleets | The retry of a deletion names other `replicas` than the first reply. | Open; both lists are true |
+| Other fleets | The retry of a deletion names other `replicas` than the first reply. | Fixed |
 | Reading | A transient read error during a sweep released a live version's replicas. | Fixed |
 | Reading | Repair ignored, for an hour, a file whose writer had left its intent unsettled. | Fixed |
 | Reading | Servers with the reader role could not recover an orphaned file. | Fixed |
@@ -78,8 +75,8 @@ neither deletes shared files nor moves directories.
 | Reading | A descriptor whose lease had ended hid a colleague's saves from the whole mount. | Fixed |
 | Reading | `meshdrive unsaved` needed a running peer; `get` recorded a base without syncing the copy. | Fixed |
 | Reading | A 404 between a colleague's two renames erased a WebDAV client's base. | Fixed |
-| Caveats | A WebDAV file system client that repeated a refused save after 5 s replaced the colleague's version. | Narrowed: the file must be read after the refusal. An indexer's read counts, which remains an exception to P2. |
-| Caveats | An unescaped `#` ends a request's path, so `DELETE /dav/a/#x` deletes `a`. | Open; the request is invalid HTTP, and the history remains |
+| Caveats | A WebDAV file system client that repeated a refused save after 5 s replaced the colleague's version. | The file must be read after the refusal. An indexer's read counts, so the colleague's version is then kept as a conflict copy. |
+| Caveats | An unescaped `#` ends a request's path, so `DELETE /dav/a/#x` deletes `a`. | Fixed |
 
 The other fleets, driven by a plain HTTP client, were: 12 servers of 12 members at one site with chunks of 4 KiB and a
 file of 128 MiB; 5 servers; 6 servers at one site and 1 at another; 9 servers with one member for each site; and a

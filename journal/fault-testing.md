@@ -36,6 +36,29 @@ No run lost a saved version or returned a wrong byte. The checker itself was wro
 With the overload fixes (3d6e0af), 64 peers confined to one core for 60 s saved 0 to 17% of their writes, and were back
 to normal about 10 s after getting their cores back. `throttle-all` now covers this.
 
+## Additional workloads
+
+Collection, pins, directory moves, restores, WebDAV and writes above 2 MiB had no random faults. Changing the main load
+would have changed what every seed means, so each became a workload with its own schedule.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Which versions may be missing | Trusting a `not_found`, which a wall clock chooses | Those whose successor's write began a retention period earlier |
+| How to see an early collection | Only the last pass of the audit, by which every superseded version has expired | A first pass right after the load, and a rule that retries may not outlast the retention |
+| How to follow a file through moves | `file_id`, which an unanswered write never learns | One cell for each write and a new name for each move; the final tree must have each once |
+| When a pin must be readable | Only in partitions, where the site's servers still help | Always once complete, and in the audit after a restart with all other peers paused |
+
+| Commit | Run | Failure | Fix |
+| --- | --- | --- | --- |
+| b4444d6 | The first, of 60 s | Every retry of a saved directory move got `invalid_request`. | 28e8c31 |
+| b4444d6 | The same | Failed copies of two expired versions restarted each other's retention clocks, so `status` showed `under_replicated` for good. | 03111aa |
+| be03501 | 6 minutes | Two concurrent calls with one idempotency key were both applied, on either side of a directory move. | e51a4b8 |
+| e51a4b8 | 8 minutes | A server's removal never ended. That build had a known fault in the fencing of receipts. | 61b81a1 |
+| 61b81a1 | The same seed | A removal took over 300 s. Repeated with more CPU and debug logs, successive ones took 7, 41, 54 and about 190 s: hopeless copies of expired versions filled an unbounded queue. | daebff2 |
+
+No run lost a retained version or returned a wrong byte. One change to these loads followed a run that passed: large
+files are no longer written from geostationary sites, whose uplinks they had saturated.
+
 ## Every 30-minute run
 
 | Commit | `fibre` | `field` |
