@@ -265,8 +265,10 @@ impl Controller for DelayController {
         }
     }
 
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _rtt: &RttEstimator) {
-        self.record_ack(now, sent, bytes);
+    fn on_ack(&mut self, _now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _rtt: &RttEstimator) {
+        // quinn reads the clock before the socket, so its time is too early if its thread was descheduled in between.
+        // One such sample would lower the base round trip, and all later ones would seem to show a queue.
+        self.record_ack(Instant::now(), sent, bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _largest_acked: Option<u64>) {
