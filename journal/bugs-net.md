@@ -9,6 +9,12 @@
 | quinn sends ECN-capable packets, and reports a mark as a congestion event with 0 lost bytes. The controller only summed lost bytes. | Behind a router that marks instead of dropping, it never backed off. | A mark counts as heavy loss. |
 | `on_sent` is also called for packets that only acknowledge. | Any received message ended the idle period, so a reduced window recovered late. | A short packet leaves the connection idle. |
 | The window limits the bytes in flight as well as the pacing rate. A window of 0.8 of the bandwidth-delay product paces at the link's rate, but then idles for a fifth of each round trip. | Uploads from a radio link began at 80% of it, and urgent ones could fall to 64%. | [congestion-control.md](congestion-control.md) |
+| quinn reads the clock before the socket, so a descheduled thread reports a round trip that is too short. | It became the base round trip, every later one seemed to show a queue, and the window stayed at its minimum for up to 20 s. | The controller reads the clock itself. |
+
+The last one showed as an LTE upload of 1.2 Mbit/s with an empty queue. With 6 copies of `transport_benchmark contention` on 4 cores,
+Starlink went from 3.0, 9.2 and 12.5 to 12.7, 12.5 and 12.1 Mbit/s, and LTE from 8.5, 8.0 and 4.2 to 8.6, 8.4 and 8.6. Requiring two
+consecutive samples for a new minimum was tried first, and still collapsed in 1 run of 3. It has no regression test, because quinn
+does not export a constructor for the argument of `on_ack`.
 
 ## Left as they are
 
@@ -35,7 +41,7 @@ the others were found by reading the code.
 
 | Wait | Failed when | Now |
 | --- | --- | --- |
-| For this peer's earlier commit to the log | That commit was uploading 11 MB over a geostationary link. | The wait lasts while that commit progresses. |
+| For this peer's earlier commit to the log | That commit was uploading 11 MB over a geostationary link. | A streamed upload ends before its commit begins, and the wait is suspended while a commit builds its content. |
 | For a chunk | No whole chunk arrived for the timeout, or for 3 timeouts at a slow site: a download limit of 100 KB/s, or a dozen concurrent reads on a geostationary link. | The reader follows its open requests upstream, and arriving bytes count. |
 | For the receipts of a small save | The first copies took longer than the timeout under an upload limit. Only slow sites had an allowance. | Objects on their way to a server that answers pings count, for up to 120 s. |
 | For a streamed chunk's holders | The 24 MiB window took over 60 s, below 400 KB/s. Healthy holders were replaced, and chunks sent again. | The 60 s count from the previous chunk's reply. |

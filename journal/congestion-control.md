@@ -56,3 +56,10 @@ Single runs on a shared machine unless stated.
    queue. Scaling only the 12 ms minimum gave 15.8 and 14.9, which is close to noise. Each connection still starts at the
    whole link's window, and rounds take 670 ms. A 100 MB fan-out into a geo site reached only 40% of the link before
    this change, and was not repeated.
+6. **The window became the whole bandwidth-delay product**, from 0.8 of it, and 0.64 for urgent messages. The smaller one
+   paced at exactly the link's rate, but idled for a fifth of each round trip. Opening that fifth at once would queue for 134 ms
+   on a geostationary path, so an unused window opens by 30 ms in each round. The tolerated queue now grows with the unused
+   share of the link, in both directions, which replaces both rules of step 2. A 100 MB fan-out into the geo site went from
+   2.0 times its bound to 1.18, measured together with step 7 and the end of hedges on a moving queue.
+7. **One acknowledgement for 10 packets** instead of 2, still within 4 ms. It changed no fan-out time (Starlink 1.21 without and
+   1.25 with). The most bytes into a site fell from 1.17 to 1.12 copies.

@@ -13,7 +13,7 @@ A temporary log line for each WAN message, with its method, length and duration,
 - Speculative pushes waited 36 s at the median for a geo site.
 - Priorities held only within a connection. A small save got the same share of the uplink as each bulk transfer.
 
-## Changes
+## First round
 
 One 60 s run for each row, on emulated links and a shared machine, so differences under about 30% are noise. The figures
 are save-to-read p99 in seconds, for saves up to 1 MiB. Failures count every size, of about 4,200 writes and 9,000 reads.
@@ -27,26 +27,62 @@ are save-to-read p99 in seconds, for saves up to 1 MiB. Failures count every siz
 | Bulk pushes are dropped behind 250 ms of queue | 223 | 2.4 | 2.6 | 5.6 | 3 / 1 |
 | The data path makes no duplicates at slow sites (a32b69b) | 182 | 1.4 | 1.8 | 4.8 | 1 / 1 |
 
+On an idle machine c7a3ff8 then gave 0.30 s on fibre, 1.28 on Starlink, 1.51 on LTE and 5.5 on geo, with one failed write and 4
+to 6 failed reads in each run ([bugs-net.md](bugs-net.md)).
+
+## The floors
+
+They had been estimated as 2.5 round trips plus the upload of 720 KB: 0.12, 0.55, 0.8 and 3.6 s. That was too generous. A
+save's class is the slower of its writer's and its reader's links, and most saves of a slow class have a faster writer.
+
+The benchmark now computes a floor for each save, from its two links and its length, and reports the same percentile of
+those. At p99 with seed 1 they are 105, 465, 548 and 2,101 ms. So LTE and geo had not met the goal either: all classes
+were at 2.5 to 3.1 times their floors. The formula was fixed before the changes below.
+
+## Second round
+
+The slowest saves of each class were listed with the other writes to the same file and the traffic of both sites. There were
+three causes. A slow writer held the file's turn during its upload, for up to 4.3 s. Urgent messages got 64% of a link at
+times. And small transfers shared a link equally with large ones.
+
+Each change was switched off alone in one binary. 10 sites, seed 1, one 60 s run each on a shared machine. The fibre and geo
+classes have under 300 saves, so their p99 is the third slowest, and differences of 30% there are noise.
+
+| Save-to-read p99, ms | Fibre | Starlink | LTE | Geo |
+| --- | --- | --- | --- | --- |
+| Before | 330 | 1,153 | 1,414 | 6,252 |
+| Only the larger window ([congestion-control.md](congestion-control.md)) and the fixed timeouts | 322 | 1,106 | 1,504 | 4,460 |
+| All changes | 201 | 854 | 994 | 3,533 |
+| All but the trunk ([slow-site-trunk.md](slow-site-trunk.md)) | 311 | 972 | 1,457 | 4,266 |
+| All but small reads through the hub, and fewer acknowledgements | 232 | 925 | 1,178 | 6,797 |
+| All but the late Prepare | 296 | 972 | 1,167 | 3,488 |
+| All but forwarding slow sites' appends to a recently saved file | 210 | 823 | 1,037 | 3,558 |
+
+**The late Prepare** leaves when a streamed upload has reached its holders, or when the link should have carried an inline
+one. If the file was saved in the last 5 s, it waits for the receipts, which costs that writer a round trip. A slow
+overwrite of a busy file now loses to a faster one that began later, where it used to block it. Conflicts still fell, from
+235-254 to 199-214 a run.
+
+**Forwarding** was removed for showing no gain. That was a wrong conclusion from 10 sites, where geo writes 2% of the saves.
+With 30 it writes 6%, and an append holds the turn for up to three of its round trips. Restored for geo alone, it gave, with
+60 peers and seed 2: fibre 737 to 531 ms, Starlink 1,037 to 823, LTE 1,313 to 1,213, geo 4,874 to 3,429.
+
 ## Result
 
-Three runs of c7a3ff8 on an otherwise idle 32-core machine, with 60 peers and not the full 2,400. No save up to 1 MiB
-failed, and the checker found no violation. A version was visible after 437 to 471 ms at p99.
+6641ca8 and 9318ee7 alternately, seeds 1 to 3, 50 s, as multiples of the floor. The later commit also sends votes straight
+to the sites, and lacks the forwarding. Both fleets and a fan-out ran at once on one otherwise idle 32-core machine.
 
-| Link | Save-to-read p99, s | Estimated floor, s | Median over floor |
-| --- | --- | --- | --- |
-| fibre | 0.35, 0.21, 0.30 | 0.12 | 2.6 |
-| starlink | 1.28, 1.19, 1.29 | 0.55 | 2.3 |
-| lte | 1.54, 1.51, 1.51 | 0.8 | 1.9 |
-| geo | 5.5, 4.7, 5.5 | 3.6 | 1.5 |
+| Fleet | Commit | Fibre | Starlink | LTE | Geo |
+| --- | --- | --- | --- | --- | --- |
+| 10 sites, 60 peers, saves up to 16 MiB | Before | 2.8, 32, 2.9 | 2.9, 3.3, 2.8 | 2.7, 2.5, 3.1 | 2.3, 2.4, 2.2 |
+| | After | 1.7, 1.9, 2.4 | 1.8, 1.5, 1.7 | 1.9, 1.8, 2.2 | 1.6, 1.5, 1.5 |
+| 30 sites, 120 peers, saves up to 8 MiB | Before | 6.7, 37, 3.4 | 3.0, 3.3, 3.2 | 2.8, 2.8, 2.5 | 2.1, 2.3, 1.9 |
+| | After | 2.1, 8.1, 5.0 | 2.2, 3.1, 2.2 | 2.1, 1.9, 2.0 | 1.5, 1.6, 1.5 |
 
-The floor is 2.5 round trips to a fibre site plus the upload of the p99 save, which has about 720 KB. The goal is twice
-the floor, so fibre and Starlink miss it.
+No call failed in the six later runs. With 30 sites a version was on all 120 peers after 422 to 449 ms at p99, from 1,350 to 2,039.
 
 ## What remains
 
-In the last run on the shared machine, the tail was writes that overlap another write to the same file. Small overwrites from Starlink take 367 ms at p99
-alone and 1,101 ms when contended; small appends take 938 and 2,903 ms.
-
-Each of the three runs had 1 failed write and 4 to 6 failed reads. Their causes were not recorded. On the shared machine
-the write was an 11 MB save from the geo site that waited 10 s behind another commit of its own peer, and the read got
-no content for 10 s.
+With 30 sites the fibre class misses its 210 ms. An overwrite from a geostationary site holds the file's turn for one of its round
+trips, 670 ms, and a few in a hundred saves between fibre sites wait behind some slower site's. Only a well-connected server that
+proposes for the slow writer would remove that. It exists for appends, and was not built for overwrites.
