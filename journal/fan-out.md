@@ -145,6 +145,4 @@ geostationary link is congestion control: 1.02 copies of objects take 1.41 copie
 
 ## One peer's data path
 
-For each GB a writer spends 0.08 s on AES-GCM and 0.14 s on BLAKE3, and QUIC costs about 3 s for both ends, so the
-transport is the roofline: 525 to 636 MB/s with one thread at each end. A save reaches 435 MB/s and a read 475 MB/s. In a
-profile of the whole cluster, copies were 9% of the time, so decoding objects without a copy was not built.
+journal/bulk-data-path.md has the roofline, and compares TCP with QUIC.

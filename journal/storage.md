@@ -12,7 +12,7 @@ microbenchmarks or by reasoning, as each row says. Current figures are in docs/s
 | Overlay and one writer thread | On a loaded machine with 100,000 rows: 1,265 syncs/s for 1 caller, 13,447/s for 256. | Chosen |
 | `synchronous = FULL` | Every head that a laptop merely caches would cost a sync. | No: `NORMAL`, and the writer syncs the log itself when someone waits |
 | `WITHOUT ROWID` | Reasoned, not measured: a certified record of about 1 KB is at SQLite's limit for an index cell, and would take an overflow page. | No |
-| A log of our own in front of SQLite | It would keep checkpoints out of the sync latency, at the cost of a second format and its recovery. | Not built: a quorum already hides one slow acceptor |
+| A redo log in front of SQLite | It costs a second format and its recovery, and was first rejected because a quorum hides one slow acceptor. That missed the CPU time: each commit wrote a page for each index entry and emptied the readers' page caches. It saves 11% of a save (journal/commit-throughput.md). | Chosen later |
 
 A failed `fdatasync` stops the peer. The kernel may drop the dirty pages, so a second sync can succeed without the data.
 

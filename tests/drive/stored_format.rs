@@ -1,4 +1,4 @@
-//! A data directory that format version 1 wrote must open whole in every later release.
+//! A data directory of any format version must open whole in every later release.
 //!
 //! Never regenerate a released fixture. For a new format, add a fixture beside it with the ignored test below.
 
@@ -14,8 +14,8 @@ use meshdrive_testbed::FleetSpec;
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_file, save_file};
 
 /// The only server of a drive that began with four. Its keys protect nothing but this test data.
-fn get_fixture_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
+fn get_fixture_path(format_version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format_version}"))
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
@@ -32,10 +32,19 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 }
 
 #[tokio::test]
-async fn every_version_of_the_fixture_is_readable() -> Result<()> {
+async fn every_version_in_format_1_is_readable() -> Result<()> {
+    check_fixture(1).await
+}
+
+#[tokio::test]
+async fn every_version_in_format_2_is_readable() -> Result<()> {
+    check_fixture(2).await
+}
+
+async fn check_fixture(format_version: u32) -> Result<()> {
     let scratch_directory = tempfile::tempdir()?;
     let path = scratch_directory.path().join("peer");
-    copy_directory(&get_fixture_path(), &path)?;
+    copy_directory(&get_fixture_path(format_version), &path)?;
     let mut directory = DataDirectory::open(&path)?;
     directory.config.listen = "127.0.0.1:0".parse()?;
     let node = Node::start(directory).await?;
@@ -83,7 +92,7 @@ async fn write_fixture() -> Result<()> {
     let peers = (1..4).map(|index| format!("server-{index}")).collect();
     let rotation = drive.remove_access(RemovalRequest { peers, ..Default::default() }, LONG_TIMEOUT).await?;
     assert_eq!(rotation.key_version, 3);
-    // A crash leaves the write-ahead log in the fixture too.
+    // A crash leaves the write-ahead log and the redo log in the fixture too.
     fleet.kill_all()?;
-    copy_directory(&fleet.peers[0].data_directory, &get_fixture_path())
+    copy_directory(&fleet.peers[0].data_directory, &get_fixture_path(2))
 }
