@@ -81,6 +81,9 @@ to the sites, and lacks the forwarding. Both fleets and a fan-out ran at once on
 
 No call failed in the six later runs. With 30 sites a version was on all 120 peers after 422 to 449 ms at p99, from 1,350 to 2,039.
 
+The final code, a883a7c, ran only on the shared machine: 30 sites with 60 peers, seeds 1 to 3. Fibre 2.3, 4.1, 5.2; Starlink 1.7,
+1.7, 1.9; LTE 1.8, 1.7, 1.7; geo 1.3, 1.5, 1.4.
+
 ## What remains
 
 With 30 sites the fibre class misses its 210 ms. An overwrite from a geostationary site holds the file's turn for one of its round
