@@ -10,3 +10,5 @@ Regression tests are in `crates/lease/src/tests`.
 | Simulator | A replaced acceptor deleted its votes when the handover completed. A writer that got the replies late counted them as replicas, and reported success with 2 copies besides its own. | It keeps each vote until it has the head. | `replaced_acceptor_keeps_its_vote_until_it_has_the_head` |
 | Simulator | An acceptor announced its incarnation before syncing it. After a power loss it could repeat the counter, and later need a second catch-up when too few acceptors were up. | It syncs first. | `announced_incarnation_survives_a_power_loss` |
 | Simulator | An incarnation reached one acceptor before its owner lost its disk. It later superseded the owner's next one, which had become ready, and with 2 other acceptors down the second catch-up stalled the shard. | A quorum stores a reservation before any acceptor uses the incarnation. See [simulation.md](simulation.md). | `incarnation_that_reached_one_acceptor_does_not_supersede_its_ready_successor` |
+| Simulator, 1 in 623,000 schedules, once it checked renewals | A lease expired and a takeover got one vote. A handover then made the lease look live, its renewal succeeded, and the takeover was completed 7 ms later. Fencing held, but the renewal's reply was wrong. | An acceptor renews without a ballot only if its timer has run without a gap. Otherwise the holder first decides a no-op; a ballot alone left the vote alive. | `renewal_after_a_restart_excludes_a_takeover_that_has_one_vote` |
+| Simulator, 12 in 623,000 schedules | Since queued commits timed out only without progress, a call with a 13 s timeout could wait over 2 minutes behind its peer's other writes to one file. | The whole wait is bounded too. | `commits_leave_a_long_queue_of_their_peer_and_are_never_applied` |

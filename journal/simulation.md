@@ -94,4 +94,5 @@ try; 8,000 random ones with a drive-wide check did not, because only 1 in 25 com
 | 4 in mutation runs | `LinearHistory` for a move of `x/z` to `y/z` | `x` had become `y` between the two path resolutions, so the move rewrote its own source. | Such a move must have the source's base. The checker now also compares the base's log, and the bases of all other parts. |
 | 1413, again | | The loose half hid lost events of moves and file sets. | Only a version whose own content was denied may be skipped. A stream's first and last events are checked too, which found another gap (bugs-gossip.md). |
 | 806, 4255 | Calls do not finish | The first stand-in for the append batcher made one commit for each append, which took minutes at 700 ms round trips. | It commits all waiting appends together, as a peer does. No check changed. |
-| 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | Each save after healing adds the duration of one commit to the clients' timeout. A stall gains nothing, and the admin's timeout stays fixed. |
+| 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | First each save extended the limit. That hid an unbounded wait, and was reverted. The limit is 120 s again, and the peer bounds the wait (bugs-lease.md). |
+| 12464820, 12671989 at f12711f | No save with 2 servers down | Only the extension of the final crashes to every schedule could show this. A replacement named the boot IDs that servers had before their restart, and took effect after the crashes. Those servers then need a catch-up in the new generation, for which too few were left. That rule is needed for safety, so this stays a limit (docs/protocol.md). | The crashes wait until all servers see each other's current boot IDs and every proposed roster slot is decided. |

@@ -182,8 +182,8 @@ pub struct Accept {
 pub struct Renew {
     pub file_key: FileKey,
     pub lease_epoch: LeaseEpoch,
-    /// A ballot whose promises showed the lease to be live, and its head. It renews where the timer has run out.
-    pub proof: Option<(Ballot, Arc<CertifiedRecord>)>,
+    /// A record that the sender has just decided under the live lease. It renews where the timer has had a gap.
+    pub proof: Option<Arc<CertifiedRecord>>,
 }
 
 /// Waits for a shard's cutover to `key_version`. The answer is the head of the control log.

@@ -32,6 +32,7 @@ pub struct Services {
     pub roster: Arc<RosterStore>,
     pub heads: Arc<HeadStore>,
     pub consensus: Arc<Consensus>,
+    pub liveness: Arc<ServerLiveness>,
     pub catalog: Arc<Catalog>,
     pub membership: Arc<Membership>,
     pub namespace: Arc<Namespace>,
@@ -133,7 +134,7 @@ impl Cluster {
             liveness.clone(),
             content.clone(),
         );
-        let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness);
+        let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness.clone());
 
         let namespace = Namespace::start(
             environment.clone(),
@@ -144,7 +145,8 @@ impl Cluster {
             content.clone(),
         );
         Batcher::start(&environment, namespace.clone(), content.clone());
-        let services = Services { environment, roster, heads, consensus, catalog, membership, namespace, content };
+        let services =
+            Services { environment, roster, heads, consensus, liveness, catalog, membership, namespace, content };
         self.state.lock().running_peers.insert(peer, Arc::new(services));
     }
 

@@ -4,8 +4,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select, try_join};
+use futures::future::{Either, join_all, select};
+use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::PeerId;
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT};
 use meshdrive_gossip::ReadPolicy;
@@ -13,27 +16,22 @@ use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::World;
 
 use crate::checker::{CheckResult, Rule, Violation};
-use crate::cluster::Cluster;
-use crate::plan::MIN_SERVER_COUNT;
+use crate::cluster::{Cluster, Services};
+use crate::plan::{ADMIN_PEER, MIN_SERVER_COUNT};
 use crate::random::Distributions;
-use crate::workload::{Client, SAVED_WRITES, Target, Write};
+use crate::workload::{Client, Target, Write};
 
 /// The virtual time for each step. It covers a request that was lost just before healing and has the longest timeout,
 /// and several handovers in a row on the slowest links.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
-/// Two round trips on the longest link, which has 1.5 times the plan's latency, and an upload.
-const LATENCIES_PER_COMMIT: u32 = 7;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Checks that the admin's `changes` and the clients' `operations` return, and that the drive then converges, saves,
-/// and survives further crashes.
-pub async fn verify_recovery(cluster: &Arc<Cluster>, changes: impl Future, operations: impl Future) -> CheckResult {
-    let commit_duration = cluster.plan.latency * LATENCIES_PER_COMMIT;
-    try_join(
-        wait_for_calls(cluster, "the admin", changes, Duration::ZERO),
-        wait_for_calls(cluster, "a client", operations, commit_duration),
-    )
-    .await?;
+/// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
+pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
+    if let Either::Right(_) = select(pin!(operations), cluster.world.sleep(STEP_TIMEOUT)).await {
+        let cause = check_readiness(cluster).err().unwrap_or_default();
+        return Err(Violation::new(Rule::Recovery, format!("a client's or the admin's call does not finish. {cause}")));
+    }
 
     let roster = cluster.find_newest_roster();
     roster.peers.iter().filter(|peer| peer.removed_at.is_some()).for_each(|peer| cluster.decommission_peer(peer.id));
@@ -42,6 +40,7 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, changes: impl Future, opera
     wait_until(cluster, async || cluster.checker.lock_model().check_last_events()).await?;
     wait_until(cluster, async || check_convergence(cluster, &roster).await).await?;
     wait_until(cluster, async || check_history(cluster, &roster).await).await?;
+    wait_until(cluster, async || settle_roster_changes(cluster).await).await?;
     wait_until(cluster, async || check_readiness(cluster).and_then(|()| check_acceptor_sets(cluster))).await?;
     let roster = cluster.find_newest_roster();
     let client = create_client(cluster, draw_writer(cluster, &roster));
@@ -51,22 +50,6 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, changes: impl Future, opera
         result.map_err(|error| format!("peer {} cannot save: {error}", client.peer))
     })
     .await
-}
-
-/// Waits for `calls`. Writes to one file take turns, so each that is saved meanwhile adds `extension` to the timeout.
-async fn wait_for_calls(cluster: &Cluster, caller: &str, calls: impl Future, extension: Duration) -> CheckResult {
-    let count_saves = || cluster.checker.get_count(SAVED_WRITES) as u32;
-    let (start_time, initial_count, mut calls) = (cluster.world.get_time(), count_saves(), pin!(calls));
-    let get_deadline = || start_time + STEP_TIMEOUT + extension * (count_saves() - initial_count);
-    while cluster.world.get_time() < get_deadline() {
-        if let Either::Left(_) =
-            select(&mut calls, cluster.world.sleep(get_deadline() - cluster.world.get_time())).await
-        {
-            return Ok(());
-        }
-    }
-    let cause = check_readiness(cluster).err().unwrap_or_default();
-    Err(Violation::new(Rule::Recovery, format!("a call of {caller} does not finish. {cause}")))
 }
 
 /// Polls `condition`, whose error says what is still missing.
@@ -97,6 +80,26 @@ fn check_readiness(cluster: &Cluster) -> Result<(), String> {
     }
     let handover = roster.iterate_shards().find(|(_, shard)| shard.get_active_sets().len() > 1);
     handover.map_or(Ok(()), |(shard, _)| Err(format!("the handover of shard {shard} is incomplete")))
+}
+
+/// Decides every replacement that may name a boot ID from before a restart. The server that it names so needs a catch-up
+/// in the new generation, and counts as down there until the handover is complete.
+async fn settle_roster_changes(cluster: &Cluster) -> Result<(), String> {
+    let roster = cluster.find_newest_roster();
+    let servers: Vec<_> = roster.iterate_servers().filter_map(|server| cluster.get_services(server.id)).collect();
+    for Environment { peer_id, boot_id, .. } in servers.iter().map(|server| &server.environment) {
+        if servers.iter().any(|observer| observer.liveness.get_boot_id(*peer_id) != Some(*boot_id)) {
+            return Err(format!("some server does not see the current run of peer {peer_id}"));
+        }
+    }
+    let slot = cluster.checker.lock_model().get_last_proposed_slot(LogId::Roster);
+    if slot <= roster.version {
+        return Ok(());
+    }
+    let fill_slot =
+        async move |services: Arc<Services>| services.consensus.fill_slot(LogId::Roster, slot, DEFAULT_TIMEOUT).await;
+    let result = cluster.run_on_peer(ADMIN_PEER, fill_slot).await;
+    result.and_then(Result::ok).map(drop).ok_or_else(|| format!("slot {slot} of the roster cannot be decided"))
 }
 
 /// Checks that every shard has as many acceptors as the servers allow, and none that is draining.

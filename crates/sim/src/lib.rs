@@ -19,7 +19,7 @@ mod scenarios;
 mod workload;
 
 pub use checker::{Rule, Statistics, Violation};
-use futures::future::select;
+use futures::future::{join, select};
 use meshdrive_simenv::Simulation;
 
 use crate::cluster::Cluster;
@@ -47,7 +47,7 @@ pub fn run_schedule(seed: u64) -> Report {
         let changes = Administrator::begin_changes(&cluster);
         let operations = workload::run_clients(&cluster).await;
         faults.stop_faults();
-        let result = healing::verify_recovery(&cluster, changes, operations).await;
+        let result = healing::verify_recovery(&cluster, join(changes, operations)).await;
         checker.check(|_| result);
     };
     simulation.block_on(select(Box::pin(phases), Box::pin(checker.wait_for_violation())));

@@ -13,9 +13,15 @@ use crate::Consensus;
 use crate::messages::{Envelope, Outcome, Renew, RequiredState};
 use crate::validation::{is_same_member, require};
 
-/// The expiry time of each lease that was acquired or renewed since this start.
+struct LeaseTimer {
+    expiry_time: MonotonicTime,
+    /// Whether every takeover that this acceptor has promised can no longer be decided.
+    is_uncontested: bool,
+}
+
+/// The timer of each lease that was acquired or renewed since this start.
 #[derive(Default)]
-pub struct LeaseTimers(Mutex<BTreeMap<(LogId, LeaseEpoch), MonotonicTime>>);
+pub struct LeaseTimers(Mutex<BTreeMap<(LogId, LeaseEpoch), LeaseTimer>>);
 
 pub fn get_lease_ttl(head: &Record) -> Option<Duration> {
     head.lease.map(|lease| Duration::from_millis(lease.ttl_ms.into()))
@@ -24,19 +30,37 @@ pub fn get_lease_ttl(head: &Record) -> Option<Duration> {
 impl LeaseTimers {
     pub fn restart_timer(&self, head: &Record, now: MonotonicTime) {
         if let Some(ttl) = get_lease_ttl(head) {
-            self.0.lock().insert((head.log, head.lease_epoch), now + ttl);
+            self.0
+                .lock()
+                .insert((head.log, head.lease_epoch), LeaseTimer { expiry_time: now + ttl, is_uncontested: false });
         }
+    }
+
+    /// Records that this acceptor has promised no ballot above that of `head`.
+    pub fn mark_uncontested(&self, head: &Record) {
+        if let Some(timer) = self.0.lock().get_mut(&(head.log, head.lease_epoch)) {
+            timer.is_uncontested = true;
+        }
+    }
+
+    /// Returns whether the lease of `head` has excluded all takeovers here, without a gap or a catch-up.
+    fn is_continuous(&self, head: &Record, ready_time: MonotonicTime, now: MonotonicTime) -> bool {
+        let timers = self.0.lock();
+        timers.get(&(head.log, head.lease_epoch)).zip(get_lease_ttl(head)).is_some_and(|(timer, ttl)| {
+            timer.is_uncontested && timer.expiry_time > now && timer.expiry_time >= ready_time + ttl
+        })
     }
 
     /// Returns the time left of the lease of `head`. Renewals before `ready_time` are unknown, so one is assumed then.
     pub fn get_remaining_time(&self, head: &Record, ready_time: MonotonicTime, now: MonotonicTime) -> Duration {
         let Some(ttl) = get_lease_ttl(head) else { return Duration::ZERO };
-        let expiry_time = self.0.lock().get(&(head.log, head.lease_epoch)).copied().unwrap_or_default();
+        let expiry_time =
+            self.0.lock().get(&(head.log, head.lease_epoch)).map(|timer| timer.expiry_time).unwrap_or_default();
         expiry_time.max(ready_time + ttl).saturating_sub(now)
     }
 
     pub fn evict_expired_timers(&self, now: MonotonicTime) {
-        self.0.lock().retain(|_, expiry_time| *expiry_time > now);
+        self.0.lock().retain(|_, timer| timer.expiry_time > now);
     }
 }
 
@@ -45,7 +69,7 @@ impl Consensus {
         let Renew { file_key, lease_epoch, ref proof } = request.body;
         let log = LogId::File(file_key);
         self.check_log_shard(log, request.shard)?;
-        if let Some((_, head)) = proof {
+        if let Some(head) = proof {
             self.adopt_head(head.clone(), sender).await?;
         }
         let mut shard = self.admit_request(&request, RequiredState::Active)?;
@@ -59,20 +83,19 @@ impl Consensus {
             return Ok((shard.incarnations, false));
         };
         let (timers, now) = (&self.acceptor.lease_timers, self.environment.get_time());
-        if let Some((ballot, _)) = *proof {
+        if let Some(ballot) = proof.as_ref().map(|proof| proof.ballot) {
             require!(ballot.generation == request.generation, "the ballot belongs to another generation");
             // No takeover has been promised here since the sender's ballot.
             shard.state.promises.promise_ballot(log, ballot, Duration::ZERO, now)?;
         } else {
             let votes = shard.state.votes.list_log_votes(log);
             let mut undecided = votes.iter().map(|vote| &vote.proposal.record).filter(|record| record.slot > head.slot);
-            if timers.get_remaining_time(&head, shard.ready_time, now).is_zero()
-                || undecided.any(|record| !is_held(record))
-            {
+            if !timers.is_continuous(&head, shard.ready_time, now) || undecided.any(|record| !is_held(record)) {
                 return Ok((shard.incarnations, false));
             }
         }
         timers.restart_timer(&head, now);
+        timers.mark_uncontested(&head);
         Ok((shard.incarnations, true))
     }
 }

@@ -164,6 +164,9 @@ impl Consensus {
         let mut state = shard.state.lock();
         state.votes.delete_vote((head.log, head.slot), &*self.environment.database);
         state.promises.end_turns_through(head.log, head.ballot, self.environment.get_time());
+        if head.lease.is_some() && state.promises.check_ballot(head.log, head.ballot).is_ok() {
+            self.acceptor.lease_timers.mark_uncontested(head);
+        }
         drop(state);
         shard.head_changes.notify(usize::MAX);
     }

@@ -104,7 +104,7 @@ impl Promises {
     }
 
     /// Checks that `ballot` is at least the promise of `log`.
-    fn check_ballot(&self, log: LogId, ballot: Ballot) -> Result<(), Rejection> {
+    pub fn check_ballot(&self, log: LogId, ballot: Ballot) -> Result<(), Rejection> {
         let limit = self.highest_counter.max(MAX_CLOCK_COUNTER).saturating_add(MAX_COUNTER_STEP);
         require!(ballot.counter <= limit, "ballot counter {} is out of range", ballot.counter);
         let is_allowed = match self.entries.get(&log) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meshdrive_core::environment::{Environment, MonotonicTime, TimeoutError};
@@ -10,11 +11,17 @@ use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 
+/// A commit leaves a queue that makes progress after this long, or after its timeout if that is longer.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(15);
+/// It stays until this many commits before it have ended, so that a few long uploads do not make it fail.
+const MIN_AWAITED_OUTCOMES: u64 = 4;
+
 #[derive(Default)]
 struct LogQueue {
     mutex: AsyncMutex<()>,
     /// When a commit in this queue last got a draft or a definite outcome.
     progress_time: Mutex<MonotonicTime>,
+    outcome_count: AtomicU64,
     /// Has a second reference while a builder runs.
     build_marker: Arc<()>,
 }
@@ -44,7 +51,8 @@ impl LogLocks {
 }
 
 impl LogLock<'_> {
-    /// Waits for the earlier commits, until none has made progress for `timeout`. Returns the rest of `timeout` too.
+    /// Waits for the earlier commits, until none has made progress for `timeout` or the queue proves too long.
+    /// Returns the rest of `timeout` too.
     pub async fn acquire_guard(
         &self,
         environment: &Environment,
@@ -57,11 +65,21 @@ impl LogLock<'_> {
             }
             _ => timeout,
         };
+        let (max_duration, initial_count) =
+            (MAX_QUEUE_DURATION.max(timeout), self.queue.outcome_count.load(Ordering::Relaxed));
+        let get_queue_time = || environment.get_remaining_time(start_time.saturating_add(max_duration));
+        let is_queue_long = || self.queue.outcome_count.load(Ordering::Relaxed) - initial_count >= MIN_AWAITED_OUTCOMES;
         let mut acquisition = pin!(self.queue.mutex.lock());
         loop {
-            match environment.run_with_timeout(get_remaining_time(), &mut acquisition).await {
+            let queue_time = Some(get_queue_time()).filter(|time| !time.is_zero()).unwrap_or(timeout);
+            match environment.run_with_timeout(get_remaining_time().min(queue_time), &mut acquisition).await {
+                // A whole new timeout at the end of a long queue would nearly double the bound.
+                Ok(guard) if is_queue_long() => {
+                    return Ok((guard, get_remaining_time().min(get_queue_time() + timeout / 4)));
+                }
                 Ok(guard) => return Ok((guard, get_remaining_time())),
                 Err(_) if get_remaining_time().is_zero() => return Err(TimeoutError(timeout)),
+                Err(_) if get_queue_time().is_zero() && is_queue_long() => return Err(TimeoutError(max_duration)),
                 Err(_) => {}
             }
         }
@@ -71,12 +89,13 @@ impl LogLock<'_> {
     pub async fn run_builder<T>(&self, environment: &Environment, build: impl Future<Output = T>) -> T {
         let _marker = self.queue.build_marker.clone();
         let draft = build.await;
-        self.record_progress(environment.get_time());
+        *self.queue.progress_time.lock() = environment.get_time();
         draft
     }
 
-    /// Restarts the timeouts of the waiting commits.
+    /// Restarts the timeouts of the waiting commits after a definite outcome.
     pub fn record_progress(&self, now: MonotonicTime) {
+        self.queue.outcome_count.fetch_add(1, Ordering::Relaxed);
         *self.queue.progress_time.lock() = now;
     }
 }

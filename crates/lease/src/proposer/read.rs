@@ -1,5 +1,6 @@
 //! Linearizable reads, and the completion of undecided slots.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::ids::{RequestId, Slot};
@@ -7,10 +8,10 @@ use meshdrive_core::record::LogId;
 
 use super::Retry;
 use super::accept::Durability;
-use super::prepare::Purpose;
+use super::prepare::{Prepared, Purpose};
 use super::view::QuorumView;
 use crate::consensus::get_slot;
-use crate::messages::{ReadLog, Rejection};
+use crate::messages::{Proposal, ReadLog, Rejection};
 use crate::{Consensus, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease};
 
 /// What to do with a slot in which a quorum of promises shows no usable vote.
@@ -122,12 +123,24 @@ impl Consensus {
                     "slot {target_slot} does not follow the head, slot {head_slot}"
                 )));
             }
-            None => {
-                let entry = self.settle_entry(prepared.view.head.as_deref(), retry.get_remaining_time()).await?;
-                self.build_proposal(&prepared, entry, (RequestId(self.environment.draw_bytes()), claim), Draft::Noop)?
-            }
+            None => self.build_noop(&prepared, retry).await?,
         };
         self.propose_record(prepared, proposal, Durability::Quorum, retry).await?;
         Ok(true)
+    }
+
+    /// Returns a record that fills the next slot and changes nothing.
+    pub(super) async fn build_noop(
+        &self,
+        prepared: &Prepared<'_>,
+        retry: &Retry<'_>,
+    ) -> Result<Arc<Proposal>, Rejection> {
+        let entry = self.settle_entry(prepared.view.head.as_deref(), retry.get_remaining_time()).await?;
+        self.build_proposal(
+            prepared,
+            entry,
+            (RequestId(self.environment.draw_bytes()), LeaseClaim::Ignored),
+            Draft::Noop,
+        )
     }
 }

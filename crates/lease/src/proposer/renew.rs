@@ -17,7 +17,8 @@ use crate::{Consensus, ConsensusError, LeaseClaim};
 impl Consensus {
     /// Restarts the lifetime of the live lease of `lease_epoch` at a quorum, and returns a head that has the lease.
     ///
-    /// It takes one round trip and no disk write, unless acceptors have missed the acquisition or earlier renewals.
+    /// It takes one round trip and no disk write, unless acceptors have missed the acquisition or earlier renewals,
+    /// or have restarted. Then it commits a no-op first.
     pub async fn renew_lease(
         &self,
         file_key: FileKey,
@@ -59,10 +60,13 @@ impl Consensus {
             self.propose_record(prepared, proposal, Durability::Quorum, retry).await?;
             return Err(Rejection::Outdated);
         }
-        let is_held = prepared.is_promised && prepared.is_lease_held(epoch, self.environment.peer_id);
-        let Some(head) = prepared.view.head.clone().filter(|_| is_held) else { return Ok(None) };
-        let request = Renew { proof: Some((prepared.turn.ballot, head.clone())), ..request };
-        let is_renewed = self.send_renewal(&prepared.turn.group, &request, retry).await?;
+        if !(prepared.is_promised && prepared.is_lease_held(epoch, self.environment.peer_id)) {
+            return Ok(None);
+        }
+        // Only a decided slot excludes a takeover that has a vote outside this quorum.
+        let (group, noop) = (prepared.turn.group.clone(), self.build_noop(&prepared, retry).await?);
+        let head = self.propose_record(prepared, noop, Durability::Quorum, retry).await?.head;
+        let is_renewed = self.send_renewal(&group, &Renew { proof: Some(head.clone()), ..request }, retry).await?;
         if is_renewed { Ok(Some(head)) } else { Err(Rejection::Outdated) }
     }
 

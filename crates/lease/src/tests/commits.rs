@@ -175,6 +175,19 @@ fn queued_commits_of_one_peer_time_out_only_without_progress() {
 }
 
 #[test]
+fn commits_leave_a_long_queue_of_their_peer_and_are_never_applied() {
+    let cluster = Cluster::launch(5, 1);
+    let commits: Vec<_> =
+        (0..1000).map(|number| cluster.spawn_append(cluster.laptops[0], create_request(number))).collect();
+    let (results, duration): (Vec<_>, _) =
+        cluster.measure_duration(|| commits.into_iter().map(|commit| cluster.wait_for_result(commit)).collect());
+    assert!(duration < Duration::from_secs(20), "{duration:?}");
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    assert!(errors.all(|error| matches!(error, CommitError::Consensus(ConsensusError::Unavailable(_)))));
+    assert_eq!(cluster.read_history(cluster.laptops[0]).len(), results.iter().flatten().count());
+}
+
+#[test]
 fn queued_commit_outlasts_a_slow_builder_of_its_peer() {
     struct SlowBuilder(meshdrive_core::environment::Environment);
 

@@ -85,6 +85,31 @@ fn lease_survives_a_restart_of_all_acceptors() {
 }
 
 #[test]
+fn renewal_after_a_restart_excludes_a_takeover_that_has_one_vote() {
+    let mut cluster = Cluster::launch(5, 2);
+    let (servers, [holder, other]) = (cluster.servers.clone(), [cluster.laptops[0], cluster.laptops[1]]);
+    let (epoch, voter) = (cluster.acquire_lease(holder, 100), servers[4]);
+    cluster.run_for(LEASE_TTL * 2);
+    cluster.filter_messages(Verdict::Drop, move |message| is_accept(message) && message.destination != voter);
+    let _takeover = cluster.spawn_append(other, create_request(1));
+    cluster.run_for(ROUND_TRIP * 2);
+    cluster.crash_peer(other);
+    cluster.isolate_peer(voter);
+    cluster.clear_message_filter();
+    // Each restarted acceptor assumes that the expired lease was just renewed.
+    for server in servers[..3].chunks(1) {
+        cluster.start_peers(server);
+        cluster.wait_for_catch_up();
+    }
+    renew_lease(&cluster, holder, epoch).unwrap();
+
+    cluster.heal_network();
+    servers[..2].iter().for_each(|&server| cluster.crash_peer(server));
+    cluster.run_append(holder, create_leased_request(2, epoch)).unwrap();
+    assert_eq!(cluster.read_history(holder), [2]);
+}
+
+#[test]
 fn paused_writer_is_fenced_after_a_takeover() {
     let cluster = Cluster::launch(5, 2);
     let [paused, successor] = [cluster.laptops[0], cluster.laptops[1]];

@@ -159,10 +159,6 @@ impl Checker {
         *self.model.lock().statistics.entry(name).or_default() += count;
     }
 
-    pub fn get_count(&self, name: &str) -> u64 {
-        self.model.lock().statistics.get(name).copied().unwrap_or(0)
-    }
-
     pub fn take_results(&self) -> (Option<Violation>, Statistics) {
         (self.violation.lock().take(), std::mem::take(&mut self.model.lock().statistics))
     }

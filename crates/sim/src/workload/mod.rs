@@ -13,7 +13,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_drive::Consistency;
 
 pub use self::administration::{Administrator, Change};
-pub use self::writes::{SAVED_WRITES, Target, Write};
+pub use self::writes::{Target, Write};
 use crate::cluster::Cluster;
 use crate::random::Distributions;
 

@@ -16,8 +16,6 @@ use crate::cluster::Services;
 use crate::content::Upload;
 use crate::random::Distributions;
 
-/// The name under which the statistics count successful calls.
-pub const SAVED_WRITES: &str = "saved writes";
 const MAX_CALL_COUNT: usize = 3;
 /// How often a client repeats a write whose outcome it knows, as it would after losing the reply.
 const REPEAT_PROBABILITY: f64 = 0.1;
@@ -201,7 +199,7 @@ impl Client {
         let result = result.await.unwrap_or(Err(DriveError::OutcomeUnknown));
         tracing::info!(peer = %self.peer, ?request_id, ?result, "return");
         let counter = match result {
-            Ok(()) => SAVED_WRITES,
+            Ok(()) => "saved writes",
             Err(DriveError::OutcomeUnknown) => "writes with unknown outcome",
             Err(DriveError::StaleLease(_)) => "writes refused for a stale lease",
             Err(DriveError::StaleVersion(_)) => "writes refused for a stale version",
