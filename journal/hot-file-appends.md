@@ -19,6 +19,32 @@ build and the others are development builds. "Pause" rows use 6 sites and 6 serv
 
 The changes of row 3 were measured only together. In the pause runs the batcher is among the victims by chance.
 
+## Shorter batches
+
+A batch took 3 round trips, because its receipts followed the promises. The author's quorum read, which keeps it from
+handing its body to a removed server, also waited for the undecided slot. Development builds at load 130 to 210, after 3 s of
+warm-up:
+
+| Version | p50 / p99 of the save, ms |
+| --- | --- |
+| With [direct votes](direct-votes.md), 2 runs | 434-444 / 544-569 |
+| Receipts beside the Prepare, and a read that does not wait, 3 runs | 354-397 / 1,284-1,354 |
+| The same, and a batch of one append keeps the file hot for 400 ms, 1 run | 361 / 465 |
+
+The second row was a surprise. Shorter batches are more often a single append, which did not count as a batch, so all
+writers went back to the log's queue for over a second.
+
+The third row was luck. Release builds on an idle machine had a p99 of 975 to 1,090 ms, against 616 to 632 at `b4444d6`: one
+direct commit as the head still sent writers to the queue, where they made more such heads. Now a peer that has shared a batch
+keeps forwarding for 1 s. Release builds alternating at load 50 to 80, seeds 1 to 3:
+
+| Version | p50 of the save, ms | p99 |
+| --- | --- | --- |
+| `b4444d6` | 485, 498, 467 | 644, 1,112, 623 |
+| All of these changes | 341, 335, 329 | 422, 416, 414 |
+
+The first 2 s of a sudden load, which the warm-up hides, still take up to 1.8 s.
+
 ## What failed
 
 - **Falling back after a timeout** made overload permanent: each author that gave up queued at the log ahead of the
@@ -32,5 +58,3 @@ The changes of row 3 were measured only together. In the pause runs the batcher 
 
 - Always forwarding would add 2 round trips to every uncontended append.
 - One version for a whole batch would be cheaper, but the API promises a version for each write.
-- A batch takes 3 round trips, because its receipts follow the promises. The author also spends one on a quorum read, so that
-  it never hands plaintext to a removed server. Overlapping the first would save about 100 ms.

@@ -46,7 +46,7 @@ certificate, its ballot is below the waiter's, and its voters had the slot befor
 | 2 | 266 | 215 | 310 | 269 |
 | 3 | 321 | 277 | 371 | 317 |
 
-Not done: a waiter whose base version is stale still takes a turn of one round trip before it is refused.
+Later changes to the queue are in [direct-votes.md](direct-votes.md).
 
 ## Promises without a row for each file
 

@@ -21,7 +21,8 @@ receipt whose tree had been collected. This was found by reasoning, before colle
 
 Now a receipt is valid only in the slot after the head that the writer knew when it asked (`8f8c8d7`). It needs no
 format change, and a slot that any other write decides fences it for free. It costs a laptop one LAN lookup before
-each save, and one more round trip when the predicted head is stale.
+each save, and one more round trip when the predicted head is stale. The fence was later widened to two slots: see
+[direct-votes.md](direct-votes.md).
 
 ## Evidence and gaps
 

@@ -123,6 +123,10 @@ impl FileSaver {
         loop {
             match tokio::time::timeout(SLOW_REPLY_TIME, &mut reply).await {
                 Ok(Ok(Some((entry, head)))) => {
+                    // Otherwise one direct commit, as the head, would send this peer back to the log's queue too.
+                    if head.list_new_entries().len() > 1 {
+                        self.mark_congested(write.get_file_key());
+                    }
                     let info = write.acknowledge_batch(entry, head, batcher).await;
                     return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));
                 }
@@ -144,7 +148,7 @@ impl FileSaver {
         congested_files.insert(file_key, Instant::now());
     }
 
-    /// A file is hot if this peer has just had to wait for it, or if its head is a recent batch.
+    /// A file is hot if this peer has just waited for it or shared a batch, or if its head is a recent batch.
     fn is_hot(&self, file_key: FileKey, head: &PredictedHead) -> bool {
         if self.congested_files.lock().get(&file_key).is_some_and(|time| time.elapsed() < HOT_DURATION) {
             return true;
