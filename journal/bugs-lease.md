@@ -11,4 +11,4 @@ Regression tests are in `crates/lease/src/tests`.
 | Simulator | An acceptor announced its incarnation before syncing it. After a power loss it could repeat the counter, and later need a second catch-up when too few acceptors were up. | It syncs first. | `announced_incarnation_survives_a_power_loss` |
 | Simulator | An incarnation reached one acceptor before its owner lost its disk. It later superseded the owner's next one, which had become ready, and with 2 other acceptors down the second catch-up stalled the shard. | A quorum stores a reservation before any acceptor uses the incarnation. See [simulation.md](simulation.md). | `incarnation_that_reached_one_acceptor_does_not_supersede_its_ready_successor` |
 | Simulator, 1 in 623,000 schedules, once it checked renewals | A lease expired and a takeover got one vote. A handover then made the lease look live, its renewal succeeded, and the takeover was completed 7 ms later. Fencing held, but the renewal's reply was wrong. | An acceptor renews without a ballot only if its timer has run without a gap. Otherwise the holder first decides a no-op; a ballot alone left the vote alive. | `renewal_after_a_restart_excludes_a_takeover_that_has_one_vote` |
-| Simulator, 12 in 623,000 schedules | Since queued commits timed out only without progress, a call with a 13 s timeout could wait over 2 minutes behind its peer's other writes to one file. | The whole wait is bounded too. | `commits_leave_a_long_queue_of_their_peer_and_are_never_applied` |
+| Simulator, 12 in 623,000 schedules | Since queued commits timed out only without progress, a call with a 13 s timeout could wait over 2 minutes behind its peer's other writes to one file. | The whole wait is bounded too, without the time of uploads. A first bound began after 4 outcomes, and missed queues whose commits all ended unknown. | `commits_leave_a_long_queue_of_their_peer_and_are_never_applied` |

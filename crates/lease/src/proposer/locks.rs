@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meshdrive_core::environment::{Environment, MonotonicTime, TimeoutError};
@@ -12,16 +11,16 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 
 /// A commit leaves a queue that makes progress after this long, or after its timeout if that is longer.
+/// The time that builders take does not count, so a long upload fails no commit behind it.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(15);
-/// It stays until this many commits before it have ended, so that a few long uploads do not make it fail.
-const MIN_AWAITED_OUTCOMES: u64 = 4;
 
 #[derive(Default)]
 struct LogQueue {
     mutex: AsyncMutex<()>,
     /// When a commit in this queue last got a draft or a definite outcome.
     progress_time: Mutex<MonotonicTime>,
-    outcome_count: AtomicU64,
+    /// The time that all finished builders took.
+    build_duration: Mutex<Duration>,
     /// Has a second reference while a builder runs.
     build_marker: Arc<()>,
 }
@@ -58,28 +57,22 @@ impl LogLock<'_> {
         environment: &Environment,
         timeout: Duration,
     ) -> Result<(MutexGuard<'_, ()>, Duration), TimeoutError> {
-        let start_time = environment.get_time();
-        let get_remaining_time = || match Arc::strong_count(&self.queue.build_marker) {
-            1 => {
-                environment.get_remaining_time(start_time.max(*self.queue.progress_time.lock()).saturating_add(timeout))
+        let (start_time, initial_build_duration) = (environment.get_time(), *self.queue.build_duration.lock());
+        let get_remaining_time = |margin: Duration| {
+            if Arc::strong_count(&self.queue.build_marker) > 1 {
+                return timeout;
             }
-            _ => timeout,
+            let build_duration = *self.queue.build_duration.lock() - initial_build_duration;
+            let queue_deadline = start_time + MAX_QUEUE_DURATION.max(timeout) + build_duration + margin;
+            let progress_deadline = start_time.max(*self.queue.progress_time.lock()) + timeout;
+            environment.get_remaining_time(progress_deadline.min(queue_deadline))
         };
-        let (max_duration, initial_count) =
-            (MAX_QUEUE_DURATION.max(timeout), self.queue.outcome_count.load(Ordering::Relaxed));
-        let get_queue_time = || environment.get_remaining_time(start_time.saturating_add(max_duration));
-        let is_queue_long = || self.queue.outcome_count.load(Ordering::Relaxed) - initial_count >= MIN_AWAITED_OUTCOMES;
         let mut acquisition = pin!(self.queue.mutex.lock());
         loop {
-            let queue_time = Some(get_queue_time()).filter(|time| !time.is_zero()).unwrap_or(timeout);
-            match environment.run_with_timeout(get_remaining_time().min(queue_time), &mut acquisition).await {
-                // A whole new timeout at the end of a long queue would nearly double the bound.
-                Ok(guard) if is_queue_long() => {
-                    return Ok((guard, get_remaining_time().min(get_queue_time() + timeout / 4)));
-                }
-                Ok(guard) => return Ok((guard, get_remaining_time())),
-                Err(_) if get_remaining_time().is_zero() => return Err(TimeoutError(timeout)),
-                Err(_) if get_queue_time().is_zero() && is_queue_long() => return Err(TimeoutError(max_duration)),
+            match environment.run_with_timeout(get_remaining_time(Duration::ZERO), &mut acquisition).await {
+                // The margin leaves the last commit of a long queue time to finish.
+                Ok(guard) => return Ok((guard, get_remaining_time(timeout / 4))),
+                Err(_) if get_remaining_time(Duration::ZERO).is_zero() => return Err(TimeoutError(timeout)),
                 Err(_) => {}
             }
         }
@@ -88,14 +81,15 @@ impl LogLock<'_> {
     /// Suspends the timeouts of the waiting commits during `build`, which may upload slowly and fails by itself if it stalls.
     pub async fn run_builder<T>(&self, environment: &Environment, build: impl Future<Output = T>) -> T {
         let _marker = self.queue.build_marker.clone();
+        let start_time = environment.get_time();
         let draft = build.await;
-        *self.queue.progress_time.lock() = environment.get_time();
+        *self.queue.build_duration.lock() += environment.get_time() - start_time;
+        self.record_progress(environment.get_time());
         draft
     }
 
-    /// Restarts the timeouts of the waiting commits after a definite outcome.
+    /// Restarts the timeouts of the waiting commits.
     pub fn record_progress(&self, now: MonotonicTime) {
-        self.queue.outcome_count.fetch_add(1, Ordering::Relaxed);
         *self.queue.progress_time.lock() = now;
     }
 }
