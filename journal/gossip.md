@@ -33,6 +33,7 @@ has not.
 The `fibre` runs miss the goal of 150 ms, and both lacked CPU. In the one with 600 peers, they alone used 28 of the 32 cores: a
 laptop that watches a directory with 13 versions a second takes 3.8% of a core. Its profile is flat. It receives each
 change from 3 servers and may verify more than one copy. In virtual time, the scenario tests show 31 ms on every peer.
+[fleet-growth.md](fleet-growth.md) has the later work on watchers.
 
 ## Laptops
 
@@ -96,6 +97,9 @@ A head hides the transaction that an earlier version of its file was part of. On
 
 The earlier parts must be known but need not pass, or else lost content in one file would block another for good. The link
 is a third variant after the two of an `Option`, so stored records keep their bytes and signatures.
+
+The cost is a peer's first read of a file with many saves by rename: 1.05 s for 3,000 on a laptop. A link therefore skips
+a transaction that the next supersedes in every log, which covers a repeated file set and a fixed temporary name.
 
 ## Recursive put
 
