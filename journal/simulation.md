@@ -96,3 +96,4 @@ try; 8,000 random ones with a drive-wide check did not, because only 1 in 25 com
 | 806, 4255 | Calls do not finish | The first stand-in for the append batcher made one commit for each append, which took minutes at 700 ms round trips. | It commits all waiting appends together, as a peer does. No check changed. |
 | 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | First each save extended the limit. That hid an unbounded wait, and was reverted. The limit is 120 s again, and the peer bounds the wait (bugs-lease.md). |
 | 12464820, 12671989 at f12711f | No save with 2 servers down | Only the extension of the final crashes to every schedule could show this. A replacement named the boot IDs that servers had before their restart, and took effect after the crashes. Those servers then need a catch-up in the new generation, for which too few were left. That rule is needed for safety, so this stays a limit (docs/protocol.md). | The crashes wait until all servers see each other's current boot IDs and every proposed roster slot is decided. |
+| 13037453 at 13b00ae | The roster log has no quorum | The admin's random replacement named a server whose join had not returned, so that it never started, and the join's retry needed that quorum. The servers choose only running servers, and no command names acceptors. | Random replacements name only servers that have started at least once. |

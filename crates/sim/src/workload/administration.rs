@@ -224,6 +224,8 @@ impl Administrator {
 
 fn draw_acceptor_set(cluster: &Cluster, roster: &Roster, shard: &Shard) -> AcceptorSet {
     let servers = roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.id);
+    // Like the servers' own planning, this names no server that has never started. Its join may need the roster's quorum.
+    let servers = servers.filter(|&server| cluster.is_provisioned(server));
     let servers: Vec<PeerId> = servers.filter(|&server| Some(server) != cluster.plan.expendable_server).collect();
     let mut acceptors = cluster.world.draw_sample(&servers, servers.len());
     if cluster.world.draw_bool(0.7) {
