@@ -28,6 +28,10 @@ run, and the unchanged code then needed 13 s for 2 GB instead of 4.6 s.
 | Write a backlog to 4 packs, because Linux serializes the writes to one file | 2.57, 2.37 to 2.33, 2.44 | 2.27, 2.12 to 1.82, 1.76 | yes |
 | A send buffer of 1 MiB on the Unix socket | | 2.26, 2.69 to 1.98, 1.65 | yes |
 
+Together, in 3 alternating runs of `scenario large-file --size 1GB` on an idle VM, the save fell from 2.7 to 3.0 s to 2.3 to
+2.4 s, and the read from 2.5 to 4.0 s to 2.2 to 2.4 s. The old code was slower there than its published 435 and 475 MB/s,
+so the published rates did not rise. **They remain at about 40% of the roofline.**
+
 What remains of a `put` is spread out: waking threads takes 21% of its CPU time, copies 15%, and ciphers and hashes 12%.
 Decoding objects without a copy would save about 3%, and was not built.
 

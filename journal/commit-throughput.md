@@ -98,6 +98,22 @@ Their source also had the lookup change above, so they flatter those rows by up 
 | The same with `net`, `heads`, `lease` and `swarm` at level 3 | -3% | 28 to 31 MB | chosen |
 | The same with the rest of the save path at level 3 | -3% | 34 MB | no |
 
+## Result
+
+**The goal is missed.** An otherwise idle VM with the state on its disk, b4444d6 and 13b00ae alternately. In the last round
+the host withheld about 7% of the CPU time.
+
+| Build | Offered rate, for | Refused | Save p50 / p99, ms | CPU for a save, ms |
+| --- | --- | --- | --- | --- |
+| Before | 4,000, 5 s | 0 | 3,166 / 4,940; 2,495 / 5,181; 2,726 / 5,318 | 9.6 to 10.2 |
+| After | 4,000, 20 s | 0; 0; 0.3% | 78 / 297; 65 / 224; 645 / 3,488 | 6.3 |
+| After | 4,500, 20 s | 0 | 181 / 1,964 | 6.0 |
+| After | 5,000, 20 s | 1.3% | 891 / refused | 5.9 |
+| After, with huge pages, in the last round | 5,000, 20 s | 7.7% | 1,845 / refused | 6.0 |
+
+One run of 10 s at level 3 with thin LTO and huge pages completed every save at 5,000 a second, with 5.3 ms each and a p99
+of 2.2 s. Both settings cost a laptop too much memory. One signature for many votes is the largest step left.
+
 ## Overload
 
 Above the drive's rate, saves filled all 4,096 request slots of a laptop, which then refused reads too. The checker reported
