@@ -18,7 +18,8 @@ passed. The review therefore went where neither reaches: the mount, the code abo
 | Simulator: an event may skip a denied version or any part of a transaction; its confirmation may precede the stream | Yes for denied versions. Not shown for transactions. | **Weaker**: a lost event of a move or file set would pass. |
 | Simulator: removed peers stop before the readiness check | Yes: the real transport disconnects them. The bug that it exposed was fixed too. | Equal for the remaining peers. |
 | Simulator: the stall's exemption is deleted; the bases of moves and file sets; the event rule is replaced (7a6f47f, 0aa4b51) | The stall and the lost events were real, and are fixed. | Stricter than both the first and the loosened rules. |
-| Simulator: each save after healing extends the clients' 120 s (8a0484f) | Not shown. The product had been changed to let a queued commit wait while its queue moves. | **Weaker**: a stall is still caught, a slow queue is not. |
+| Simulator: each save after healing extends the clients' 120 s (8a0484f) | Not shown. The product had been changed to let a queued commit wait while its queue moves. | Weaker, so it was reverted, and the product bounds the wait (177dc41). |
+| Simulator: the final crashes wait until proposed replacements are decided (177dc41) | **No.** A replacement that names old boot IDs and takes effect after 2 crashes stalls saves. That limit remains; it loses nothing. | **Weaker** than 7a6f47f. Stricter than before that commit, when no schedule with a replacement had final crashes. |
 | Swarm: the bound on each peer's LAN traffic is restored (e5a1b31) | No, so the system was fixed. | Identical to the first bound. |
 | Gossip: `record_leaves_a_slow_site_once` allows 2 announcements for each peer (0e49005) | No; votes now reach the sites by a second route. | Equal for the slow site's uplink, **weaker** for the total, which was about 1 for each server. |
 | Repair: a test's setup reads the head from any peer (0e49005) | Yes. The crashed writer can lose its unsynced head. | Equal. |
