@@ -128,14 +128,15 @@ impl Network {
 }
 
 impl State {
-    fn transmit_packet(&mut self, packet: Packet, extra_delay: Duration) {
+    /// It borrows `packet`, so that a lost one is dropped outside the lock: its payload's destructor may read the clock.
+    fn transmit_packet(&mut self, packet: &Packet, extra_delay: Duration) {
         let Message { source, destination, .. } = packet.message;
         let faults = if source == destination { NetworkFaults::default() } else { self.network.faults };
         if self.draw_bool(faults.loss_probability) {
             return;
         }
         let copy_count = 1 + usize::from(self.draw_bool(faults.duplication_probability));
-        for packet in std::iter::repeat_n(packet, copy_count) {
+        for packet in std::iter::repeat_n(packet.clone(), copy_count) {
             let jitter = if self.draw_bool(faults.long_delay_probability) { faults.long_delay } else { faults.jitter };
             let delay = self.network.get_latency(source, destination) + extra_delay + self.draw_duration(jitter);
             self.schedule_event(delay, Event::Run(Box::new(move |world| world.deliver_packet(packet))));
@@ -150,13 +151,13 @@ impl World {
         let (now, mut state) = (self.get_time(), self.lock());
         state.network.message_count += 1;
         match verdict {
-            Verdict::Deliver => state.transmit_packet(packet, Duration::ZERO),
+            Verdict::Deliver => state.transmit_packet(&packet, Duration::ZERO),
             Verdict::Delay(delay) => {
                 if let Message { source, destination, is_reply: true, .. } = packet.message {
                     let end = state.network.slow_reply_ends.entry((source, destination)).or_default();
                     *end = (now + delay).max(*end);
                 }
-                state.transmit_packet(packet, delay);
+                state.transmit_packet(&packet, delay);
             }
             Verdict::Hold => state.network.held_packets.push(packet),
             Verdict::Drop => {}
@@ -252,9 +253,9 @@ impl World {
 
     /// Sends the messages that got [`Verdict::Hold`], without filtering them again.
     pub fn release_held_messages(&self) {
-        let mut state = self.lock();
-        for packet in std::mem::take(&mut state.network.held_packets) {
-            state.transmit_packet(packet, Duration::ZERO);
+        let packets = std::mem::take(&mut self.lock().network.held_packets);
+        for packet in &packets {
+            self.lock().transmit_packet(packet, Duration::ZERO);
         }
     }
 
@@ -310,5 +311,34 @@ impl Transport for Process {
     fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {
         let end = *self.world.lock().network.slow_reply_ends.get(&(peer, self.peer))?;
         Some(self.world.get_time().saturating_sub(end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Simulation;
+
+    struct ClockReadingPayload(World);
+
+    impl AsRef<[u8]> for ClockReadingPayload {
+        fn as_ref(&self) -> &[u8] {
+            b"payload"
+        }
+    }
+
+    impl Drop for ClockReadingPayload {
+        fn drop(&mut self) {
+            self.0.get_time();
+        }
+    }
+
+    #[test]
+    fn destructor_of_a_lost_payload_does_not_deadlock() {
+        let simulation = Simulation::new(1);
+        simulation.set_network_faults(NetworkFaults { loss_probability: 1.0, ..NetworkFaults::default() });
+        let payload = Bytes::from_owner(ClockReadingPayload(World::clone(&simulation)));
+        simulation.start_peer(PeerId(0)).transport.notify(PeerId(1), Method(0), Priority::Control, payload);
+        assert_eq!(simulation.get_message_count(), 1);
     }
 }
