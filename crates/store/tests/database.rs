@@ -179,9 +179,16 @@ fn failed_checkpoint_stops_the_process() {
         rlimit::Resource::FSIZE.set(24 << 20, 24 << 20).unwrap();
         signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).unwrap();
         let database = open_database(path.as_ref());
+        let reader = rusqlite::Connection::open(&path).unwrap();
+        let count_rows = || reader.query_one("SELECT count(*) FROM entries", [], |row| row.get::<_, u8>(0)).unwrap();
+        let initial_row_count = count_rows();
         for key in 0..40 {
             database.put_value(TABLE, [key], &bytes::Bytes::from(vec![key; 1 << 20]));
             block_on(database.sync()).unwrap();
+            // A sync waits only for the redo log, and a checkpoint follows a commit in SQLite.
+            while count_rows() <= initial_row_count + key {
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
         }
         return;
     }
