@@ -1,17 +1,20 @@
 //! How soon a saved version reaches the other peers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use meshdrive_core::environment::Method;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_gossip::ReadPolicy;
+use meshdrive_simenv::Message;
 
 use crate::cluster::*;
 use crate::writer::{WRITER, create_root_key};
 
 /// Saves a new file on `writer`, and returns the virtual time from its success until all waiting `readers` have it.
-fn measure_visibility(cluster: &Cluster, writer: PeerId, readers: impl Iterator<Item = PeerId>) -> Duration {
+pub fn measure_visibility(cluster: &Cluster, writer: PeerId, readers: impl Iterator<Item = PeerId>) -> Duration {
     let file_key = create_root_key(&format!("{:?}", cluster.get_time()));
     let start_read = |reader| {
         let catalog = cluster.get_peer(reader).catalog.clone();
@@ -75,29 +78,55 @@ fn two_paused_servers_of_the_reader_or_the_writer_cost_no_round_trip() {
     }
 }
 
+/// Saves a file on `writer` at the slow site, and returns all messages until any late announcement would have left.
+fn record_slow_save(cluster: &Cluster, writer: PeerId) -> Vec<Message> {
+    cluster.record_messages(|| {
+        assert!(measure_visibility(cluster, writer, iterate_peers()) <= HALF_ROUND_TRIP * 2);
+        cluster.run_for(VISIBILITY_LIMIT);
+    })
+}
+
+/// Returns the source and destination of each request of `method`, sorted, with repetitions.
+fn list_routes(messages: &[Message], method: Method) -> Vec<(PeerId, PeerId)> {
+    let requests = messages.iter().filter(|message| message.method == method && !message.is_reply);
+    let mut routes: Vec<_> = requests.map(|message| (message.source, message.destination)).collect();
+    routes.sort_unstable();
+    routes
+}
+
+/// Returns a route from `source` to each other server of `site`.
+fn iterate_site_routes(source: PeerId, site: u32) -> impl Iterator<Item = (PeerId, PeerId)> {
+    let routes = (0..SERVERS_PER_SITE).map(move |index| (source, get_server(site, index)));
+    routes.filter(|(source, destination)| source != destination)
+}
+
 #[test]
 fn record_leaves_a_slow_site_once() {
     let cluster = Cluster::start();
     for writer in list_readers() {
-        let messages = cluster.record_messages(|| {
-            assert!(measure_visibility(&cluster, writer, iterate_peers()) <= HALF_ROUND_TRIP * 2);
-            cluster.run_for(VISIBILITY_LIMIT);
-        });
-        let announcements: Vec<_> =
-            messages.iter().filter(|message| message.method == ANNOUNCE && !message.is_reply).collect();
-        let outbound = announcements
-            .iter()
-            .filter(|message| get_site(message.source) == SLOW_SITE && get_site(message.destination) != SLOW_SITE);
-        assert_eq!(outbound.count(), 1);
-        // A server gets the record from the proposer's relay and through an assembler, and at the writer's site from it.
-        for server in iterate_peers() {
-            let copy_count = announcements.iter().filter(|message| message.destination == server).count();
-            assert!(copy_count <= 2 + usize::from(get_site(server) == SLOW_SITE), "{server}: {copy_count} copies");
+        let messages = record_slow_save(&cluster, writer);
+        let (announcements, votes) = (list_routes(&messages, ANNOUNCE), list_routes(&messages, PROPOSAL_UPDATE));
+        let is_slow =
+            |(source, destination): (PeerId, PeerId)| [source, destination].map(|peer| get_site(peer) == SLOW_SITE);
+        let (_, relay) = announcements.iter().copied().find(|&route| is_slow(route) == [true, false]).unwrap();
+        assert!(votes.iter().all(|&route| is_slow(route) == [false, false]));
+        let assemblers: BTreeSet<PeerId> = votes.iter().map(|&(_, assembler)| assembler).collect();
+        assert!(assemblers.iter().copied().map(get_site).eq(0..SLOW_SITE), "assemblers: {assemblers:?}");
+
+        // The push: to the writer's site, once over its uplink, and from the relay to every other server.
+        let mut expected = vec![(writer, relay)];
+        expected.extend(iterate_site_routes(writer, SLOW_SITE));
+        expected.extend((0..SITE_COUNT).flat_map(|site| iterate_site_routes(relay, site)));
+        // The assembled certificate: within each site, and once into the slow site, from the first assembler.
+        for &assembler in &assemblers {
+            expected.extend(iterate_site_routes(assembler, get_site(assembler)).chain([(assembler, assembler)]));
         }
-        assert!(!messages.iter().any(|message| {
-            message.method == PROPOSAL_UPDATE
-                && [message.source, message.destination].map(get_site).contains(&SLOW_SITE)
-        }));
+        // A file selects the same index at every site, and at site 0 a server's ID is its index.
+        let supplier = *assemblers.first().unwrap();
+        let slow_server = get_server(SLOW_SITE, supplier.0);
+        expected.extend(iterate_site_routes(slow_server, SLOW_SITE).chain([(supplier, slow_server)]));
+        expected.sort_unstable();
+        assert_eq!(announcements, expected);
     }
 }
 
