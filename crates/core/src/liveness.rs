@@ -16,4 +16,9 @@ pub trait Liveness: Send + Sync {
     fn is_live(&self, server: PeerId) -> bool {
         self.get_boot_id(server).is_some()
     }
+
+    /// Returns whether `server` was just reported as unresponsive. It may be live, but is the last choice for urgent work.
+    fn is_suspect(&self, _server: PeerId) -> bool {
+        false
+    }
 }

@@ -20,6 +20,7 @@ mod policy;
 mod proposals;
 mod server;
 mod source;
+mod suspicion;
 mod topology;
 
 pub use catalog::Catalog;

@@ -17,6 +17,7 @@ use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
 
 use crate::messages::{Heartbeat, HeartbeatReply, LiveServers};
+use crate::suspicion::Suspicions;
 use crate::topology::Topology;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,23 +60,27 @@ fn compute_digest(servers: &LiveServers) -> [u8; 8] {
 
 /// This peer's view of the servers. On a laptop it is empty until the [`crate::Catalog`] has reached a server.
 pub struct ServerLiveness {
-    environment: Environment,
+    pub(crate) environment: Environment,
     roster: Arc<RosterStore>,
     topology: Mutex<Arc<Topology>>,
     state: Mutex<State>,
     pub(crate) view_changes: Event,
+    pub(crate) suspicions: Suspicions,
 }
 
 impl ServerLiveness {
     /// Starts the heartbeats if this peer is a server.
     pub fn start(environment: Environment, roster: Arc<RosterStore>) -> Arc<Self> {
         let topology = Mutex::new(Arc::new(Topology::new(&roster.get_roster(), environment.peer_id)));
-        let liveness =
-            Arc::new(Self { environment, roster, topology, state: Mutex::default(), view_changes: Event::new() });
+        let (state, view_changes, suspicions) = Default::default();
+        let liveness = Arc::new(Self { environment, roster, topology, state, view_changes, suspicions });
         liveness.update_view(&mut liveness.state.lock());
         if liveness.get_topology().is_server(liveness.environment.peer_id) {
             liveness.environment.serve(&liveness, |liveness, sender, heartbeat| async move {
                 liveness.handle_heartbeat(sender, heartbeat)
+            });
+            liveness.environment.serve(&liveness, |liveness, sender, report| async move {
+                liveness.handle_report(sender, report);
             });
             liveness.environment.spawn(liveness.clone().send_heartbeats());
         }
@@ -217,5 +222,9 @@ impl Liveness for ServerLiveness {
     fn get_downtime(&self, server: PeerId) -> Duration {
         let down_since = self.state.lock().down_since.get(&server).copied();
         down_since.map_or(Duration::ZERO, |since| self.environment.get_time().saturating_sub(since))
+    }
+
+    fn is_suspect(&self, server: PeerId) -> bool {
+        self.suspicions.is_suspect(server, self.environment.get_time())
     }
 }

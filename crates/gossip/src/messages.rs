@@ -66,6 +66,15 @@ impl Request for Heartbeat {
     type Reply = HeartbeatReply;
 }
 
+/// Tells a server that this server of the sender's site has stopped replying.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportSuspect(pub PeerId);
+
+impl Request for ReportSuspect {
+    const METHOD: Method = Method(407);
+    type Reply = ();
+}
+
 /// The servers to which the receiver of an [`Announce`] passes it on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Forwarding {
@@ -209,6 +218,7 @@ pub(crate) struct SessionCursor {
     pub session_id: SessionId,
     pub change_count: u64,
     pub liveness_revision: u64,
+    pub suspicion_revision: u64,
     pub unsynced_shard_count: usize,
     /// The [`Poll::sync_request`] whose quorum sync has ended and whose changes are all counted, or 0.
     pub completed_sync_request: u64,
@@ -236,6 +246,8 @@ pub(crate) struct PollReply {
     pub changes: Vec<(Change, bool)>,
     /// The server's view, unless the laptop has it.
     pub live_servers: Option<LiveServers>,
+    /// Each suspect server, with the remaining time of its suspicion.
+    pub suspects: Vec<(PeerId, Duration)>,
     /// The shards without a quorum sync that began after the laptop started.
     pub unsynced_shards: Vec<ShardId>,
 }

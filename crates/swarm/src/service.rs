@@ -101,13 +101,15 @@ impl Swarm {
         topology.clone()
     }
 
-    /// Combines gossiped liveness with this peer's own pings, which notice a failure sooner.
+    /// Combines gossiped liveness with reports and this peer's own pings, which notice a failure sooner.
     pub(crate) fn get_health(&self, server: PeerId, tolerance: Tolerance) -> Health {
         if server == self.environment.peer_id {
             Health::Responsive
         } else if !self.liveness.is_live(server) {
             Health::Down
-        } else if self.is_suspect(server, tolerance) {
+        } else if self.is_suspect(server, tolerance)
+            || (tolerance == Tolerance::Low && self.liveness.is_suspect(server))
+        {
             Health::Suspect
         } else {
             Health::Responsive

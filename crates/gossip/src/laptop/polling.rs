@@ -132,6 +132,9 @@ impl Poller {
                 break (poll, reply?);
             }
         };
+        for &(suspect, remaining_time) in &reply.suspects {
+            liveness.suspicions.add_suspect(suspect, remaining_time, environment.get_time());
+        }
         self.store_changes(server, &reply).await?;
         if let Some(view) = reply.live_servers.take()
             && let Some(&boot_id) = view.get(&server)

@@ -130,7 +130,8 @@ impl ProposalExchange {
         let (topology, mut chosen) = (liveness.get_topology(), SiteServers::default());
         for servers in topology.servers_by_site.values() {
             let (earlier, later) = servers.split_at(usize::from(file_key.name_hash.0[1]) % servers.len());
-            match later.iter().chain(earlier).find(|&&server| liveness.is_live(server)) {
+            let mut live_servers = later.iter().chain(earlier).filter(|&&server| liveness.is_live(server));
+            match live_servers.clone().find(|&&server| !liveness.is_suspect(server)).or_else(|| live_servers.next()) {
                 Some(server) if topology.well_connected_servers.contains(server) => chosen.assemblers.push(*server),
                 server => chosen.slow_servers.extend(server),
             }
@@ -188,9 +189,9 @@ impl ProposalExchange {
     fn forward_head(&self, file_key: FileKey, head: Arc<CertifiedRecord>) {
         let Context { environment, liveness, .. } = &*self.context;
         let announcement = Announce { records: vec![head], forwarding: Forwarding::None };
+        liveness.call_home_servers(&announcement);
         // This server's own copy marks the head as announced.
-        let home_servers = liveness.get_topology().home_servers.clone();
-        environment.notify(home_servers.into_iter().chain([environment.peer_id]), &announcement);
+        environment.notify([environment.peer_id], &announcement);
         let SiteServers { assemblers, slow_servers } = self.choose_servers(file_key).unwrap_or_default();
         let suppliers = slow_servers.into_iter().zip(assemblers.into_iter().cycle());
         let supplied = suppliers.filter(|(_, supplier)| *supplier == environment.peer_id).map(|(server, _)| server);

@@ -216,7 +216,8 @@ impl LaptopService {
                 };
                 let Some(session) = state.sessions.get(&laptop).filter(is_polled) else { break };
                 let listeners =
-                    [&session.updates, &liveness.view_changes, &self.sync.progress].map(|event| event.listen());
+                    [&session.updates, &liveness.view_changes, &liveness.suspicions.changes, &self.sync.progress]
+                        .map(|event| event.listen());
                 if poll.is_standby && now < batch_deadline && session.has_only_watched_changes() {
                     (listeners, batch_deadline)
                 } else {
@@ -244,16 +245,19 @@ impl LaptopService {
             && changes.len() == session.count_queued_changes()
             && self.sync.list_unsynced_shards(round).is_empty();
         let completed_sync_request = if is_sync_delivered { sync_request } else { 0 };
+        let suspicions = &self.context.liveness.suspicions;
         PollReply {
             cursor: SessionCursor {
                 session_id: session.id,
                 change_count,
                 liveness_revision,
+                suspicion_revision: suspicions.get_revision(),
                 unsynced_shard_count,
                 completed_sync_request,
             },
             changes,
             live_servers: (!has_view).then(|| self.context.liveness.get_view()),
+            suspects: suspicions.list_suspects(self.context.environment.get_time()),
             unsynced_shards,
         }
     }

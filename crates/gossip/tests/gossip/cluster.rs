@@ -41,6 +41,7 @@ pub const ANNOUNCE: Method = Method(401);
 pub const COMPARE_SHARDS: Method = Method(402);
 pub const LOOK_UP_FILES: Method = Method(403);
 pub const POLL: Method = Method(405);
+pub const REPORT_SUSPECT: Method = Method(407);
 pub const PROPOSAL_UPDATE: Method = Method(450);
 
 pub const SITE_COUNT: u32 = 6;

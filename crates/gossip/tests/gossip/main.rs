@@ -8,5 +8,6 @@ mod floors;
 mod laptops;
 mod liveness;
 mod malformed;
+mod suspicion;
 mod transactions;
 mod writer;

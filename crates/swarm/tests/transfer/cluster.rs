@@ -24,11 +24,18 @@ const LAN_LATENCY: Duration = Duration::from_micros(100);
 
 /// Liveness that changes only when a test says so.
 #[derive(Default)]
-pub struct ManualLiveness(pub Mutex<BTreeMap<PeerId, BootId>>);
+pub struct ManualLiveness {
+    boot_ids: Mutex<BTreeMap<PeerId, BootId>>,
+    pub suspects: Mutex<Vec<PeerId>>,
+}
 
 impl Liveness for ManualLiveness {
     fn get_boot_id(&self, server: PeerId) -> Option<BootId> {
-        self.0.lock().get(&server).copied()
+        self.boot_ids.lock().get(&server).copied()
+    }
+
+    fn is_suspect(&self, server: PeerId) -> bool {
+        self.suspects.lock().contains(&server)
     }
 
     fn get_downtime(&self, _server: PeerId) -> Duration {
@@ -123,7 +130,7 @@ impl Cluster {
     /// Crashes `peer` and lets every other peer know.
     pub fn remove_peer(&self, peer: PeerId) {
         self.simulation.crash_peer(peer);
-        self.liveness.0.lock().remove(&peer);
+        self.liveness.boot_ids.lock().remove(&peer);
     }
 
     pub fn restart_peer(&mut self, peer: PeerId) {
@@ -154,7 +161,7 @@ impl Cluster {
 
     fn start_peer(&self, peer: PeerId, directory: PathBuf) -> TestPeer {
         let environment = self.simulation.start_peer(peer);
-        self.liveness.0.lock().insert(peer, environment.boot_id);
+        self.liveness.boot_ids.lock().insert(peer, environment.boot_id);
         let roster = RosterStore::start(environment.clone(), &self.genesis, testing::derive_grant_seed(peer)).unwrap();
         let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
         let store = ChunkStore::open_synchronous(&directory, environment.database.clone(), options).unwrap();

@@ -45,6 +45,17 @@ fn short_save_reaches_each_site_with_any_server_paused() {
 }
 
 #[test]
+fn small_save_bypasses_suspect_servers() {
+    let cluster = Cluster::start(SITE_COUNT, 2, 1);
+    for server in (0..u32::from(SITE_COUNT)).map(|site| PeerId(site * 3)) {
+        cluster.simulation.pause_peer(server);
+        cluster.liveness.suspects.lock().push(server);
+    }
+    let file = save_and_announce(&cluster, None, SMALL_LENGTH);
+    (0..SITE_COUNT).for_each(|site| assert_read_from_lan(&cluster, site, &file));
+}
+
+#[test]
 fn site_that_missed_the_base_of_an_append_fetches_it_during_the_commit() {
     let mut cluster = Cluster::start(SITE_COUNT, 2, 1);
     let base = save_and_announce(&cluster, None, SMALL_LENGTH);
