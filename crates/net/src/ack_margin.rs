@@ -5,40 +5,30 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use crate::decaying_peak::DecayingPeak;
 
 /// Allows for timer granularity and scheduling at both ends.
 const MIN_MARGIN: Duration = Duration::from_millis(5);
 const MAX_MARGIN: Duration = Duration::from_secs(2);
-/// Balances about one false alarm in this time.
-const HALF_LIFE: Duration = Duration::from_secs(5);
 
-/// The margin after its last increase, and the time of that increase.
-pub(crate) struct AckMargin(Mutex<(Duration, Instant)>);
-
-impl Default for AckMargin {
-    fn default() -> Self {
-        Self(Mutex::new((MIN_MARGIN, Instant::now())))
-    }
-}
+#[derive(Default)]
+pub(crate) struct AckMargin(DecayingPeak);
 
 impl AckMargin {
     pub(crate) fn get_margin(&self) -> Duration {
-        let (peak, peak_time) = *self.0.lock();
-        peak.mul_f64((-peak_time.elapsed().div_duration_f64(HALF_LIFE)).exp2()).max(MIN_MARGIN)
+        self.0.get_peak().max(MIN_MARGIN)
     }
 
     /// Records that `exceeded_margin` was too short. Simultaneous false alarms on many links count once.
     pub(crate) fn record_false_alarm(&self, exceeded_margin: Duration) {
-        let margin = self.get_margin().max(2 * exceeded_margin).min(MAX_MARGIN);
-        *self.0.lock() = (margin, Instant::now());
+        self.0.record_sample((2 * exceeded_margin).min(MAX_MARGIN));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::decaying_peak::HALF_LIFE;
 
     #[tokio::test(start_paused = true)]
     async fn margin_doubles_with_successive_false_alarms_and_decays() {

@@ -210,3 +210,46 @@ impl Network {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::testing::{ECHO, LAPTOP, connect_to_server};
+
+    #[test]
+    fn mutated_batches_are_handled_or_refused_and_bound_the_reply_delay() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (network, _connection) = runtime.block_on(connect_to_server(Default::default()));
+        let payload = Bytes::from_static(b"abc");
+        let items = vec![
+            Item::Notification { method: ECHO, payload: payload.clone() },
+            Item::Request { id: u64::MAX, method: ECHO, priority: Priority::Bulk, payload: payload.clone() },
+            Item::Reply { id: 1, result: Ok(payload) },
+            Item::Reply { id: 2, result: Err(Failure::from_refusal("€")) },
+        ];
+        let encoded = encode(&Batch { delay: Duration::MAX, items });
+        let config = ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..Default::default() };
+        proptest!(config, |(mutations in prop::collection::vec(any::<(usize, u8)>(), 0..4), length in 0..4 * encoded.len())| {
+            let mut bytes = encoded.clone();
+            mutations.iter().for_each(|(index, value)| bytes[index % encoded.len()] = *value);
+            bytes.truncate(length);
+            match runtime.block_on(network.handle_batch(LAPTOP, &bytes)) {
+                Ok(()) => prop_assert!(!mutations.is_empty() || bytes == encoded),
+                Err(failure) => prop_assert!(bytes != encoded && matches!(failure, Failure::Refused(_))),
+            }
+            let replies = network.batcher.lock().batches.remove(&LAPTOP);
+            prop_assert!(replies.map_or(bytes != encoded, |(batch, _)| batch.delay <= MAX_DELAY));
+        });
+    }
+
+    #[tokio::test]
+    async fn batch_with_too_many_items_is_refused() {
+        let (network, _connection) = connect_to_server(Default::default()).await;
+        let items = (0..2000).map(|_| Item::Notification { method: ECHO, payload: Bytes::new() }).collect();
+        let result = network.handle_batch(LAPTOP, &encode(&Batch { delay: Duration::ZERO, items })).await;
+        assert_eq!(result, Err(Failure::from_refusal("a batch of 2000 items exceeds the limit of 1536")));
+    }
+}

@@ -311,6 +311,7 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+    use crate::testing::connect_to_server;
 
     const MTU: u16 = 1250;
     const ROUND_TRIP: Duration = Duration::from_millis(60);
@@ -401,6 +402,53 @@ mod tests {
             (controller.window() + 1) / 1000
         });
         assert_eq!(kilobytes, [637, 675, 712, 750, 757]);
+    }
+
+    /// Keeps an [`RttEstimator`] of a real connection, since quinn exports no constructor.
+    #[derive(Clone, Default)]
+    struct EstimatorCapture(Arc<OnceLock<RttEstimator>>);
+
+    impl ControllerFactory for EstimatorCapture {
+        fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+            self.clone_box()
+        }
+    }
+
+    impl Controller for EstimatorCapture {
+        fn on_ack(&mut self, _: Instant, _: Instant, _: u64, _: bool, estimator: &RttEstimator) {
+            self.0.get_or_init(|| *estimator);
+        }
+
+        fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+        fn on_mtu_update(&mut self, _: u16) {}
+
+        fn window(&self) -> u64 {
+            1 << 20
+        }
+
+        fn initial_window(&self) -> u64 {
+            self.window()
+        }
+
+        fn clone_box(&self) -> Box<dyn Controller> {
+            Box::new(self.clone())
+        }
+
+        fn into_any(self: Box<Self>) -> Box<dyn Any> {
+            self
+        }
+    }
+
+    #[tokio::test]
+    async fn early_ack_timestamp_does_not_lower_the_base_round_trip() {
+        let (capture, mut config) = (EstimatorCapture::default(), quinn::TransportConfig::default());
+        config.congestion_controller_factory(Arc::new(capture.clone()));
+        connect_to_server(config).await;
+        let sent = Instant::now().checked_sub(ROUND_TRIP).unwrap();
+        let mut controller = create_controller(LINK_BYTES_PER_SECOND, sent);
+        controller.on_ack(sent + ROUND_TRIP / 10, sent, MTU.into(), false, capture.0.get().unwrap());
+        assert!(controller.get_base_round_trip() >= ROUND_TRIP);
     }
 
     #[test]

@@ -1,15 +1,18 @@
 //! The life cycle of connections: dialing, accepting, keep-alives and closing.
 
 use std::collections::HashSet;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::PeerId;
 use quinn::ConnectionError;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::dial_window::MAX_DIAL_TIMEOUT;
 use crate::endpoint::race_dials;
 use crate::guest::{GUEST_CONNECTION_TIMEOUT, is_guest_call};
 use crate::link::Link;
@@ -19,9 +22,6 @@ use crate::wire::CloseCode;
 
 /// Two periods fit in the 30 s after which some carrier NATs forget a flow.
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(10);
-/// Allows for two lost packets on a path with a round trip of 1.4 s. A longer dial would retransmit too rarely.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-const ACCEPT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// Above this many handshakes a dialer must first prove its address. That discards stale and spoofed dials cheaply.
 const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 128;
@@ -47,7 +47,7 @@ impl Network {
             let network = self.clone();
             self.spawn_task(async move {
                 let address = incoming.remote_address();
-                let result = timeout(ACCEPT_TIMEOUT, network.endpoint.accept_connection(incoming)).await;
+                let result = timeout(MAX_DIAL_TIMEOUT, network.endpoint.accept_connection(incoming)).await;
                 match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                     Ok(link) => network.start_link(link),
                     Err(error) => tracing::debug!(%address, %error, "an inbound handshake failed"),
@@ -113,17 +113,33 @@ impl Network {
         let network = self.clone();
         self.spawn_task(async move {
             let is_connected = || network.has_usable_link(peer, Duration::ZERO).then_some(());
+            let admission = async {
+                if Instant::now() < dial_time {
+                    sleep_until(dial_time).await;
+                }
+                if is_on_demand { None } else { Some(network.dial_window.acquire_slot().await) }
+            };
             tokio::select! {
                 biased;
                 () = wait_until(&network.link_changes, is_connected) => {}
                 // A dial that has begun is completed, since the remote peer may already be using the connection.
-                () = async { if Instant::now() < dial_time { sleep_until(dial_time).await } } => {
-                    network.dial_peer(peer).await;
-                }
+                slot = admission => tokio::select! {
+                    () = network.dial_peer(peer) => {}
+                    () = network.expire_dial_slot(peer, slot).then(|()| pending()) => {}
+                },
             }
             network.lock_neighbor(peer).finish_dial();
             network.link_changes.notify(usize::MAX);
         });
+    }
+
+    /// Frees `slot` at its timeout, and lets the requests that wait for the dial use relays.
+    async fn expire_dial_slot(&self, peer: PeerId, slot: Option<SemaphorePermit<'_>>) {
+        self.dial_window.wait_for_slot_timeout().await;
+        drop(slot);
+        if std::mem::take(&mut self.lock_neighbor(peer).is_untried) {
+            self.link_changes.notify(usize::MAX);
+        }
     }
 
     async fn dial_peer(self: &Arc<Self>, id: PeerId) {
@@ -131,7 +147,8 @@ impl Network {
         self.metrics.dials.inc();
         let observed_address = self.lock_neighbor(id).observed_address;
         let dial_address = |address| self.endpoint.dial_address(address, peer.public_key, MEMBER_SERVER_NAME);
-        match race_dials(&peer.address, observed_address, DIAL_TIMEOUT, dial_address).await {
+        match race_dials(&peer.address, observed_address, self.dial_window.wait_for_dial_timeout(), dial_address).await
+        {
             Ok(link) => self.start_link(link),
             Err(error) => {
                 tracing::debug!(peer = peer.name, address = peer.address, %error, "a dial failed");
@@ -170,6 +187,7 @@ impl Network {
         let peer = topology.find_peer(&link.remote_key)?;
         link.apply_member_limits(topology.get_path_profile(peer.id));
         self.lock_neighbor(peer.id).add_link(link.clone());
+        self.dial_window.round_trips.record_sample(link.connection.rtt());
         self.metrics.connections.inc();
         self.link_changes.notify(usize::MAX);
         Some(peer.id)

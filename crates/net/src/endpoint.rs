@@ -18,7 +18,7 @@ use quinn::{
 use quinn_proto::HashedConnectionIdGenerator;
 use rustls::AlertDescription;
 use tokio::net::lookup_host;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::ack_counter::AckCounting;
 use crate::ack_margin::AckMargin;
@@ -145,7 +145,7 @@ impl Endpoint {
 pub(crate) async fn race_dials<T, F: Future<Output = io::Result<T>>>(
     host_and_port: &str,
     observed_address: Option<SocketAddr>,
-    dial_timeout: Duration,
+    dial_timeout: impl Future<Output = ()>,
     dial_address: impl Fn(SocketAddr) -> F,
 ) -> io::Result<T> {
     let race = async {
@@ -161,8 +161,12 @@ pub(crate) async fn race_dials<T, F: Future<Output = io::Result<T>>>(
         }
         Ok(select_ok(addresses.into_iter().map(|address| Box::pin(dial_address(address)))).await?.0)
     };
-    let result = timeout(dial_timeout, race).await;
-    result.unwrap_or_else(|_| Err(io::Error::other(format!("no QUIC handshake within {dial_timeout:?}"))))
+    let start = Instant::now();
+    tokio::select! {
+        biased;
+        result = race => result,
+        () = dial_timeout => Err(io::Error::other(format!("no QUIC handshake within {:.0?}", start.elapsed()))),
+    }
 }
 
 /// Derives the stateless-reset and connection-ID keys from the identity. A restarted peer therefore recognizes packets

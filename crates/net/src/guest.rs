@@ -12,7 +12,7 @@ use meshdrive_core::ids::{DriveId, PublicKey};
 use meshdrive_core::signing::Identity;
 use quinn::RecvStream;
 use quinn::crypto::rustls::HandshakeData;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::congestion::CongestionControl;
 use crate::endpoint::{Endpoint, race_dials};
@@ -73,7 +73,7 @@ pub async fn call_as_guest(
         let link = endpoint.dial_address(remote, server_key, GUEST_SERVER_NAME).await?;
         io::Result::Ok((endpoint, link))
     };
-    let (endpoint, link) = race_dials(address, None, GUEST_DIAL_TIMEOUT, dial_address)
+    let (endpoint, link) = race_dials(address, None, sleep(GUEST_DIAL_TIMEOUT), dial_address)
         .await
         .map_err(|error| GuestCallError::Connect { address: address.to_owned(), reason: error.to_string() })?;
     let result = timeout(GUEST_CONNECTION_TIMEOUT, send_guest_request(&link, method, payload)).await;

@@ -232,38 +232,23 @@ fn check_sender(topology: &Topology, sender: &Peer, envelope: Option<Envelope>) 
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use meshdrive_core::codec::hash_value;
-    use meshdrive_core::encryption::SecretKey;
-    use meshdrive_core::environment::{Method, Transport};
-    use meshdrive_core::signing::{Identity, Signer};
-    use meshdrive_roster::testing::{create_test_genesis, create_test_spec};
 
     use super::*;
-    use crate::NetworkOptions;
-    use crate::endpoint::Endpoint;
+    use crate::testing::{ECHO, connect_to_server};
     use crate::wire::read_reply_header;
 
     fn encode_request(declared_length: usize, payload: &[u8]) -> Vec<u8> {
-        let (method, priority) = (Method(1), Priority::Control);
+        let (method, priority) = (ECHO, Priority::Control);
         let header = RequestHeader { method, priority, length: declared_length, expects_reply: true, envelope: None };
         [&encode_header(&header), payload].concat()
     }
 
     #[tokio::test]
     async fn malformed_requests_are_refused_and_the_connection_survives() {
-        let [server, laptop] = [1, 2].map(|byte| Arc::new(Identity::from_seed(SecretKey::from_bytes([byte; 32]))));
-        let peers = [(0, PeerKind::Server, server.get_public_key()), (0, PeerKind::Laptop, laptop.get_public_key())];
-        let roster = Arc::new(create_test_genesis(&create_test_spec(&peers, 1)).get_roster());
-        let options =
-            NetworkOptions { listen: "127.0.0.1:0".parse().unwrap(), upload_limit: None, download_limit: None };
-        let network = Network::bind(options, server.clone(), PeerId(0), roster.clone()).unwrap();
-        network.register_handler(Method(1), Arc::new(|_, payload| ready(Ok(payload)).boxed()));
-        let endpoint = Endpoint::bind(options.listen, &laptop, roster.drive_id, Default::default()).unwrap();
-        let address = network.get_local_address().unwrap();
-        let link = endpoint.dial_address(address, server.get_public_key(), "peer").await.unwrap();
+        let (_network, connection) = connect_to_server(Default::default()).await;
         let send_bytes = async |bytes: &[u8]| {
-            let (mut request_stream, mut response_stream) = link.connection.open_bi().await.unwrap();
+            let (mut request_stream, mut response_stream) = connection.open_bi().await.unwrap();
             request_stream.write_all(bytes).await.unwrap();
             drop(request_stream);
             read_reply_header(&mut response_stream).await

@@ -12,6 +12,8 @@ mod ack_margin;
 mod batching;
 mod congestion;
 mod connections;
+mod decaying_peak;
+mod dial_window;
 mod endpoint;
 mod guest;
 mod inbound;
@@ -23,6 +25,8 @@ mod outbound;
 mod payload;
 mod rate_limit;
 mod routing;
+#[cfg(test)]
+mod testing;
 mod tls;
 mod topology;
 mod trunk;

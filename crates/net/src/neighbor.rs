@@ -33,6 +33,8 @@ pub(crate) struct Neighbor {
     preferred_side: Side,
     /// Until when a link may be expected to appear.
     link_deadline: Instant,
+    /// Whether there has been neither a link nor a dial that ended or outlasted its slot in the dial window.
+    pub(crate) is_untried: bool,
     is_dialing: bool,
     consecutive_dial_count: u32,
     /// The start of the dial in progress, or else the earliest start of the next one.
@@ -56,6 +58,7 @@ impl Neighbor {
             links: Vec::new(),
             preferred_side,
             link_deadline: network_start + ROUTE_TIMEOUT,
+            is_untried: true,
             is_dialing: false,
             consecutive_dial_count: 0,
             dial_time: network_start,
@@ -89,6 +92,7 @@ impl Neighbor {
             self.links.remove(0).close(CloseCode::Redundant);
         }
         self.links.push(link);
+        self.is_untried = false;
     }
 
     pub(crate) fn remove_link(&mut self, link: &Arc<Link>, error: &ConnectionError) {
@@ -133,7 +137,7 @@ impl Neighbor {
     }
 
     pub(crate) fn finish_dial(&mut self) {
-        self.is_dialing = false;
+        (self.is_dialing, self.is_untried) = (false, false);
         let backoff = (DIAL_BACKOFF_STEP * self.consecutive_dial_count).min(MAX_DIAL_BACKOFF);
         self.dial_time = self.dial_time.max(Instant::now() + backoff);
         self.consecutive_dial_count = self.consecutive_dial_count.saturating_add(1);

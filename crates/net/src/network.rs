@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::batching::Batcher;
 use crate::congestion::CongestionControl;
+use crate::dial_window::DialWindow;
 use crate::endpoint::Endpoint;
 use crate::guest::{GuestHandler, MAX_GUEST_CONNECTION_COUNT, MAX_GUEST_REQUEST_COUNT};
 use crate::link::ROUTE_TIMEOUT;
@@ -59,6 +60,7 @@ pub struct Network {
     pub(crate) local_id: PeerId,
     pub(crate) start_time: Instant,
     pub(crate) endpoint: Endpoint,
+    pub(crate) dial_window: DialWindow,
     pub(crate) payload_io: PayloadIo,
     pub(crate) metrics: Metrics,
     /// Notified when a link opens, closes, stalls or recovers, when a dial ends, and when the roster changes.
@@ -78,7 +80,7 @@ pub struct Network {
     /// From the last relayed reply of each site. It also estimates the peers there that were never called.
     relayed_round_trips: Mutex<HashMap<SiteId, Duration>>,
     runtime: Handle,
-    shutdown: CancellationToken,
+    pub(crate) shutdown: CancellationToken,
     weak_self: Weak<Self>,
 }
 
@@ -108,6 +110,7 @@ impl Network {
             local_id: peer_id,
             start_time: Instant::now(),
             endpoint,
+            dial_window: DialWindow::default(),
             payload_io: PayloadIo::new(options.upload_limit, options.download_limit, metrics.clone()),
             metrics,
             link_changes: Event::new(),

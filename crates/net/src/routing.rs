@@ -8,7 +8,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::Peer;
 use tokio::time::Instant;
 
-use crate::link::Link;
+use crate::link::{Link, ROUTE_TIMEOUT};
 use crate::network::Network;
 use crate::outbound::Message;
 use crate::topology::{RelayCandidate, Topology};
@@ -87,6 +87,14 @@ impl<'a> RouteSearch<'a> {
         }
         if let Some(deadline) = self.dial_on_demand(&topology, destination.id) {
             return Ok(RouteChoice::WaitUntil(deadline));
+        }
+        // A relay would double the cost of each request of a starting server, and may be starting too.
+        if topology.is_local_server()
+            && topology.is_dialable_server(destination)
+            && self.network.lock_neighbor(destination.id).is_untried
+            && !self.network.shutdown.is_cancelled()
+        {
+            return Ok(RouteChoice::WaitUntil(Instant::now() + ROUTE_TIMEOUT));
         }
         let relays = self.list_relays(&topology, destination);
         if let Some(route) = relays.iter().find_map(|relay| self.claim_route(relay.server, relay.relay_limit)) {

@@ -90,13 +90,20 @@ impl Topology {
         self.is_same_site(self.local_id, peer)
     }
 
-    pub(crate) fn list_dialable_servers(&self) -> Vec<PeerId> {
+    pub(crate) fn is_dialable_server(&self, peer: &Peer) -> bool {
         let is_site_unknown = self.get_local_peer().is_none();
-        let is_dialable = |server: &&Peer| {
-            is_site_unknown || self.is_at_local_site(server.id) || self.roster.get_site(server).inbound
-        };
-        let servers = self.roster.iterate_servers().filter(is_dialable);
-        servers.map(|server| server.id).filter(|id| *id != self.local_id).collect()
+        peer.kind == PeerKind::Server
+            && peer.id != self.local_id
+            && (is_site_unknown || self.is_at_local_site(peer.id) || self.roster.get_site(peer).inbound)
+    }
+
+    /// Returns the servers in cyclic order after the local ID. If all dial in that order, the second half of each
+    /// server's list has already dialed it.
+    pub(crate) fn list_dialable_servers(&self) -> Vec<PeerId> {
+        let servers = self.roster.iterate_servers().filter(|server| self.is_dialable_server(server));
+        let mut servers: Vec<_> = servers.map(|server| server.id).collect();
+        servers.sort_by_key(|server| server.0.wrapping_sub(self.local_id.0));
+        servers
     }
 
     /// Returns the local and the remote link on the path to `peer`. A LAN counts as fibre.

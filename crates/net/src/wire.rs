@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// Negotiated in the TLS handshake, so peers with different formats never exchange a message.
-pub(crate) const PROTOCOL_VERSION: u32 = 2;
+pub(crate) const PROTOCOL_VERSION: u32 = 3;
 /// The largest payload of a request or a reply.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const MAX_HEADER_BYTES: usize = 512;

@@ -206,9 +206,13 @@ impl Cluster {
     }
 
     pub fn read_metric(&self, index: usize, name: &str) -> u64 {
-        let (mut registry, mut text) = (Registry::default(), String::new());
-        self.get_network(index).register_metrics(&mut registry);
-        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
-        text.lines().find_map(|line| line.strip_prefix(&format!("network_{name} "))).unwrap().parse().unwrap()
+        read_metric(self.get_network(index), name)
     }
+}
+
+pub fn read_metric(network: &Network, name: &str) -> u64 {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    network.register_metrics(&mut registry);
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    text.lines().find_map(|line| line.strip_prefix(&format!("network_{name} "))).unwrap().parse().unwrap()
 }

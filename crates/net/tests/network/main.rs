@@ -7,4 +7,5 @@ mod cluster;
 mod emulated_wan;
 mod failover;
 mod messages;
+mod start;
 mod trunks;
