@@ -26,6 +26,10 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SILENT_ROUNDS: u32 = 4;
 /// The view has no gap when any 2 servers fail.
 const MONITOR_COUNT: usize = 3;
+/// Silent servers after this many of the ranking get a heartbeat only once in `SILENT_SERVER_PERIOD` rounds. Otherwise
+/// overloaded monitors would make every server send one to every other in each round.
+const EAGER_RANK_COUNT: usize = 12;
+const SILENT_SERVER_PERIOD: usize = 16;
 
 /// A server that this peer has heard from directly.
 struct Contact {
@@ -165,8 +169,8 @@ impl ServerLiveness {
     }
 
     async fn send_heartbeats(self: Arc<Self>) {
-        loop {
-            for server in self.begin_round() {
+        for round_index in 0.. {
+            for server in self.begin_round(round_index) {
                 self.environment.spawn(self.clone().send_heartbeat(server));
             }
             self.environment.sleep(HEARTBEAT_INTERVAL).await;
@@ -177,7 +181,7 @@ impl ServerLiveness {
     ///
     /// Silent servers that rank above the monitors get one too. So the sides of a healed partition find each other,
     /// and a starting server tells its boot ID to all.
-    fn begin_round(&self) -> BTreeSet<PeerId> {
+    fn begin_round(&self, round_index: usize) -> BTreeSet<PeerId> {
         let (topology, own_id) = (self.get_topology(), self.environment.peer_id);
         let mut state = self.state.lock();
         state.contacts.retain(|_, contact| {
@@ -191,9 +195,13 @@ impl ServerLiveness {
         self.update_view(&mut state);
         let mut targets = BTreeSet::from_iter(topology.home_servers.iter().copied());
         let mut monitor_count = 0;
-        for &server in topology.monitor_ranking.iter().filter(|&&server| server != own_id) {
-            targets.insert(server);
-            monitor_count += usize::from(state.contacts.contains_key(&server));
+        for (rank, &server) in topology.monitor_ranking.iter().filter(|&&server| server != own_id).enumerate() {
+            let is_contact = state.contacts.contains_key(&server);
+            let is_due = round_index == 0 || (round_index + rank).is_multiple_of(SILENT_SERVER_PERIOD);
+            if is_contact || rank < EAGER_RANK_COUNT || is_due {
+                targets.insert(server);
+            }
+            monitor_count += usize::from(is_contact);
             if monitor_count == MONITOR_COUNT {
                 break;
             }

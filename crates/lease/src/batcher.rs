@@ -24,6 +24,9 @@ const BATCH_DELAY: Duration = Duration::from_millis(2);
 /// a constant delay would send hundreds of messages a second to a peer that is already too busy to answer.
 const DELAY_FACTOR: u32 = 8;
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(2);
+const RESEND_PERIOD_PER_SERVER: Duration = Duration::from_millis(15);
+/// Leaves time for a resend within `STEP_TIMEOUT`.
+const MAX_RESEND_PERIOD: Duration = Duration::from_secs(2);
 
 type Operation<I, O> = dyn Fn(PeerId, Vec<I>) -> BoxFuture<'static, Result<Vec<O>, Rejection>> + Send + Sync;
 type Queue<I, O> = Vec<(I, oneshot::Sender<Result<O, Rejection>>)>;
@@ -100,6 +103,12 @@ impl<I: Send + 'static, O: Send + 'static> Batcher<I, O> {
             let _ = sender.send(result);
         }
     }
+}
+
+/// Returns the period at which batched rounds resend to `server_count` servers. It bounds the rate of messages, which in
+/// a starting fleet would otherwise displace the catch-ups that the rounds wait for.
+pub fn compute_resend_period(server_count: usize) -> Duration {
+    (RESEND_PERIOD_PER_SERVER * server_count as u32).min(MAX_RESEND_PERIOD)
 }
 
 /// Sends the concurrent requests of type `R` to one acceptor as one message.

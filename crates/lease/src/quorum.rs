@@ -199,6 +199,8 @@ pub struct Round<'a, T> {
     excluded: Vec<PeerId>,
     /// The acceptors that are asked only when the request is sent again.
     deferred: Vec<PeerId>,
+    /// Each resend is delayed to the next multiple of this time, unless it is zero.
+    resend_period: Duration,
     calls: FuturesUnordered<Call<'a, T>>,
     tally: Tally<T>,
     rejections: BTreeMap<usize, Rejection>,
@@ -214,8 +216,9 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             answers: group.acceptors.iter().map(|_| None).collect(),
             highest_incarnations: vec![Incarnation::default(); group.acceptors.len()],
         };
-        let (excluded, deferred, calls, rejections) = Default::default();
-        Self { environment, group, begin_call: Box::new(begin_call), excluded, deferred, calls, tally, rejections }
+        let (excluded, deferred, resend_period, calls, rejections) = Default::default();
+        let begin_call = Box::new(begin_call);
+        Self { environment, group, begin_call, excluded, deferred, resend_period, calls, tally, rejections }
     }
 
     pub fn exclude_acceptors(self, excluded: Vec<PeerId>) -> Self {
@@ -224,6 +227,11 @@ impl<'a, T: Send + 'a> Round<'a, T> {
 
     pub fn defer_acceptors(self, deferred: Vec<PeerId>) -> Self {
         Self { deferred, ..self }
+    }
+
+    /// Makes all rounds with the same `resend_period` resend together, so that their requests share batches.
+    pub fn align_resends(self, resend_period: Duration) -> Self {
+        Self { resend_period, ..self }
     }
 
     /// Returns the first quorum of answers.
@@ -266,7 +274,7 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             }
             if now >= resend_time {
                 self.send_requests(is_preferred);
-                resend_time = now + resend_interval;
+                resend_time = round_up_time(now + resend_interval, self.resend_period);
                 resend_interval = resend_interval.max((resend_interval * 2).min(MAX_RESEND_INTERVAL));
             }
             self.receive_result(deadline.min(resend_time), is_preferred).await;
@@ -328,6 +336,10 @@ impl<'a, T: Send + 'a> Round<'a, T> {
         }
         Rejection::Unavailable(message)
     }
+}
+
+fn round_up_time(time: MonotonicTime, period: Duration) -> MonotonicTime {
+    (time.as_nanos() as u64).checked_next_multiple_of(period.as_nanos() as u64).map_or(time, Duration::from_nanos)
 }
 
 /// Returns the next output of `futures`. It never completes if there is none.

@@ -18,6 +18,9 @@ pub(super) const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round sends a message to each server, so the pause after it grows with their number. That keeps a server's
 /// message rate constant while a whole fleet starts.
 const PAUSE_PER_SERVER: Duration = Duration::from_millis(15);
+/// Until a shard is synced, a round waits for this server's own catch-up, at most this long for each server. While that
+/// lasts, the other acceptors are probably catching up too, and would only reject the round's requests.
+const CATCH_UP_TIMEOUT_PER_SERVER: Duration = Duration::from_millis(100);
 
 /// Number of a round since this server's start.
 pub(super) type Round = u64;
@@ -84,10 +87,14 @@ impl QuorumSync {
     async fn run_rounds(self: Arc<Self>) {
         let Context { environment, consensus, liveness, .. } = &*self.context;
         loop {
+            let server_count = liveness.get_topology().monitor_ranking.len() as u32;
+            if self.state.lock().synced_rounds.iter().all(|&round| round < FIRST_ROUND) {
+                let timeout = CATCH_UP_TIMEOUT_PER_SERVER * server_count;
+                let _ = environment.run_with_timeout(timeout, consensus.wait_for_catch_up()).await;
+            }
             let (round, shards) = wait_until(&self.progress, || self.begin_round()).await;
             let synced_shards = consensus.sync_shards(&shards, SYNC_TIMEOUT).await;
             self.finish_round(round, &synced_shards);
-            let server_count = liveness.get_topology().monitor_ranking.len() as u32;
             environment.sleep(PAUSE_PER_SERVER * server_count).await;
         }
     }

@@ -113,10 +113,18 @@ impl Cluster {
 
     /// Starts one peer for each site and kind, and waits until all have caught up.
     pub fn start_with_layout(layout: &[(u32, PeerKind)]) -> Self {
+        let cluster = Self::launch_peers(layout, 4);
+        (0..layout.len() as u32).for_each(|id| cluster.wait_until_ready(PeerId(id)));
+        cluster.run_for(SECOND * 6);
+        cluster
+    }
+
+    /// Starts one peer for each site and kind. None has sent a message yet.
+    pub fn launch_peers(layout: &[(u32, PeerKind)], shard_count: u16) -> Self {
         let peers: Vec<_> = (0..).map(PeerId).zip(layout.iter().copied()).collect();
         let keys =
             peers.iter().map(|&(peer, (site, kind))| (site as u16, kind, FakeSigner::new(peer).get_public_key()));
-        let mut spec = create_test_spec(&keys.collect::<Vec<_>>(), 4);
+        let mut spec = create_test_spec(&keys.collect::<Vec<_>>(), shard_count);
         let simulation = Simulation::new(1);
         simulation.set_default_latency(WAN_LATENCY);
         for &(peer, (site, _)) in &peers {
@@ -131,8 +139,6 @@ impl Cluster {
         let mut cluster =
             Self { simulation, genesis: create_test_genesis(&spec), availability: Arc::default(), peers: Vec::new() };
         cluster.peers = peers.iter().map(|&(peer, _)| cluster.assemble_peer(peer)).collect();
-        peers.iter().for_each(|&(peer, _)| cluster.wait_until_ready(peer));
-        cluster.run_for(SECOND * 6);
         cluster
     }
 

@@ -8,6 +8,7 @@ mod floors;
 mod laptops;
 mod liveness;
 mod malformed;
+mod start;
 mod suspicion;
 mod transactions;
 mod writer;

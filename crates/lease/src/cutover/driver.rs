@@ -141,7 +141,7 @@ impl Consensus {
 
     /// Commits the cutovers up to `key_version`, unless another driver's record comes first.
     async fn commit_cutover(&self, group: &Group, key_version: KeyVersion) -> Result<(), ConsensusError> {
-        let votes = self.collect_shard(group, STEP_TIMEOUT).await?;
+        let votes = self.collect_shard(group, Duration::ZERO, STEP_TIMEOUT).await?;
         let previous = self.get_cutover(group.shard);
         let new_versions = previous.key_version..key_version;
         if new_versions.is_empty() {

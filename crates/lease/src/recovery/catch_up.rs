@@ -10,6 +10,7 @@ use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use super::transfer::{Source, have_same_incarnations};
 use crate::Consensus;
 use crate::acceptor::GenerationState;
+use crate::batcher::compute_resend_period;
 use crate::consensus::STEP_TIMEOUT;
 use crate::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport};
 use crate::quorum::{Group, Round};
@@ -133,7 +134,9 @@ impl Consensus {
         let is_excluded = |&acceptor: &PeerId| acceptor == self.environment.peer_id || self.roster.is_lost(acceptor);
         let excluded: Vec<PeerId> = group.acceptors.iter().copied().filter(is_excluded).collect();
         let other_count = group.acceptors.len() - excluded.len();
-        let mut round = Round::new(&self.environment, group, call).exclude_acceptors(excluded);
+        let resend_period = compute_resend_period(self.roster.get_roster().iterate_servers().count());
+        let mut round =
+            Round::new(&self.environment, group, call).exclude_acceptors(excluded).align_resends(resend_period);
         round.collect_answers(is_preferred, other_count, STEP_TIMEOUT).await
     }
 

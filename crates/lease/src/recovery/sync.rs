@@ -1,13 +1,15 @@
 //! Quorum sync: brings all heads of a shard on this peer up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::ShardId;
 
 use crate::Consensus;
+use crate::batcher::compute_resend_period;
 use crate::messages::{Rejection, RequiredState, Vote};
 use crate::proposer::Retry;
 use crate::quorum::{Group, Round};
@@ -21,9 +23,13 @@ impl Consensus {
     /// It copies every head of the shards, so it is meant for servers. A transfer that keeps making progress may take
     /// longer than `timeout`.
     pub async fn sync_shards(&self, shards: &[ShardId], timeout: Duration) -> Vec<ShardId> {
+        let roster = self.roster.get_roster();
+        let rows = shards.iter().filter_map(|&shard| roster.get_shard(shard));
+        let acceptor_count = BTreeSet::from_iter(rows.flat_map(|row| &row.get_acceptor_set().acceptors)).len();
+        let resend_period = compute_resend_period(acceptor_count);
         let sync_shard = |&shard| async move {
             let mut retry = Retry::new(self, timeout);
-            while let Err(rejection) = self.attempt_sync(shard, retry.get_remaining_time()).await {
+            while let Err(rejection) = self.attempt_sync(shard, resend_period, retry.get_remaining_time()).await {
                 retry.wait_after(rejection).await.ok()?;
             }
             Some(shard)
@@ -31,8 +37,16 @@ impl Consensus {
         join_all(shards.iter().map(sync_shard)).await.into_iter().flatten().collect()
     }
 
-    async fn attempt_sync(&self, shard: ShardId, timeout: Duration) -> Result<(), Rejection> {
-        let votes = self.collect_shard(&self.get_newest_group(shard)?, timeout).await?;
+    /// Returns when this acceptor has no shard left to catch up on.
+    pub async fn wait_for_catch_up(&self) {
+        while let Some(&shard) = self.list_catching_up_shards().first() {
+            let is_caught_up = || (!self.list_catching_up_shards().contains(&shard)).then_some(());
+            wait_until(&self.acceptor.get_shard(shard).generation_changes, is_caught_up).await;
+        }
+    }
+
+    async fn attempt_sync(&self, shard: ShardId, resend_period: Duration, timeout: Duration) -> Result<(), Rejection> {
+        let votes = self.collect_shard(&self.get_newest_group(shard)?, resend_period, timeout).await?;
         let mut positions: Vec<_> = votes.iter().map(Vote::get_position).collect();
         positions.sort_unstable();
         let highest_slots = BTreeMap::from_iter(positions);
@@ -46,9 +60,15 @@ impl Consensus {
     /// Copies the heads of a quorum of `group`, and returns the quorum's votes after those heads.
     ///
     /// Each acceptor of the quorum has synced this peer's roster, so it is fenced at that roster's key version.
-    pub(crate) async fn collect_shard(&self, group: &Group, timeout: Duration) -> Result<Vec<Vote>, Rejection> {
+    pub(crate) async fn collect_shard(
+        &self,
+        group: &Group,
+        resend_period: Duration,
+        timeout: Duration,
+    ) -> Result<Vec<Vote>, Rejection> {
         let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Active, None);
-        let sources = Round::new(&self.environment, group, read_source).collect_quorum(timeout).await?;
+        let mut round = Round::new(&self.environment, group, read_source).align_resends(resend_period);
+        let sources = round.collect_quorum(timeout).await?;
         let pulled_sources = self.copy_heads(group, &sources).await?;
         self.confirm_sources(group, &pulled_sources).await?;
         let votes = sources.into_iter().flat_map(|source| source.value.votes);
