@@ -68,12 +68,18 @@ impl Fetcher {
     }
 
     /// Returns whether `source` is asked only after all earlier ones have failed or stalled.
-    /// If a mere delay sent every laptop of
-    /// a site to the holders, or every site to a slow uplink, the load would prolong that delay without end.
+    ///
+    /// If a mere delay sent every laptop of a large site to the holders, or every site to a slow uplink, the load would
+    /// prolong that delay without end.
     fn is_last_resort(&self, source: Source) -> bool {
         let topology = self.swarm.get_topology();
         match source {
-            Source::OtherSites => !topology.is_server(topology.local_peer),
+            Source::OtherSites if topology.is_server(topology.local_peer) => false,
+            Source::OtherSites => {
+                let may_lose_all_gateways =
+                    topology.get_site_servers(topology.local_site).len() < MAX_CONCURRENT_SOURCES;
+                !(may_lose_all_gateways && self.is_small_read && topology.is_well_connected(topology.local_peer))
+            }
             Source::Holder(peer) => !topology.is_local(peer) && !topology.is_well_connected(peer),
             Source::Neighbour(..) | Source::Gateway(_) | Source::Supplier(_) => false,
         }

@@ -58,6 +58,20 @@ fn paused_gateway_costs_no_round_trip() {
 }
 
 #[test]
+fn small_read_bypasses_the_paused_gateways_of_a_small_site_at_once() {
+    for server_count in [1, 2] {
+        let cluster = Cluster::start(4, server_count as usize, 1);
+        let (reader, writer) = (PeerId(server_count), PeerId(server_count * 2 + 1));
+        let file = cluster.save_file(writer, None, SMALL_LENGTH);
+        (0..server_count).for_each(|gateway| cluster.simulation.pause_peer(PeerId(gateway)));
+        let (result, elapsed) = cluster.measure(cluster.get_peer(reader).read_file(&file));
+        result.unwrap();
+        // Each gateway costs one ping timeout of 20 ms.
+        assert_round_trips(elapsed - Duration::from_millis(20) * server_count, 1);
+    }
+}
+
+#[test]
 fn read_succeeds_without_gateways_and_with_two_holders_paused() {
     for length in [SMALL_LENGTH, LARGE_LENGTH] {
         let cluster = start_cluster();
