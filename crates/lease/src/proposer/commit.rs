@@ -21,6 +21,10 @@ use crate::{
     BuildContext, CommitError, CommitRequest, Committed, Consensus, ConsensusError, Draft, LeaseClaim, RecordBuilder,
 };
 
+/// This many attempts begin no turn if their base is stale. A distant proposer's first 2 ballots are often overtaken on
+/// their way. Later attempts may have to complete another peer's record, which needs a turn.
+const MAX_ATTEMPTS_WITHOUT_TURN: u32 = 3;
+
 /// Why one attempt of a commit has no result.
 enum Failure<E> {
     Rejected(Rejection),
@@ -149,8 +153,8 @@ impl Commit<'_> {
     ) -> Result<(SignedRecord, Decision), Failure<B::Error>> {
         let (consensus, CommitRequest { log, request_id, claim, .. }) = (self.consensus, &self.request);
         let request_ids = [&[*request_id], &self.request.batched_request_ids[..]].concat();
-        // A retry may have to complete another peer's record, which takes a turn whatever its own base is.
-        let base_version = builder.get_base_version().filter(|_| self.retry.failure_count == 0);
+        let needs_turn = self.open_slot.is_some() || self.retry.failure_count >= MAX_ATTEMPTS_WITHOUT_TURN;
+        let base_version = builder.get_base_version().filter(|_| !needs_turn);
         let purpose = Purpose { log: *log, claim: *claim, request_ids, target_slot: None, base_version };
         let prepared = consensus.prepare_ballot(&purpose, &self.retry).await?;
         if let Some(result) = self.find_result(&prepared.view) {

@@ -118,23 +118,23 @@ fn waiting_writer_finishes_one_round_trip_after_its_predecessor() {
     assert_eq!(results, [(1, 2.0), (2, 3.0), (3, 4.0), (3, 5.0)]);
 }
 
-#[test]
-fn waiting_writer_with_a_stale_base_delays_nobody() {
-    struct StaleBuilder;
+struct StaleBuilder;
 
-    #[async_trait::async_trait]
-    impl RecordBuilder for StaleBuilder {
-        type Error = ();
+#[async_trait::async_trait]
+impl RecordBuilder for StaleBuilder {
+    type Error = ();
 
-        async fn build_draft(&mut self, _: &crate::BuildContext) -> Result<Draft, ()> {
-            Err(())
-        }
-
-        fn get_base_version(&self) -> Option<u64> {
-            Some(0)
-        }
+    async fn build_draft(&mut self, _: &crate::BuildContext) -> Result<Draft, ()> {
+        Err(())
     }
 
+    fn get_base_version(&self) -> Option<u64> {
+        Some(0)
+    }
+}
+
+#[test]
+fn waiting_writer_with_a_stale_base_delays_nobody() {
     let cluster = Cluster::launch(5, 3);
     let _first = cluster.spawn_append(cluster.laptops[0], create_request(1));
     cluster.run_for(ROUND_TRIP / 60);
@@ -144,6 +144,23 @@ fn waiting_writer_with_a_stale_base_delays_nobody() {
     cluster.run_for(ROUND_TRIP / 60);
     let (version, duration) = cluster.measure_duration(|| cluster.append_version(cluster.laptops[2], 3));
     assert_eq!((version, duration.div_duration_f64(ROUND_TRIP).round()), (2, 3.0));
+}
+
+#[test]
+fn distant_writer_with_a_stale_base_takes_no_turn_after_it_was_preempted() {
+    let cluster = Cluster::launch(5, 2);
+    let [near, distant] = [cluster.laptops[0], cluster.laptops[1]];
+    let latency = Duration::from_millis(350);
+    cluster.servers.iter().for_each(|&server| cluster.set_latency(distant, server, latency));
+    let (consensus, start_time) = (cluster.get_peer(distant), cluster.get_time());
+    let stale = cluster.spawn_on(distant, async move { consensus.commit(create_request(0), &mut StaleBuilder).await });
+    cluster.run_for(ROUND_TRIP);
+    cluster.append_version(near, 1);
+    // The second Prepare of the distant writer has just arrived.
+    cluster.run_for(start_time + latency * 3 + ROUND_TRIP - cluster.get_time());
+    let (version, duration) = cluster.measure_duration(|| cluster.append_version(near, 2));
+    assert_eq!((version, duration.div_duration_f64(ROUND_TRIP).round()), (2, 2.0));
+    assert_eq!(cluster.block_on(stale).unwrap().unwrap_err(), CommitError::Refused(()));
 }
 
 #[test]
@@ -218,6 +235,9 @@ fn distant_writer_gets_through_while_a_near_one_never_stops() {
     let spawn = |number| cluster.spawn_append(near, CommitRequest { timeout: Duration::MAX, ..create_request(number) });
     let _near_commits: Vec<_> = (1..=200).map(spawn).collect();
     assert!(cluster.append_version(distant, 0) < 100);
+    let refusal = cluster.block_on(cluster.get_peer(distant).commit(create_request(201), &mut StaleBuilder));
+    assert_eq!(refusal.unwrap_err(), CommitError::Refused(()));
+    assert!(cluster.get_peer(near).get_head_slot(create_request(0).log) < 200);
 }
 
 #[test]
