@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use meshdrive_core::certificate::Ballot;
 use meshdrive_core::environment::{Environment, StorageError, Table};
-use meshdrive_core::ids::Generation;
+use meshdrive_core::ids::{Generation, ShardId};
 use parking_lot::Mutex;
 use std::time::Duration;
 
-/// Has one row: the bound of [`PromiseBound`].
+/// Has one row for each [`PromiseBound`].
 const PROMISE_BOUND: Table = Table(30);
-/// How far the stored bound runs ahead of the counters, in microseconds. A larger value saves disk syncs, but a
+/// How far the file shards' bound runs ahead of the counters, in microseconds. A larger value saves disk syncs, but a
 /// restarted acceptor rejects first attempts until the proposers' clocks have passed it.
 const BOUND_MARGIN: u64 = 500_000;
 
@@ -48,20 +48,45 @@ impl BallotClock {
     }
 }
 
-/// A durable upper bound of every counter that this acceptor has promised.
+/// The bound that all file shards share, and the roster log's.
+pub struct PromiseBounds {
+    files: PromiseBound,
+    /// It has no margin, since a starting server commits a no-op if this bound is above the head's counter.
+    roster: PromiseBound,
+}
+
+impl PromiseBounds {
+    pub fn load(environment: &Environment) -> Self {
+        let files = PromiseBound::load(environment, b"bound", BOUND_MARGIN, 0);
+        // On a disk without the roster's row, the other row covers the roster log too.
+        let roster = PromiseBound::load(environment, b"roster", 0, files.get_counter());
+        Self { files, roster }
+    }
+
+    pub fn get_bound(&self, shard: ShardId) -> &PromiseBound {
+        if shard == ShardId::ROSTER { &self.roster } else { &self.files }
+    }
+}
+
+/// A durable upper bound of every counter that this acceptor has promised in some logs.
 ///
-/// A promise may always be raised, so a restarted acceptor treats the bound as promised in every log. Promises
+/// A promise may always be raised, so a restarted acceptor treats the bound as promised in each of them. Promises
 /// therefore need no row for each file, and most need no disk sync.
 pub struct PromiseBound {
     environment: Environment,
+    key: &'static [u8],
+    margin: u64,
     written: Mutex<u64>,
     durable: AtomicU64,
 }
 
 impl PromiseBound {
-    pub fn load(environment: Environment) -> Self {
-        let bound = environment.database.get_value(PROMISE_BOUND, b"bound").unwrap_or(0);
-        Self { environment, written: Mutex::new(bound), durable: AtomicU64::new(0) }
+    fn load(environment: &Environment, key: &'static [u8], margin: u64, initial_bound: u64) -> Self {
+        let bound = environment.database.get_value(PROMISE_BOUND, key).unwrap_or_else(|| {
+            environment.database.put_value(PROMISE_BOUND, key, &initial_bound);
+            initial_bound
+        });
+        Self { environment: environment.clone(), key, margin, written: Mutex::new(bound), durable: AtomicU64::new(0) }
     }
 
     pub fn get_counter(&self) -> u64 {
@@ -72,8 +97,8 @@ impl PromiseBound {
     pub fn raise_counter(&self, counter: u64) -> u64 {
         let mut written = self.written.lock();
         if counter > *written {
-            *written = counter.saturating_add(BOUND_MARGIN);
-            self.environment.database.put_value(PROMISE_BOUND, *b"bound", &*written);
+            *written = counter.saturating_add(self.margin);
+            self.environment.database.put_value(PROMISE_BOUND, self.key, &*written);
         }
         *written
     }

@@ -2,6 +2,7 @@
 //!
 //! Every peer runs a [`Membership`]. It commits roster changes through the commit protocol and performs no I/O itself.
 
+mod boot_ids;
 mod cutover;
 mod joining;
 mod planning;

@@ -144,6 +144,10 @@ impl ServerHealth {
         if acceptors == *current || (acceptors.len() < current.len() && acceptors.len() < staying_count()) {
             return None;
         }
+        // An unreachable acceptor would need a catch-up in the new generation, so an optional move waits for it.
+        if !is_degraded && !acceptors.iter().all(|&server| self.is_live(server)) {
+            return None;
+        }
         let boot_ids =
             acceptors.iter().filter_map(|&server| Some((server, self.get_health(server).get_boot_id()?))).collect();
         Some(AcceptorSet { acceptors, boot_ids }).filter(|acceptor_set| self.has_quorum(acceptor_set))

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use meshdrive_core::roster::Roster;
-use meshdrive_drive::DriveResult;
+use meshdrive_drive::{DriveError, DriveResult};
+use meshdrive_lease::{BuildContext, Draft, RecordBuilder};
 use meshdrive_roster::{RosterChange, find_peer};
 
 use crate::planning::{HealthTracker, ServerHealth};
-use crate::service::{BACKGROUND_TIMEOUT, Membership, describe_unknown_name};
+use crate::service::{BACKGROUND_TIMEOUT, Membership, Refusal, describe_unknown_name};
 
 /// How often an acceptor of the roster samples the servers' liveness.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -74,13 +76,34 @@ impl Membership {
     }
 
     async fn begin_generations(&self, tracker: &mut HealthTracker) {
-        let build_change = |roster: &Roster| {
-            let plan = self.observe_servers(tracker, roster).map(|health| health.plan_generations(roster));
-            Ok(plan.filter(|plan| !plan.is_empty()).map(RosterChange::BeginGenerations))
-        };
-        match self.commit_change(BACKGROUND_TIMEOUT, build_change).await {
+        let mut builder = GenerationsBuilder { membership: self, tracker };
+        match self.convert_outcome(self.consensus.commit(self.build_request(BACKGROUND_TIMEOUT), &mut builder).await) {
             Ok(roster) => tracing::info!(roster_version = roster.version, "shards are moving to new acceptors"),
             Err(error) => tracing::warn!(%error, "cannot move shards to new acceptors"),
         }
+    }
+}
+
+/// Plans the next generations after the promises. A server that starts later sees those, and settles the slot first.
+struct GenerationsBuilder<'a> {
+    membership: &'a Membership,
+    tracker: &'a mut HealthTracker,
+}
+
+#[async_trait]
+impl RecordBuilder for GenerationsBuilder<'_> {
+    type Error = Refusal;
+
+    async fn build_draft(&mut self, context: &BuildContext) -> Result<Draft, Refusal> {
+        let health = self.membership.observe_servers(self.tracker, &context.roster).ok_or(None)?;
+        let mut plan = health.plan_generations(&context.roster);
+        if plan.is_empty() {
+            return Err(None);
+        }
+        self.membership.refresh_boot_ids(&mut plan).await;
+        if plan.is_empty() {
+            return Err(Some(DriveError::Unavailable("a live acceptor has not reported its boot ID".to_owned())));
+        }
+        self.membership.build_draft(context, &RosterChange::BeginGenerations(plan))
     }
 }

@@ -12,7 +12,9 @@ use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_drive::{DriveError, DriveResult};
-use meshdrive_lease::{BuildContext, CommitError, CommitRequest, Consensus, ConsensusError, Draft, LeaseClaim};
+use meshdrive_lease::{
+    BuildContext, CommitError, CommitRequest, Committed, Consensus, ConsensusError, Draft, LeaseClaim,
+};
 use meshdrive_roster::{RosterChange, RosterError, RosterStore, check_admin};
 use parking_lot::Mutex;
 
@@ -20,6 +22,9 @@ use crate::removal::ReplicaCensus;
 
 /// The timeout of one step of background work: several round trips on the slowest link.
 pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Why a commit ends without a record. `None` means that there is nothing to change.
+pub(crate) type Refusal = Option<DriveError>;
 
 /// The membership operations of one peer.
 pub struct Membership {
@@ -50,6 +55,7 @@ impl Membership {
             cutovers: Mutex::default(),
             cutover_progress: Event::new(),
         });
+        membership.serve_boot_id();
         membership.environment.spawn(membership.clone().rebalance_continuously());
         membership.environment.spawn(membership.clone().finish_removals_continuously());
         membership
@@ -61,25 +67,33 @@ impl Membership {
         timeout: Duration,
         mut build_change: impl FnMut(&Roster) -> DriveResult<Option<RosterChange>> + Send,
     ) -> DriveResult<Arc<Roster>> {
-        let request = CommitRequest {
+        let build_draft =
+            |context: &BuildContext| self.build_draft(context, &build_change(&context.roster)?.ok_or(None)?);
+        self.convert_outcome(self.consensus.commit_with(self.build_request(timeout), build_draft).await)
+    }
+
+    pub(crate) fn build_request(&self, timeout: Duration) -> CommitRequest {
+        CommitRequest {
             log: LogId::Roster,
             request_id: RequestId(self.environment.draw_bytes()),
             batched_request_ids: Vec::new(),
             claim: LeaseClaim::Ignored,
             timeout,
-        };
-        // `Err(None)` ends the commit because there is nothing to change.
-        let build_draft = |context: &BuildContext| -> Result<Draft, Option<DriveError>> {
-            let change = build_change(&context.roster)?.ok_or(None)?;
-            match self.roster.validate_change(&change) {
-                // If the roster has moved on, the slot is already decided and the commit builds another draft.
-                Err(error) if self.roster.get_roster().version == context.roster.version => {
-                    Err(Some(convert_roster_error(error)))
-                }
-                _ => Ok(Draft::Control(change.encode())),
+        }
+    }
+
+    pub(crate) fn build_draft(&self, context: &BuildContext, change: &RosterChange) -> Result<Draft, Refusal> {
+        match self.roster.validate_change(change) {
+            // If the roster has moved on, the slot is already decided and the commit builds another draft.
+            Err(error) if self.roster.get_roster().version == context.roster.version => {
+                Err(Some(convert_roster_error(error)))
             }
-        };
-        match self.consensus.commit_with(request, build_draft).await {
+            _ => Ok(Draft::Control(change.encode())),
+        }
+    }
+
+    pub(crate) fn convert_outcome(&self, outcome: Result<Committed, CommitError<Refusal>>) -> DriveResult<Arc<Roster>> {
+        match outcome {
             Ok(_) | Err(CommitError::Refused(None)) => Ok(self.roster.get_roster()),
             Err(CommitError::Refused(Some(error))) => Err(error),
             Err(CommitError::Consensus(error)) => Err(convert_consensus_error(error)),

@@ -32,7 +32,6 @@ pub struct Services {
     pub roster: Arc<RosterStore>,
     pub heads: Arc<HeadStore>,
     pub consensus: Arc<Consensus>,
-    pub liveness: Arc<ServerLiveness>,
     pub catalog: Arc<Catalog>,
     pub membership: Arc<Membership>,
     pub namespace: Arc<Namespace>,
@@ -134,7 +133,7 @@ impl Cluster {
             liveness.clone(),
             content.clone(),
         );
-        let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness.clone());
+        let membership = Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness);
 
         let namespace = Namespace::start(
             environment.clone(),
@@ -145,9 +144,10 @@ impl Cluster {
             content.clone(),
         );
         Batcher::start(&environment, namespace.clone(), content.clone());
-        let services =
-            Services { environment, roster, heads, consensus, liveness, catalog, membership, namespace, content };
-        self.state.lock().running_peers.insert(peer, Arc::new(services));
+        let services = Services { environment, roster, heads, consensus, catalog, membership, namespace, content };
+        let services = Arc::new(services);
+        services.environment.spawn(self.checker.clone().watch_boot_ids(services.clone()));
+        self.state.lock().running_peers.insert(peer, services);
     }
 
     /// Ends the process of `peer` with `end_process`, which decides what its disk keeps.

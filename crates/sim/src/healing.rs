@@ -5,10 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::PeerId;
-use meshdrive_core::liveness::Liveness;
-use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT};
 use meshdrive_gossip::ReadPolicy;
@@ -16,8 +13,8 @@ use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::World;
 
 use crate::checker::{CheckResult, Rule, Violation};
-use crate::cluster::{Cluster, Services};
-use crate::plan::{ADMIN_PEER, MIN_SERVER_COUNT};
+use crate::cluster::Cluster;
+use crate::plan::MIN_SERVER_COUNT;
 use crate::random::Distributions;
 use crate::workload::{Client, Target, Write};
 
@@ -25,6 +22,7 @@ use crate::workload::{Client, Target, Write};
 /// and several handovers in a row on the slowest links.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const UNNAMED_ACCEPTOR_STALLS: &str = "stalls behind an acceptor without a boot ID (known limit)";
 
 /// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
 pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
@@ -40,16 +38,46 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
     wait_until(cluster, async || cluster.checker.lock_model().check_last_events()).await?;
     wait_until(cluster, async || check_convergence(cluster, &roster).await).await?;
     wait_until(cluster, async || check_history(cluster, &roster).await).await?;
-    wait_until(cluster, async || settle_roster_changes(cluster).await).await?;
     wait_until(cluster, async || check_readiness(cluster).and_then(|()| check_acceptor_sets(cluster))).await?;
     let roster = cluster.find_newest_roster();
     let client = create_client(cluster, draw_writer(cluster, &roster));
-    crash_spare_servers(cluster, &roster, client.peer);
-    wait_until(cluster, async || {
+    let victims = draw_spare_servers(cluster, &roster, client.peer);
+    verify_save_after_crashes(&client, &victims).await
+}
+
+/// Crashes `victims`, and checks that `client` can save.
+pub async fn verify_save_after_crashes(client: &Client, victims: &[PeerId]) -> CheckResult {
+    let (cluster, roster) = (&*client.cluster, client.cluster.find_newest_roster());
+    tracing::info!(?victims, "final crash");
+    cluster.checker.add_count("final crashes", victims.len() as u64);
+    victims.iter().for_each(|&server| cluster.stop_peer(server, World::crash_peer));
+    let save_file = async || {
         let result = client.submit_write(Write::Append(Target::new("a"))).await;
         result.map_err(|error| format!("peer {} cannot save: {error}", client.peer))
+    };
+    let result = wait_until(cluster, &save_file).await;
+    if result.is_ok() || !is_stalled_by_unnamed_acceptor(cluster, &roster) {
+        return result;
+    }
+    cluster.checker.add_count(UNNAMED_ACCEPTOR_STALLS, 1);
+    victims.iter().for_each(|&server| cluster.start_peer(server));
+    wait_until(cluster, &save_file).await
+}
+
+/// Detects the limit in docs/protocol.md: a replacement after `previous_roster` has a running quorum only with an acceptor
+/// that its proposer could not reach. The record has no boot ID for it, and its catch-up lacks sources.
+fn is_stalled_by_unnamed_acceptor(cluster: &Cluster, previous_roster: &Roster) -> bool {
+    let (roster, is_running) = (cluster.find_newest_roster(), |server| cluster.world.is_running(server));
+    previous_roster.iterate_shards().zip(roster.iterate_shards()).any(|((_, old_row), (_, row))| {
+        let set = row.get_acceptor_set();
+        let is_named = |server| set.boot_ids.iter().any(|&(named_server, _)| named_server == server);
+        row.get_generation() == old_row.get_generation() + 1
+            && row.complete_generation < row.get_generation()
+            && set.has_quorum(is_running)
+            && !set.has_quorum(|server| is_running(server) && is_named(server))
+            // Its proposer reached a crashed server, so it was proposed before the crashes.
+            && set.has_quorum(is_named)
     })
-    .await
 }
 
 /// Polls `condition`, whose error says what is still missing.
@@ -63,11 +91,11 @@ async fn wait_until(cluster: &Cluster, condition: impl AsyncFn() -> Result<(), S
     }
 }
 
-fn create_client(cluster: &Arc<Cluster>, peer: PeerId) -> Client {
+pub fn create_client(cluster: &Arc<Cluster>, peer: PeerId) -> Client {
     Client { cluster: cluster.clone(), peer, timeout: DEFAULT_TIMEOUT }
 }
 
-fn check_readiness(cluster: &Cluster) -> Result<(), String> {
+pub fn check_readiness(cluster: &Cluster) -> Result<(), String> {
     let roster = cluster.find_newest_roster();
     for peer in roster.iterate_peers().map(|peer| peer.id) {
         let services = cluster.get_services(peer).ok_or_else(|| format!("peer {peer} is down but not removed"))?;
@@ -80,26 +108,6 @@ fn check_readiness(cluster: &Cluster) -> Result<(), String> {
     }
     let handover = roster.iterate_shards().find(|(_, shard)| shard.get_active_sets().len() > 1);
     handover.map_or(Ok(()), |(shard, _)| Err(format!("the handover of shard {shard} is incomplete")))
-}
-
-/// Decides every replacement that may name a boot ID from before a restart. The server that it names so needs a catch-up
-/// in the new generation, and counts as down there until the handover is complete.
-async fn settle_roster_changes(cluster: &Cluster) -> Result<(), String> {
-    let roster = cluster.find_newest_roster();
-    let servers: Vec<_> = roster.iterate_servers().filter_map(|server| cluster.get_services(server.id)).collect();
-    for Environment { peer_id, boot_id, .. } in servers.iter().map(|server| &server.environment) {
-        if servers.iter().any(|observer| observer.liveness.get_boot_id(*peer_id) != Some(*boot_id)) {
-            return Err(format!("some server does not see the current run of peer {peer_id}"));
-        }
-    }
-    let slot = cluster.checker.lock_model().get_last_proposed_slot(LogId::Roster);
-    if slot <= roster.version {
-        return Ok(());
-    }
-    let fill_slot =
-        async move |services: Arc<Services>| services.consensus.fill_slot(LogId::Roster, slot, DEFAULT_TIMEOUT).await;
-    let result = cluster.run_on_peer(ADMIN_PEER, fill_slot).await;
-    result.and_then(Result::ok).map(drop).ok_or_else(|| format!("slot {slot} of the roster cannot be decided"))
 }
 
 /// Checks that every shard has as many acceptors as the servers allow, and none that is draining.
@@ -145,15 +153,12 @@ async fn check_history(cluster: &Arc<Cluster>, roster: &Roster) -> Result<(), St
     Ok(())
 }
 
-/// Crashes up to 2 servers other than `writer`, so that saving needs every other acceptor to have recovered.
-fn crash_spare_servers(cluster: &Cluster, roster: &Roster, writer: PeerId) {
+/// Draws up to 2 servers other than `writer`. Without them, saving needs every other acceptor to have recovered.
+fn draw_spare_servers(cluster: &Cluster, roster: &Roster, writer: PeerId) -> Vec<PeerId> {
     let mut servers = list_staying_servers(roster);
     let victim_count = (servers.len() - MIN_SERVER_COUNT).min(2);
     servers.retain(|&server| server != writer);
-    let victims = cluster.world.draw_sample(&servers, victim_count);
-    tracing::info!(?victims, "final crash");
-    cluster.checker.add_count("final crashes", victims.len() as u64);
-    victims.iter().for_each(|&server| cluster.stop_peer(server, World::crash_peer));
+    cluster.world.draw_sample(&servers, victim_count)
 }
 
 fn list_staying_servers(roster: &Roster) -> Vec<PeerId> {

@@ -12,6 +12,12 @@ use crate::campaign::FAILURE_PREFIX;
 
 /// Relative to the repository's root, as are all paths in it.
 const MUTATIONS_FILE: &str = "crates/sim/mutations.toml";
+/// Most mutants fail within seconds, so their build time matters more than their speed.
+const FAST_REBUILD_VARIABLES: [(&str, &str); 3] = [
+    ("CARGO_INCREMENTAL", "1"),
+    ("CARGO_PROFILE_RELEASE_LTO", "false"),
+    ("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "256"),
+];
 
 #[derive(clap::Args)]
 pub struct MutationOptions {
@@ -113,7 +119,7 @@ fn copy_tracked_files(destination: &Path) -> anyhow::Result<()> {
 fn run_mutant(tree: &Path, run_arguments: &[String]) -> anyhow::Result<String> {
     let mut cargo = Command::new("cargo");
     cargo.args(["build", "--quiet", "--release", "--package=meshdrive-sim", "--target-dir=target"]);
-    let build = cargo.current_dir(tree).env("CARGO_INCREMENTAL", "1").output()?;
+    let build = cargo.current_dir(tree).envs(FAST_REBUILD_VARIABLES).output()?;
     ensure!(build.status.success(), "the mutant does not compile:\n{}", String::from_utf8_lossy(&build.stderr));
     let mut simulator = Command::new(tree.join("target/release/meshdrive-sim"));
     Ok(String::from_utf8(simulator.arg("run").args(run_arguments).stderr(Stdio::inherit()).output()?.stdout)?)

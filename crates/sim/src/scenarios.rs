@@ -1,17 +1,20 @@
-//! Scripted schedules for bugs of the namespace that random schedules meet too rarely.
+//! Scripted schedules for races that random schedules meet too rarely.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use meshdrive_core::ids::PeerId;
+use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_drive::{DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_lease::messages::{Accept, Envelope};
 use meshdrive_namespace::BaseRule;
-use meshdrive_simenv::Simulation;
+use meshdrive_simenv::{Simulation, Verdict, World};
 
 use crate::cluster::Cluster;
 use crate::content::Upload;
-use crate::plan::{Plan, Topology};
+use crate::healing::{UNNAMED_ACCEPTOR_STALLS, check_readiness, create_client, verify_save_after_crashes};
+use crate::plan::{Plan, Topology, get_peer_name};
 use crate::profile::PROFILES;
 
 const SERVER: PeerId = PeerId(0);
@@ -149,4 +152,51 @@ fn retry_finds_its_result_on_a_peer_that_has_never_seen_the_directory() -> Drive
         assert_eq!(append_with_key(&cluster, stale_peer, "x/f").await?, saved);
         Ok(())
     })
+}
+
+/// Drains a server, and holds the Accepts of the replacement that follows.
+fn propose_held_replacement(simulation: &Simulation, cluster: &Cluster) {
+    let drain_slot = cluster.find_newest_roster().version + 1;
+    simulation.set_message_filter(move |message| {
+        let is_replacement = message.decode_request::<Envelope<Accept>>().is_some_and(|accept| {
+            let record = &accept.body.vote.proposal.record;
+            record.log == LogId::Roster && record.slot > drain_slot && record.kind != RecordKind::Noop
+        });
+        if is_replacement { Verdict::Hold } else { Verdict::Deliver }
+    });
+    let membership = &cluster.get_services(SERVER).unwrap().membership;
+    simulation.block_on(membership.set_draining(&get_peer_name(PeerId(4)), true, DEFAULT_TIMEOUT)).unwrap();
+    simulation.run_for(Duration::from_secs(1));
+}
+
+/// Crashes an acceptor once all peers are ready, releases the replacement and saves. Returns the number of known stalls.
+fn count_stalls_after_crash(simulation: &Simulation, cluster: &Arc<Cluster>) -> u64 {
+    assert!(simulation.run_until(DEFAULT_TIMEOUT, || check_readiness(cluster).is_ok()));
+    simulation.clear_message_filter();
+    simulation.release_held_messages();
+    simulation.block_on(verify_save_after_crashes(&create_client(cluster, LAPTOP), &[PeerId(2)])).unwrap();
+    let (violation, statistics) = cluster.checker.take_results();
+    assert_eq!(violation, None);
+    statistics.get(UNNAMED_ACCEPTOR_STALLS).copied().unwrap_or(0)
+}
+
+#[test]
+fn replacement_that_was_proposed_before_a_restart_causes_no_stall() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    propose_held_replacement(&simulation, &cluster);
+    cluster.stop_peer(PeerId(3), World::crash_peer);
+    cluster.start_peer(PeerId(3));
+    assert_eq!(count_stalls_after_crash(&simulation, &cluster), 0);
+}
+
+#[test]
+fn replacement_that_was_proposed_during_a_partition_stalls_until_the_crashed_server_returns() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.isolate_peer(PeerId(3));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    propose_held_replacement(&simulation, &cluster);
+    simulation.heal_network();
+    assert_eq!(count_stalls_after_crash(&simulation, &cluster), 1);
 }

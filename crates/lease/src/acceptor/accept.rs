@@ -83,7 +83,7 @@ impl Consensus {
             VOTE_TURN_DURATION,
             self.environment.get_time(),
         )?;
-        self.acceptor.promise_bound.raise_counter(vote.ballot.counter);
+        self.acceptor.promise_bounds.get_bound(request.shard).raise_counter(vote.ballot.counter);
         shard.state.votes.add_vote(vote.clone(), &self.environment);
         Ok(shard.incarnations)
     }

@@ -11,6 +11,7 @@ mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use event_listener::Event;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
@@ -26,14 +27,16 @@ pub use self::leases::get_lease_ttl;
 use self::promises::Promises;
 use self::votes::Votes;
 use crate::Consensus;
-use crate::ballots::PromiseBound;
+use crate::ballots::PromiseBounds;
 use crate::messages::{Envelope, Rejection, RequiredState};
 
 pub struct Acceptor {
     /// Every shard of the drive, whether or not this peer is one of its acceptors.
     shards: BTreeMap<ShardId, AcceptorShard>,
-    pub promise_bound: PromiseBound,
+    pub promise_bounds: PromiseBounds,
     pub lease_timers: LeaseTimers,
+    /// Whether [`Consensus::settle_roster`] has finished.
+    pub is_roster_settled: AtomicBool,
 }
 
 pub struct AcceptorShard {
@@ -65,18 +68,18 @@ pub struct AdmittedShard<'a> {
 
 impl Acceptor {
     pub fn load(environment: &Environment, roster: &Roster) -> Self {
-        let promise_bound = PromiseBound::load(environment.clone());
+        let promise_bounds = PromiseBounds::load(environment);
         let mut votes = votes::load_votes(environment, roster);
         let create_shard = |(shard, _)| {
             let state = Mutex::new(ShardState {
                 generations: Generations::new(shard),
-                promises: Promises::new(promise_bound.get_counter()),
+                promises: Promises::new(promise_bounds.get_bound(shard).get_counter()),
                 votes: votes.remove(&shard).unwrap_or_default(),
             });
             (shard, AcceptorShard { state, generation_changes: Event::new(), head_changes: Event::new() })
         };
         let shards = roster.iterate_shards().map(create_shard).collect();
-        Self { shards, promise_bound, lease_timers: LeaseTimers::default() }
+        Self { shards, promise_bounds, lease_timers: LeaseTimers::default(), is_roster_settled: false.into() }
     }
 
     /// Returns the state of `shard`, which must be in the roster.
@@ -120,13 +123,18 @@ impl Consensus {
         Ok(AdmittedShard { state, roster, incarnations, ready_time })
     }
 
-    /// Returns the shards in whose newest generation this peer is an acceptor that may not vote yet.
+    /// Returns whether this peer is an acceptor of the newest generation of `shard` that may not vote yet.
+    pub fn is_catching_up(&self, shard: ShardId) -> bool {
+        let (mut state, _) = self.lock_shard(shard);
+        state.generations.iterate_states().any(|generation| !generation.is_stopped && !generation.is_ready())
+    }
+
+    /// Returns the shards for which [`Self::is_catching_up`] holds, and the roster's until a server has settled it.
     pub fn list_catching_up_shards(&self) -> Vec<ShardId> {
-        let is_catching_up = |&shard: &ShardId| {
-            let (mut state, _) = self.lock_shard(shard);
-            state.generations.iterate_states().any(|generation| !generation.is_stopped && !generation.is_ready())
-        };
-        self.acceptor.shards.keys().copied().filter(is_catching_up).collect()
+        let is_settled =
+            self.acceptor.is_roster_settled.load(Ordering::Acquire) || !self.is_server(&self.roster.get_roster());
+        let is_pending = |&shard: &ShardId| self.is_catching_up(shard) || (shard == ShardId::ROSTER && !is_settled);
+        self.acceptor.shards.keys().copied().filter(is_pending).collect()
     }
 
     /// Heads arrive through commits, gossip and reconciliation alike, so the acceptor follows the head store.

@@ -44,7 +44,7 @@ impl Consensus {
             }
         };
         if view.is_promised {
-            self.acceptor.promise_bound.sync_counter(ballot.counter).await?;
+            self.acceptor.promise_bounds.get_bound(request.shard).sync_counter(ballot.counter).await?;
         }
         Ok((incarnations, view))
     }

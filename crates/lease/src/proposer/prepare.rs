@@ -112,7 +112,9 @@ impl Consensus {
             return Err(Rejection::Preempted { highest_counter: head.ballot.counter });
         }
         let roster = self.roster.get_roster();
-        if log == LogId::Roster && roster.version != view.get_head_slot() {
+        // A starting server detects a roster proposal by a promised counter above that of the head.
+        let is_tied = is_promised && view.head.as_ref().is_some_and(|head| head.ballot.counter >= ballot.counter);
+        if log == LogId::Roster && (roster.version != view.get_head_slot() || is_tied) {
             return Err(Rejection::Outdated);
         }
         Ok(Prepared { turn, view, is_promised, roster, control_head })

@@ -16,7 +16,7 @@ use crate::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardRe
 use crate::quorum::{Group, Round};
 
 /// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Consensus {
     /// Makes this acceptor ready whenever it is not, and returns when the generation is retired.

@@ -3,6 +3,7 @@
 mod catch_up;
 mod handover;
 mod maintenance;
+mod roster_settlement;
 mod sync;
 mod transfer;
 
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use futures::future::select;
 use meshdrive_core::ids::{Generation, ShardId};
-use meshdrive_core::roster::PeerKind;
+use meshdrive_core::roster::{PeerKind, Roster};
 
 pub use self::sync::MAX_CONCURRENT_COMPLETIONS;
 use crate::Consensus;
@@ -22,9 +23,10 @@ impl Consensus {
     /// Runs the background tasks if this peer is a server. An idle laptop has none.
     pub(crate) async fn run_server_tasks(self: Arc<Self>) {
         let mut roster = self.roster.get_roster();
-        while roster.get_peer(self.environment.peer_id).is_none_or(|peer| peer.kind != PeerKind::Server) {
+        while !self.is_server(&roster) {
             roster = self.roster.wait_for_version(roster.version + 1).await;
         }
+        self.environment.spawn(self.clone().settle_roster());
         self.environment.spawn(self.clone().maintain_shards());
         self.environment.spawn(self.clone().exchange_incarnations());
         self.environment.spawn(self.clone().repair_history());
@@ -45,6 +47,10 @@ impl Consensus {
             self.environment.spawn(self.clone().delete_retired_shards(retired_shards));
             roster = self.roster.wait_for_version(roster.version + 1).await;
         }
+    }
+
+    pub(crate) fn is_server(&self, roster: &Roster) -> bool {
+        roster.get_peer(self.environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server)
     }
 
     fn start_generation_tasks(self: &Arc<Self>, shard: ShardId) {

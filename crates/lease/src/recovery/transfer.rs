@@ -102,7 +102,7 @@ impl Consensus {
         let (mut state, roster) = self.lock_shard(shard);
         let counter = report.votes.iter().map(|vote| vote.ballot.counter).fold(report.highest_counter, u64::max);
         state.promises.raise_floor(counter);
-        self.acceptor.promise_bound.raise_counter(counter);
+        self.acceptor.promise_bounds.get_bound(shard).raise_counter(counter);
         for vote in &report.votes {
             let (log, slot) = vote.get_position();
             if roster.get_log_shard(log) == shard && slot > self.get_head_slot(log) {

@@ -147,13 +147,17 @@ impl Cluster {
         self.block_on(futures::future::try_join_all(roster.iterate_file_shards().map(drive_shard))).unwrap();
     }
 
-    /// Names `acceptors` as the next generation of every shard, the roster's included.
     pub fn begin_handover(&self, acceptors: &[PeerId]) {
+        self.change_roster(&self.build_handover(acceptors));
+    }
+
+    /// Names `acceptors` as the next generation of every shard, the roster's included.
+    pub fn build_handover(&self, acceptors: &[PeerId]) -> RosterChange {
         let running = acceptors.iter().filter_map(|acceptor| self.peers.get(acceptor));
         let boot_ids = running.map(|peer| (peer.environment.peer_id, peer.environment.boot_id)).collect();
         let set = AcceptorSet { acceptors: acceptors.to_vec(), boot_ids };
         let generations = self.get_roster().iterate_shards().map(|(shard, _)| (shard, set.clone())).collect();
-        self.change_roster(&RosterChange::BeginGenerations(generations));
+        RosterChange::BeginGenerations(generations)
     }
 
     pub fn is_handover_complete(&self) -> bool {

@@ -1,16 +1,17 @@
 //! Replacement of acceptors, the roster log's included.
 
 use meshdrive_core::ids::PeerId;
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_core::signing::Signer;
 use meshdrive_roster::testing::create_peer_spec;
-use meshdrive_roster::{Enrolment, Grant, JoinRequest, RosterChange, TicketTerms};
+use meshdrive_roster::{Enrolment, Grant, JoinRequest, RosterChange, TicketTerms, list_served_shards};
 use meshdrive_simenv::{FakeSigner, Verdict};
 
 use super::cluster::{ADMIN, Cluster, ROUND_TRIP, SHARD, TIMEOUT, is_accept};
 use super::writes::{FILE, StaleVersion, create_request};
-use crate::CommitError;
 use crate::messages::Decided;
+use crate::{BuildContext, CommitError, Draft};
 
 fn list_other_servers(cluster: &Cluster) -> Vec<PeerId> {
     cluster.servers.iter().copied().filter(|server| !cluster.list_acceptors().contains(server)).collect()
@@ -125,6 +126,61 @@ fn acceptor_that_missed_the_handover_inherits_the_state_from_the_new_generation(
     for &acceptor in &new_acceptors[..2] {
         assert!(cluster.get_peer(acceptor).history.find_request(FILE, create_request(1).request_id).is_some());
     }
+}
+
+#[test]
+fn replacement_with_old_boot_ids_does_not_stall_ready_servers() {
+    let mut cluster = Cluster::launch(6, 1);
+    let mut acceptors = [list_other_servers(&cluster), cluster.list_acceptors()].concat();
+    acceptors.truncate(5);
+    let (admin, change) = (cluster.get_peer(ADMIN), cluster.build_handover(&acceptors).encode());
+    cluster.filter_messages(Verdict::Hold, |message| message.source == ADMIN && is_accept(message));
+    let _replacement = cluster.spawn_on(ADMIN, async move {
+        // A further attempt would ask for the boot IDs again.
+        let build_draft =
+            |context: &BuildContext| (context.attempt == 0).then(|| Draft::Control(change.clone())).ok_or(());
+        admin.commit_with(admin.build_control_request(LogId::Roster), build_draft).await
+    });
+    cluster.run_for(ROUND_TRIP * 2);
+
+    acceptors.retain(|&acceptor| acceptor != ADMIN);
+    let (crashed_acceptors, restarted_acceptors) = acceptors.split_at(2);
+    cluster.start_peers(restarted_acceptors);
+    cluster.wait_for_catch_up();
+    crashed_acceptors.iter().for_each(|&acceptor| cluster.crash_peer(acceptor));
+    cluster.clear_message_filter();
+    cluster.release_held_messages();
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.append_version(cluster.laptops[0], 1), 1);
+}
+
+#[test]
+fn restarted_server_is_not_ready_before_it_has_the_replacement_that_names_it() {
+    let mut cluster = Cluster::launch(12, 0);
+    let is_idle = |&server: &PeerId| server != ADMIN && list_served_shards(&cluster.get_roster(), server).is_empty();
+    let server = cluster.servers.iter().copied().find(is_idle).unwrap();
+    cluster.crash_peer(server);
+    cluster.begin_handover(&[&cluster.list_acceptors()[..4], &[server]].concat());
+    cluster.isolate_peer(server);
+    cluster.start_peers(&[server]);
+    assert!(!cluster.run_until(TIMEOUT, || cluster.is_caught_up(server)));
+    cluster.heal_network();
+    assert!(cluster.run_until(TIMEOUT, || cluster.is_caught_up(server)));
+    assert!(!list_served_shards(&cluster.get_peer(server).roster.get_roster(), server).is_empty());
+}
+
+#[test]
+fn restart_of_all_servers_commits_one_roster_record_only_after_an_unused_promise() {
+    let mut cluster = Cluster::launch(60, 0);
+    cluster.block_on(cluster.get_peer(ADMIN).fill_slot(LogId::Roster, 2, TIMEOUT)).unwrap();
+    cluster.append_version(ADMIN, 1);
+    cluster.start_all_peers();
+    assert_eq!(cluster.get_roster().version, 2);
+
+    let admin = cluster.get_peer(ADMIN);
+    cluster.block_on(admin.commit_with(admin.build_control_request(LogId::Roster), |_| Err(()))).unwrap_err();
+    cluster.start_all_peers();
+    assert_eq!(cluster.get_roster().version, 3);
 }
 
 #[test]

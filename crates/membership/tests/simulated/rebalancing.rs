@@ -70,3 +70,19 @@ fn missing_quorum_names_the_unreachable_acceptors() {
     assert_eq!(problems[0].code, "no_quorum");
     assert!(problems[0].detail.contains("peer-2, peer-3, peer-4"), "{problems:?}");
 }
+
+#[test]
+fn optional_move_waits_for_an_unreachable_acceptor() {
+    let mut drive = Drive::start(7);
+    let shard_count = drive.count_shards(8);
+    drive.crash_peer(8);
+    drive.simulation.run_for(REPAIR_DELAY + TIMEOUT);
+    drive.start_peer(8);
+    drive.simulation.run_for(REPAIR_DELAY - TIMEOUT);
+    drive.crash_peer(7);
+    drive.simulation.run_for(TIMEOUT * 3);
+    assert!(drive.count_shards(8) < shard_count);
+    drive.start_peer(7);
+    drive.simulation.run_for(TIMEOUT * 2);
+    assert_eq!(drive.count_shards(8), shard_count);
+}

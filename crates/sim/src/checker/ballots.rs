@@ -142,11 +142,6 @@ impl Model {
         Some(&self.logs.get(&log)?.decisions.get(&slot)?.record)
     }
 
-    pub fn get_last_proposed_slot(&self, log: LogId) -> Slot {
-        let rounds = self.logs.get(&log).into_iter().flat_map(|log| log.rounds.values());
-        rounds.flat_map(|round| round.proposals.keys().copied()).max().unwrap_or(0)
-    }
-
     pub fn add_prepare(&mut self, log_id: LogId, ballot: Ballot) {
         let log = self.logs.entry(log_id).or_default();
         let known_slot = log.get_head().map_or(0, |head| head.slot);

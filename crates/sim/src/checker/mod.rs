@@ -3,6 +3,7 @@
 //! It shares no logic with the protocol crates: it counts quorums, settles intents and orders versions itself.
 
 mod ballots;
+mod boot_ids;
 mod events;
 mod reads;
 mod requests;
@@ -33,6 +34,8 @@ pub enum Rule {
     CatchUpIsComplete,
     /// A ready acceptor's incarnation is above all of its earlier ones that others know, so it needs no second catch-up.
     IncarnationsRise,
+    /// Once a server is ready, no further replacement names one of its earlier boot IDs.
+    BootIdsAreCurrent,
     /// Invariant 1: whatever is stored as a head, reported as saved or shown to a reader is decided.
     OnlyDecidedRecordsAreUsed,
     /// Invariant 2: a write that was reported as refused is never decided.

@@ -23,7 +23,7 @@ fn has_recovered(services: &Services, lost_version: RosterVersion) -> bool {
     let mut stopped_sets = roster.iterate_shards().flat_map(|(_, shard)| shard.get_active_sets().iter().rev().skip(1));
     roster.version >= lost_version
         && !stopped_sets.any(|set| set.acceptors.contains(&services.environment.peer_id))
-        && services.consensus.list_catching_up_shards().is_empty()
+        && !roster.iterate_shards().any(|(shard, _)| services.consensus.is_catching_up(shard))
 }
 
 impl DiskLosses {
