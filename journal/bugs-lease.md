@@ -12,3 +12,4 @@ Regression tests are in `crates/lease/src/tests`.
 | Simulator | An incarnation reached one acceptor before its owner lost its disk. It later superseded the owner's next one, which had become ready, and with 2 other acceptors down the second catch-up stalled the shard. | A quorum stores a reservation before any acceptor uses the incarnation. See [simulation.md](simulation.md). | `incarnation_that_reached_one_acceptor_does_not_supersede_its_ready_successor` |
 | Simulator, 1 in 623,000 schedules, once it checked renewals | A lease expired and a takeover got one vote. A handover then made the lease look live, its renewal succeeded, and the takeover was completed 7 ms later. Fencing held, but the renewal's reply was wrong. | An acceptor renews without a ballot only if its timer has run without a gap. Otherwise the holder first decides a no-op; a ballot alone left the vote alive. | `renewal_after_a_restart_excludes_a_takeover_that_has_one_vote` |
 | Simulator, 12 in 623,000 schedules | Since queued commits timed out only without progress, a call with a 13 s timeout could wait over 2 minutes behind its peer's other writes to one file. | The whole wait is bounded too, without the time of uploads. A first bound began after 4 outcomes, and missed queues whose commits all ended unknown. | `commits_leave_a_long_queue_of_their_peer_and_are_never_applied` |
+| Simulator, 2 in 623,000 schedules | A replacement named the old boot ID of a server that had since restarted and reported ready. It took effect after 2 crashes, and the server's catch-up in the new generation stalled the shard. | A starting server settles the roster's next slot, and the proposer asks for boot IDs after its promises. See [simulation.md](simulation.md#replacements-that-name-old-boot-ids). | `replacement_with_old_boot_ids_does_not_stall_ready_servers`, `restarted_server_is_not_ready_before_it_has_the_replacement_that_names_it` |

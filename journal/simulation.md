@@ -65,6 +65,48 @@ happened 10 times (seeds 2420392, 2748312, 2919064 and 3012130 failed; an exempt
 The cost is one round trip and one sync for each start. The simulator now checks the cause (`IncarnationsRise`) instead of
 waiting for the two further crashes.
 
+## Replacements that name old boot IDs
+
+A new acceptor skips its catch-up only if the roster record names its current boot ID. A record could be planned before a
+server's restart, or from liveness that lagged behind it, and take effect after that server had reported ready. If 2 others
+had crashed by then, the catch-up had too few sources and saves stalled. An operator who restarts servers and waits for
+`ready` could meet this. Seeds 12464820 and 12671989 showed it at f12711f.
+
+| Option | Result |
+| --- | --- |
+| Let the simulator's final crashes wait for such records (177dc41) | It hid the bug, and is reverted. |
+| Also skip the catch-up in generations that begin after a linearizable read of the roster at the start | Built and not committed, because it widens the safety rule that the model checked. It passed 20,000 schedules, and would also remove the limit below. It needs a guard: a founder whose old disk names only itself as the roster's acceptor answers its own read. Consider it only together with a change of the rule and of the model. |
+| Commit each start's boot ID to the roster | Not built. It would remove the limit below too, but every start, also in a crash loop, would add a record that all peers keep for ever. |
+| At a start, commit a no-op only if some acceptor has an undecided vote | Not built. It misses an Accept that is still in flight. |
+| At a start, commit a no-op only if no quorum is free of promises above the head; the proposer asks for boot IDs after its promises | Chosen. Either the starter sees those promises or the proposer asks the new run. No safety rule changes. |
+
+The first version committed a no-op in most restarts, because the stored bound of promises was shared with the file logs and
+ran 500 ms ahead. That, and an unconditional second round trip, failed 3 existing tests. The roster log now has its own exact
+bound. A restart of 60 servers then commits nothing, or one no-op after an abandoned ballot. A roster ballot must also have a
+counter strictly above the head's, since acceptors report counters without nonces.
+
+The stall itself appeared in 2 of 622,962 schedules, so the simulator now checks its cause (`BootIdsAreCurrent`):
+
+| Part that is removed | Failures in 4,000 schedules |
+| --- | ---: |
+| Readiness waits for the roster | 39 |
+| The no-op | 4 |
+| The proposer asks for boot IDs | 29 |
+| None | 0 |
+
+**What remains.** A proposer cannot learn the boot ID of an acceptor that it cannot reach, and the rule then demands a catch-up.
+Optional moves wait for that acceptor. A drain, removal or repair does not, because one dead server would block it for
+`repair_delay`. So a stall now needs a third faulty acceptor: one that was unreachable when the replacement was proposed. It
+may have become reachable since, and then reports ready until the record is decided. A scripted schedule shows this, and
+`Recovery` counts exactly this case.
+
+## Long runs
+
+| Commit | Schedules | Failures |
+| --- | ---: | --- |
+| f12711f | 622,962 | 17, all fixed since. The two seeds above were the last. |
+| 13b00ae | 1,282,266, on 120 four-core VMs | 1: seed 13037453, an error of the simulator (below). The final crashes still waited for proposed replacements. |
+
 ## A retry across a directory move
 
 Request IDs are stored in each file's log, and the checker compared them within one log. So it could not see a write that
@@ -95,5 +137,5 @@ try; 8,000 random ones with a drive-wide check did not, because only 1 in 25 com
 | 1413, again | | The loose half hid lost events of moves and file sets. | Only a version whose own content was denied may be skipped. A stream's first and last events are checked too, which found another gap (bugs-gossip.md). |
 | 806, 4255 | Calls do not finish | The first stand-in for the append batcher made one commit for each append, which took minutes at 700 ms round trips. | It commits all waiting appends together, as a peer does. No check changed. |
 | 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | First each save extended the limit. That hid an unbounded wait, and was reverted. The limit is 120 s again, and the peer bounds the wait (bugs-lease.md). |
-| 12464820, 12671989 at f12711f | No save with 2 servers down | Only the extension of the final crashes to every schedule could show this. A replacement named the boot IDs that servers had before their restart, and took effect after the crashes. Those servers then need a catch-up in the new generation, for which too few were left. That rule is needed for safety, so this stays a limit (docs/protocol.md). | The crashes wait until all servers see each other's current boot IDs and every proposed roster slot is decided. |
+| 12464820, 12671989 at f12711f | No save with 2 servers down | Only the extension of the final crashes to every schedule could show this. A replacement named the boot IDs that servers had before their restart, and took effect after the crashes. Those servers then need a catch-up in the new generation, for which too few were left. | First the crashes waited until all servers saw each other's current boot IDs and every proposed roster slot was decided. That was reverted, and [the system is fixed](#replacements-that-name-old-boot-ids). A stall behind an acceptor that the proposer could not reach is counted, and must end when the crashed servers restart. |
 | 13037453 at 13b00ae | The roster log has no quorum | The admin's random replacement named a server whose join had not returned, so that it never started, and the join's retry needed that quorum. The servers choose only running servers, and no command names acceptors. | Random replacements name only servers that have started at least once. |

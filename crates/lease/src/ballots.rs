@@ -113,3 +113,22 @@ impl PromiseBound {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshdrive_core::ids::PeerId;
+    use meshdrive_simenv::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn roster_bound_begins_at_the_shared_bound_of_an_older_disk_and_is_then_separate() {
+        let simulation = Simulation::new(1);
+        let environment = simulation.start_peer(PeerId(0));
+        environment.database.put_value(PROMISE_BOUND, *b"bound", &70_u64);
+        PromiseBounds::load(&environment).get_bound(ShardId(0)).raise_counter(90);
+        assert_eq!(PromiseBounds::load(&environment).get_bound(ShardId::ROSTER).get_counter(), 70);
+        PromiseBounds::load(&environment).get_bound(ShardId::ROSTER).raise_counter(80);
+        assert_eq!(PromiseBounds::load(&environment).get_bound(ShardId::ROSTER).get_counter(), 80);
+    }
+}
