@@ -21,3 +21,4 @@
 | Review | Waiting behind the peer's own commits to one file counted against `timeout_ms`, although they progressed. | The timeout restarts with each outcome. | `queued_commits_of_one_peer_time_out_only_without_progress` |
 | Outside checker | A retried directory move got `invalid_request` on a peer that still showed the source: the reply looked for the drive-wide log of moves among the parts. Any retried move failed once the source's parent had been moved. | That log is skipped. A refused move looks for its first result with the former parents. | `retried_move_returns_the_first_result_also_after_its_parent_was_moved` |
 | Review, reproduced | A retry after a directory move only looked in the file's former log. A first call that was still in flight, or whose peer had not seen the move, then committed there: the write applied twice. | The retry commits a no-op with its request ID in that log. See [simulation.md](simulation.md). | `retry_after_a_directory_move_applies_once_although_the_first_call_commits_late` |
+| Outside checker, pins on `field`, seed 34 | A subscription raised the floors of files that its prefix excluded. A pinned file's last complete version was then unreadable offline, although no client had seen its successor. | Only a delivered event raises the floor. | `only_a_delivered_event_supersedes_the_pinned_version` |

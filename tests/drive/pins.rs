@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, Consistency, Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_drive::{Administration, Consistency, Drive, DriveError, MoveRequest, ReadOptions, WriteOptions};
 use meshdrive_testbed::client::sum_metric;
 use meshdrive_testbed::{FleetSpec, Peer, retry_until_ok};
 
@@ -135,5 +136,30 @@ async fn pinned_file_that_is_saved_faster_than_it_downloads_becomes_readable_off
     fleet.peers[4].start()?;
     retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
     assert!(read_file(laptop, "scan.las", build_read_options(Consistency::Offline)).await? == build_content(1, LENGTH));
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_a_delivered_event_supersedes_the_pinned_version() -> Result<()> {
+    let mut spec = FleetSpec::new(1, 4, 1);
+    // Each second version would need 100 s.
+    spec.peers[4].download_limit = Some(30_000);
+    let (fleet, drives) = launch_drives(spec).await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    let unwatched = save_file(writer, "maps/unwatched", None, b"first").await?;
+    let watched = save_file(writer, "maps/watched", None, b"first").await?;
+    laptop.add_pin(&parse_path("maps")).await?;
+    wait_for_pinned_bytes(laptop, 10).await?;
+    let mut events = laptop.subscribe_events("maps/watched").await?;
+    for base in [&unwatched, &watched] {
+        save_file(writer, base.path.as_str(), Some(base), &build_content(1, 3_000_000)).await?;
+    }
+    while events.try_next().await?.context("the event stream ended")?.version < 2 {}
+
+    let options = ReadOptions { prefer_pinned: true, ..build_read_options(Consistency::Offline) };
+    assert_eq!(laptop.get_info(&unwatched.path, options).await?.version, 1);
+    assert_eq!(laptop.get_info(&watched.path, options).await?.version, 2);
+    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
+    assert_eq!(read_file(laptop, "maps/unwatched", options).await?, b"first");
     Ok(())
 }

@@ -24,7 +24,9 @@ impl Namespace {
             async move {
                 let parent = namespace.find_directory_path(version.file_key.directory).await?;
                 let event = parent.map(|parent| namespace.describe_version(&parent, &version));
-                Ok(event.filter(|info| info.path.fold().starts_with(&*prefix)))
+                let event = event.filter(|info| info.path.fold().starts_with(&*prefix));
+                // A raised floor ends the fallback to a pinned version, so only a delivered event raises it.
+                Ok(event.inspect(|_| namespace.catalog.record_shown(version.file_key, version.entry)))
             }
         });
         let overflow = DriveError::Overloaded("the subscriber fell too far behind the events".to_owned());
@@ -42,16 +44,16 @@ impl Namespace {
         Ok(self.open_versions(entries))
     }
 
-    /// Streams at least the versions below `path`, whichever directory is there at the time.
+    /// Streams at least the versions below `path`, whichever directory is there at the time. It raises no floor.
     async fn watch_path(self: &Arc<Self>, path: &DrivePath) -> DriveResult<DriveStream<FileVersion>> {
         let (path_keys, directory) = self.resolve_directories(path).await?;
-        let entries = self.catalog.watch_path(directory, path_keys.clone(), Exposure::Newest, DEFAULT_TIMEOUT).await;
+        let entries = self.catalog.watch_path(directory, path_keys.clone(), Exposure::Peek, DEFAULT_TIMEOUT).await;
         let versions = self.open_versions(entries.map_err(convert_read_error)?);
         // The watch notices only the moves that arrive after it has begun.
         if self.resolve_directories(path).await? == (path_keys, directory) {
             return Ok(versions);
         }
-        self.watch_tree(DirectoryId::ROOT, Exposure::Newest).await
+        self.watch_tree(DirectoryId::ROOT, Exposure::Peek).await
     }
 
     /// Returns the logs of the existing directories on `path`, and the deepest of those directories.
