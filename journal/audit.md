@@ -23,6 +23,11 @@ passed. The review therefore went where neither reaches: the mount, the code abo
 | Swarm: the bound on each peer's LAN traffic is restored (e5a1b31) | No, so the system was fixed. | Identical to the first bound. |
 | Gossip: `record_leaves_a_slow_site_once` allows 2 announcements for each peer (0e49005) | No; votes now reach the sites by a second route. | Equal for the slow site's uplink, **weaker** for the total, which was about 1 for each server. |
 | Repair: a test's setup reads the head from any peer (0e49005) | Yes. The crashed writer can lose its unsynced head. | Equal. |
+| Simulator: random replacements name no server that never started (2c51a02) | Yes. The planner adds only live servers, and no command names acceptors. | Equal for every roster that the product can make. Servers that are down are still drawn. |
+| Simulator: a lost message is dropped outside the world's lock (9dd63f7) | Yes: the harness deadlocked. | Equal. No check or random draw changed, and it has a regression test. |
+| Store: the test of a failed checkpoint waits for each commit (96e54f1) | Yes. Since the redo log, a sync no longer causes the commit that the test needs. | Equal: the same data, limit and assertion. |
+| Gossip: `record_leaves_a_slow_site_once` compares every route (86cf4a4) | It had been weakened, as above. | Stricter than every earlier form. It admits the second route's 18 messages, of which 1 crosses the WAN. |
+| Simulator: no wait before the final crashes; a rule for boot IDs; one exemption (0fde2bf) | No, so the system was fixed. | Stricter than 177dc41. **One stall stays exempt**: a replacement whose proposer could not reach an acceptor, decided after the crashes. It is counted, and saves must resume when the crashed servers return. |
 
 The verdicts come from the diffs and their unit tests, and from journal/simulation.md for changes that predate the
 simulator's first commit. No failing run was repeated.

@@ -1,4 +1,5 @@
-//! The least time that the emulated links allow for one save and its read.
+//! The design's floor for one save and its read on the emulated links: a commit and then an announcement, or 2.5 round
+//! trips. The goals use it. Direct votes can beat it by half a round trip.
 
 use std::time::Duration;
 
