@@ -14,7 +14,8 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::replication::{COPY_TIMEOUT, CopyRequest};
 
 /// Bounds the copies that run at once. See [`count_permits`].
-const PERMIT_COUNT: usize = 128;
+const PERMIT_COUNT: usize = 1024;
+const TREE_BYTES_PER_PERMIT: u32 = 1 << 20;
 /// Bounds the waiting, running and recently failed copies.
 const MAX_COPY_COUNT: usize = 4096;
 /// A superseded tree may have expired at the other holders, and each attempt then lasts for a whole timeout.
@@ -28,6 +29,7 @@ struct CopyOutcome {
 
 pub(crate) struct CopyQueue {
     environment: Environment,
+    chunk_size: u32,
     permits: Semaphore,
     /// Superseded trees take these first, so that half of `permits` is left for the newest versions.
     superseded_permits: Semaphore,
@@ -36,18 +38,20 @@ pub(crate) struct CopyQueue {
 }
 
 /// Holders cannot read sizes. But a striped tree has more than 8 chunks, and one of height 2 more than 64.
-fn count_permits(request: &CopyRequest) -> u32 {
-    match request.root.height {
-        _ if request.stripes == StripeSet::ALL => 1,
-        0 | 1 => 8,
-        _ => 32,
-    }
+fn count_permits(request: &CopyRequest, chunk_size: u32) -> u32 {
+    let estimated_chunk_count = match request.root.height {
+        _ if request.stripes == StripeSet::ALL => 8,
+        0 | 1 => 64,
+        // Its size has no bound.
+        _ => return PERMIT_COUNT as u32 / 4,
+    };
+    (estimated_chunk_count * chunk_size).div_ceil(TREE_BYTES_PER_PERMIT)
 }
 
 impl CopyQueue {
-    pub fn new(environment: Environment) -> Self {
+    pub fn new(environment: Environment, chunk_size: u32) -> Self {
         let [permits, superseded_permits] = [PERMIT_COUNT, PERMIT_COUNT / 2].map(Semaphore::new);
-        Self { environment, permits, superseded_permits, outcomes: Mutex::default() }
+        Self { environment, chunk_size, permits, superseded_permits, outcomes: Mutex::default() }
     }
 
     /// Runs `copy` when it has its permits, unless an equal `request` is in progress or has just failed.
@@ -77,7 +81,7 @@ impl CopyQueue {
 
     /// Fails without running `copy` if the sender's timeout passes first.
     async fn run_with_permits<T>(&self, request: &CopyRequest, copy: impl Future<Output = T>) -> Result<T, String> {
-        let permit_count = count_permits(request);
+        let permit_count = count_permits(request, self.chunk_size);
         let acquisition = async {
             let superseded = request.idle_duration.map(|_| self.superseded_permits.acquire_many(permit_count));
             (OptionFuture::from(superseded).await, self.permits.acquire_many(permit_count).await)
@@ -100,19 +104,40 @@ mod tests {
     use super::*;
     use crate::STEP_TIMEOUT;
 
+    fn create_request(id: u8, stripes: StripeSet, is_superseded: bool) -> CopyRequest {
+        CopyRequest {
+            file_key: FileKey::from_bytes([1; 32]),
+            root: TreeRoot { id: ObjectId([id; 32]), height: 2 },
+            stripes,
+            version: 1,
+            holders: Vec::new(),
+            idle_duration: is_superseded.then_some(Duration::ZERO),
+        }
+    }
+
+    #[test]
+    fn smaller_chunks_allow_more_concurrent_copies() {
+        for (chunk_size, expected_round_count) in [(1 << 20, 4), (4096, 1)] {
+            let simulation = Simulation::new(1);
+            let queue = CopyQueue::new(simulation.start_peer(PeerId(0)), chunk_size);
+            let start_time = queue.environment.get_time();
+            simulation.block_on(join_all((0..=255).map(async |id| {
+                let copy = async {
+                    queue.environment.sleep(Duration::from_secs(1)).await;
+                    Ok(())
+                };
+                queue.run_copy(&create_request(id, StripeSet::ALL, true), copy).await.unwrap();
+            })));
+            assert_eq!((queue.environment.get_time() - start_time).as_secs(), expected_round_count);
+        }
+    }
+
     #[test]
     fn failing_copies_of_superseded_trees_run_once_and_delay_no_newest_version() {
         let simulation = Simulation::new(1);
-        let (queue, attempt_count) = (CopyQueue::new(simulation.start_peer(PeerId(0))), Cell::new(0));
+        let (queue, attempt_count) = (CopyQueue::new(simulation.start_peer(PeerId(0)), 1 << 20), Cell::new(0));
         let time_failing_copy = async |id: u8, is_superseded: bool| {
-            let request = CopyRequest {
-                file_key: FileKey::from_bytes([1; 32]),
-                root: TreeRoot { id: ObjectId([id; 32]), height: 2 },
-                stripes: StripeSet(1),
-                version: 1,
-                holders: Vec::new(),
-                idle_duration: is_superseded.then_some(Duration::ZERO),
-            };
+            let request = create_request(id, StripeSet(1), is_superseded);
             let start_time = queue.environment.get_time();
             let copy = async {
                 attempt_count.update(|count| count + 1);

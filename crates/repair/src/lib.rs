@@ -60,7 +60,7 @@ impl Repair {
     ) -> Arc<Self> {
         let reviews = reviews::ReviewTable::open(environment.clone());
         let census = Mutex::default();
-        let copy_queue = copy_queue::CopyQueue::new(environment.clone());
+        let copy_queue = copy_queue::CopyQueue::new(environment.clone(), roster.get_roster().chunk_size);
         let repair = Arc::new(Self {
             environment,
             roster,

@@ -26,8 +26,10 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3600);
 const PAUSE_FACTOR: u32 = 4;
 /// Pages in progress at once, so that one slow reply does not stop the pass.
 const CONCURRENT_PAGES: usize = 4;
-/// Files that are reviewed, or copies that are requested, at once for one page. It hides a satellite link's round trip.
-const CONCURRENCY: usize = 32;
+/// Files that are reviewed at once for one page. It hides a satellite link's round trip.
+const CONCURRENT_REVIEWS: usize = 32;
+/// Copies that are requested at once for one page. Their targets bound the bytes in flight.
+const CONCURRENT_COPIES: usize = 128;
 
 impl Repair {
     pub(crate) async fn run_passes(self: Arc<Self>) {
@@ -98,7 +100,7 @@ impl Repair {
     async fn review_page(&self, holds: &mut [ReviewedHold]) -> u64 {
         let files = holds.chunk_by_mut(|left, right| left.hold.file_key == right.hold.file_key);
         let reviews: Vec<_> = files.map(|holds| self.review_holds(holds)).collect();
-        let results: Vec<_> = stream::iter(reviews).buffer_unordered(CONCURRENCY).collect().await;
+        let results: Vec<_> = stream::iter(reviews).buffer_unordered(CONCURRENT_REVIEWS).collect().await;
         let is_unsettled = |reviewed: &&ReviewedHold| {
             reviewed.review.fence.is_some_and(|fence| !fence.is_closed) && self.is_intended(reviewed)
         };
@@ -132,7 +134,7 @@ impl Repair {
             }
             self.restore_replicas(reviewed, view).await;
         };
-        stream::iter(holds).for_each_concurrent(CONCURRENCY, restore_copies).await;
+        stream::iter(holds).for_each_concurrent(CONCURRENT_COPIES, restore_copies).await;
     }
 
     fn count_deficits(
