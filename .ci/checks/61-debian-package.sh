@@ -5,7 +5,7 @@ set -euo pipefail
 if ! command -v dpkg-shlibdeps > /dev/null; then
     apt-get update -qq && apt-get install -y -qq dpkg-dev
 fi
-shellcheck benchmarks/interfaces.sh packaging/build-deb.sh packaging/debian/postinst packaging/debian/prerm
+shellcheck benchmarks/*.sh packaging/build-deb.sh packaging/debian/postinst packaging/debian/prerm
 
 work_directory=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$work_directory"' EXIT
