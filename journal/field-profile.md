@@ -84,8 +84,35 @@ No call failed in the six later runs. With 30 sites a version was on all 120 pee
 The final code, a883a7c, ran only on the shared machine: 30 sites with 60 peers, seeds 1 to 3. Fibre 2.3, 4.1, 5.2; Starlink 1.7,
 1.7, 1.9; LTE 1.8, 1.7, 1.7; geo 1.3, 1.5, 1.4.
 
+## Third round: turns of refused writes
+
+The fibre class's tail was attributed to geostationary overwrites that hold the turn for their round trip of 670 ms. A list of its
+slowest saves showed that those overwrites had been *refused*, and a stale write should begin no turn.
+
+A distant ballot is 335 ms old on arrival, so on a busy file a newer one has been promised. The retry named no base version, in case
+it had to complete another record, and so took a turn. Now a commit's first 3 attempts name it, unless a record has left (121e716).
+On virtual time, an append beside such a retry takes 2 round trips instead of 12.
+
+`bench --profile field --sites 30 --servers 30 --laptops 30 --max-size 8MiB --duration 50s`, release builds alternately, seeds 1
+to 3, beside 2 or 3 other fleets on one 32-core machine. The later commit also has the changes for failed servers in
+[direct-votes.md](direct-votes.md), and some to start-up. No save failed.
+
+| Save-to-read p99, ms | 96e54f1 | 89fa377 | Times the floor, after |
+| --- | --- | --- | --- |
+| Fibre | 287, 212, 533 | 191, 337, 185 | 1.8, **3.2**, 1.7 |
+| Starlink | 937, 815, 895 | 776, 783, 839 | 1.5, 1.4, 1.6 |
+| LTE | 1,231, 1,130, 1,075 | 959, 994, 1,065 | 1.6, 1.4, 1.6 |
+| Geo | 3,275, 4,102, 3,713 | 3,231, 4,107, 3,654 | 1.4, 1.4, 1.4 |
+| Conflicts, all classes | 261, 244, 242 | 248, 239, 237 | |
+
+The fibre class has about 200 saves, so its p99 is the second or third slowest, and seed 2 got worse. A development build on the
+shared machine gave 243, 272 and 182 ms in 60 s runs.
+
+Letting a near writer cut a distant one's turn short was not built. It would refuse distant overwrites that succeed now, and
+refused saves are not in the percentile.
+
 ## What remains
 
-With 30 sites the fibre class misses its 210 ms. An overwrite from a geostationary site holds the file's turn for one of its round
-trips, 670 ms, and a few in a hundred saves between fibre sites wait behind some slower site's. Only a well-connected server that
-proposes for the slow writer would remove that. It exists for appends, and was not built for overwrites.
+With 30 sites the fibre class meets its 210 ms in half of the runs. Its slowest saves are appends behind successful writes of slower
+sites: 270 to 300 ms behind one Starlink write, and 700 to 900 ms behind a geostationary one or a queue of several. Only a
+well-connected server that proposes for the slow writer would remove that. It exists for appends, and was not built for overwrites.
