@@ -1,10 +1,21 @@
 //! Runs disk operations on a bounded number of threads, which end when idle.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+
+/// The allocator cannot release the buffers that a sleeping thread has allocated, even after others have freed them.
+const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Only the runtime's pool of blocking threads is used, so callers may run on any executor.
+static THREAD_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().thread_name("disk").thread_keep_alive(THREAD_IDLE_TIMEOUT).build();
+    runtime.expect("a runtime without drivers needs no system resources")
+});
 
 /// Where disk operations run.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +68,23 @@ impl JobQueue {
                 state.thread_count -= usize::from(state.jobs.is_empty());
                 state.jobs.pop_front()
             };
-            blocking::unblock(move || std::iter::from_fn(take_job).for_each(|job| job())).detach();
+            THREAD_POOL.spawn_blocking(move || std::iter::from_fn(take_job).for_each(|job| job()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::mpsc::{self, RecvTimeoutError};
+
+    use super::*;
+
+    #[test]
+    fn idle_thread_ends() {
+        thread_local!(static EXIT_GUARD: Cell<Option<mpsc::Sender<()>>> = const { Cell::new(None) });
+        let (sender, receiver) = mpsc::channel();
+        futures::executor::block_on(JobQueue::new(IoMode::ThreadPool, 1).run_job(|| EXIT_GUARD.set(Some(sender))));
+        assert_eq!(receiver.recv_timeout(THREAD_IDLE_TIMEOUT * 30), Err(RecvTimeoutError::Disconnected));
     }
 }
