@@ -215,7 +215,8 @@ impl ServerLiveness {
             None => compute_digest(&LiveServers::new()),
         };
         let heartbeat = Heartbeat { boot_id: self.environment.boot_id, contacts_digest };
-        if let Ok(reply) = self.environment.call(server, &heartbeat, HEARTBEAT_INTERVAL * MAX_SILENT_ROUNDS).await {
+        let timeout = (HEARTBEAT_INTERVAL + self.estimate_round_trip(server)) * MAX_SILENT_ROUNDS;
+        if let Ok(reply) = self.environment.call(server, &heartbeat, timeout).await {
             self.record_contact(server, reply.boot_id, reply.contacts);
             self.state.lock().contacts.entry(server).and_modify(|contact| contact.report_age = 0);
         }

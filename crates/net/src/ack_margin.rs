@@ -10,6 +10,8 @@ use crate::decaying_peak::DecayingPeak;
 /// Allows for timer granularity and scheduling at both ends.
 const MIN_MARGIN: Duration = Duration::from_millis(5);
 const MAX_MARGIN: Duration = Duration::from_secs(2);
+/// Reaching this margin takes 7 false alarms in quick succession, which no single pause or partition causes.
+const OVERLOAD_MARGIN: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct AckMargin(DecayingPeak);
@@ -17,6 +19,16 @@ pub(crate) struct AckMargin(DecayingPeak);
 impl AckMargin {
     pub(crate) fn get_margin(&self) -> Duration {
         self.0.get_peak().max(MIN_MARGIN)
+    }
+
+    /// Returns the time that messages are assumed to spend in the queues of overloaded peers. It is normally zero.
+    pub(crate) fn get_overload_delay(&self) -> Duration {
+        self.get_margin().saturating_sub(OVERLOAD_MARGIN)
+    }
+
+    /// Returns how much longer than normal to wait before a request or a connection is duplicated.
+    pub(crate) fn get_duplication_delay(&self) -> Duration {
+        8 * self.get_overload_delay()
     }
 
     /// Records that `exceeded_margin` was too short. Simultaneous false alarms on many links count once.

@@ -125,7 +125,7 @@ impl Network {
         let item = Item::Request { id, method, priority, payload: request.payload.clone() };
         self.add_item(destination, item, request.payload.len(), delay);
         let single_call = async {
-            sleep(REPLY_TIMEOUT).await;
+            sleep(REPLY_TIMEOUT + self.endpoint.ack_margin.get_duplication_delay()).await;
             self.clone().send_single_call(request).await
         };
         tokio::select! {

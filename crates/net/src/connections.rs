@@ -69,7 +69,8 @@ impl Network {
             };
             *self.maintained_peers.lock() = HashSet::from_iter(peers.iter().copied());
             let mut is_complete = true;
-            for peer in peers.into_iter().filter(|peer| !self.has_usable_link(*peer, REDIAL_STALL_TIME)) {
+            let stall_tolerance = REDIAL_STALL_TIME + self.endpoint.ack_margin.get_duplication_delay();
+            for peer in peers.into_iter().filter(|peer| !self.has_usable_link(*peer, stall_tolerance)) {
                 self.start_dial(peer, false);
                 is_complete = false;
             }

@@ -51,7 +51,7 @@ pub(crate) struct Endpoint {
     credentials: Credentials,
     server_config: quinn::ServerConfig,
     congestion_control: CongestionControl,
-    ack_margin: Arc<AckMargin>,
+    pub(crate) ack_margin: Arc<AckMargin>,
 }
 
 impl Endpoint {

@@ -29,6 +29,8 @@ pub(crate) const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The remote peer acknowledges within this time. QUIC's default of 25 ms would dominate stall detection on a LAN.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(4);
 
+/// A request that tolerates a longer stall still probes after this time, because stalls are the measure of overload.
+const MAX_FIRST_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// A round trip that exceeds the minimum by more than this is attributed to a pause, not to a queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
@@ -146,7 +148,7 @@ impl Link {
     /// Completes when `is_stalled(tolerance)` holds. The caller has a request in progress on this link.
     pub(crate) async fn wait_until_stalled(&self, tolerance: Duration, probing: Probing) {
         let mut stalled_since = self.stalled_since.subscribe();
-        let mut probe_requests = pin!(self.request_probes(tolerance, probing).fuse());
+        let mut probe_requests = pin!(self.request_probes(tolerance.min(MAX_FIRST_PROBE_DELAY), probing).fuse());
         loop {
             let deadline = stalled_since.borrow_and_update().map(|start| start + tolerance);
             tokio::select! {

@@ -351,7 +351,10 @@ impl Transport for Network {
         }
         let site = self.get_topology().roster.get_peer(peer)?.site;
         let link = self.lock_neighbor(peer).get_best_link().cloned();
-        link.map(|link| link.get_round_trip()).or_else(|| self.relayed_round_trips.lock().get(&site).copied())
+        let round_trip =
+            link.map(|link| link.get_round_trip()).or_else(|| self.relayed_round_trips.lock().get(&site).copied())?;
+        // Callers derive their resends, pings and hedges from it, all of which would sustain an overload.
+        Some(round_trip + self.endpoint.ack_margin.get_overload_delay())
     }
 
     fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {

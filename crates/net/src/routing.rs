@@ -132,11 +132,12 @@ impl<'a> RouteSearch<'a> {
 
     fn get_stall_tolerance(&self, next_hop: PeerId) -> Duration {
         let length_tolerance = STALL_TOLERANCE_PER_BYTE * self.message.payload.get_length() as u32;
-        match self.message.priority {
+        let tolerance = match self.message.priority {
             Priority::Bulk => BULK_STALL_TOLERANCE,
             _ if next_hop == self.message.envelope.destination => length_tolerance + DIRECT_STALL_TOLERANCE,
             _ => length_tolerance,
-        }
+        };
+        tolerance + self.network.endpoint.ack_margin.get_duplication_delay()
     }
 
     fn claim_route(&mut self, next_hop: PeerId, relay_limit: u8) -> Option<Route> {

@@ -1,13 +1,14 @@
 //! Killed, paused and restarted peers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use meshdrive_core::environment::Transport;
 use meshdrive_core::roster::PeerKind::{Laptop, Server};
 use tokio::sync::watch;
 
-use crate::cluster::{Cluster, ECHO, wait_until};
+use crate::cluster::{Cluster, ECHO, to_peer_id, wait_until};
 
 #[tokio::test]
 async fn request_survives_a_relay_that_pauses_after_forwarding_it() {
@@ -94,4 +95,30 @@ async fn requests_to_a_dead_peer_fail_without_a_timeout_of_the_caller() {
     for (source, destination) in [(0, 1), (0, 2), (2, 0)] {
         cluster.call_echo(source, destination, 100).await.unwrap_err();
     }
+}
+
+#[tokio::test]
+async fn stall_after_many_false_alarms_causes_no_hedge_and_no_dial() {
+    let cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
+    let call_during_stall = async |stall_duration| {
+        let pause = cluster.pause_peer(1).await;
+        let end_stall = async {
+            wait_until("the link stalls", async || !cluster.is_connected(0, 1)).await;
+            tokio::time::sleep(stall_duration).await;
+            drop(pause);
+            cluster.wait_until_connected(0, 1).await;
+        };
+        tokio::join!(cluster.call_echo(0, 1, 100), end_stall).0.unwrap();
+    };
+    let is_overloaded = async || {
+        // A delayed acknowledgement of the previous call would hide the next stall.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        call_during_stall(Duration::ZERO).await;
+        cluster.get_network(0).get_round_trip_time(to_peer_id(1)) > Some(Duration::from_secs(1))
+    };
+    wait_until("the round trip includes the overload", is_overloaded).await;
+    let count_duplicates = || ["hedged_requests_total", "dials_total"].map(|name| cluster.read_metric(0, name));
+    let duplicate_counts = count_duplicates();
+    call_during_stall(Duration::from_millis(1700)).await;
+    assert_eq!(count_duplicates(), duplicate_counts);
 }
