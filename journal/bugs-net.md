@@ -13,8 +13,8 @@
 
 The last one showed as an LTE upload of 1.2 Mbit/s with an empty queue. With 6 copies of `transport_benchmark contention` on 4 cores,
 Starlink went from 3.0, 9.2 and 12.5 to 12.7, 12.5 and 12.1 Mbit/s, and LTE from 8.5, 8.0 and 4.2 to 8.6, 8.4 and 8.6. Requiring two
-consecutive samples for a new minimum was tried first, and still collapsed in 1 run of 3. It has no regression test, because quinn
-does not export a constructor for the argument of `on_ack`.
+consecutive samples for a new minimum was tried first, and still collapsed in 1 run of 3. quinn exports no constructor for an argument of
+`on_ack`, so `early_ack_timestamp_does_not_lower_the_base_round_trip` takes one from a real connection.
 
 ## Left as they are
 

@@ -75,7 +75,17 @@ Repeats of one setting differed by up to 10 MB, so only the large steps count.
 - Clearing the chunk cache showed no gain above the noise.
 - Unmapping the program's pages would lower RSS without freeing memory, and was not done.
 
-With 2,400 peers the largest laptops keep 38 MB after the load. The cause was not found.
+With 2,400 peers the largest laptops keep 38 MB after the load. Fleets of 240 to 600 peers did not reproduce that: their largest
+had 27 to 31 MB, of which 18 MB were mapped files. **Wrong guess: open connections.** They had at most 11, and 3 or 4 a minute later.
+
+The largest did all have 4 to 6 disk threads. `blocking` 1.7 documents that idle threads end, but ends them only above its limit of 500.
+With Tokio's pool they end after 2 s. The largest of 90 laptops after saves of 12 MiB went from 28.9, 30.4 and 29.1 to 27.5, 28.5 and
+27.2 MB, and the median stayed at 24 MB (shared machine; one concurrent pair of runs, then two alternating ones). In the overloaded fleet of 600 peers
+it went from 30.8 to 25.7 MB, together with the changes of [overload.md](overload.md) (one run each). The 2,400 peers were not run again.
+
+```sh
+MESHDRIVE_THREADS=1 meshdrive-testbed bench --profile fibre --laptops 90 --files 5 --size 12MiB --rate 2 --warmup 1s --duration 15s --idle 12s
+```
 
 ## The comparison that never finished
 
@@ -86,3 +96,4 @@ Starting is a second problem. 120 servers started together on 12 shared cores we
 its queries on its own timer, stalled links copied them through relays, and links were dialled again. Batches now back off
 while an acceptor does not answer. That cut one server's requests in the first 21 s from 9,500 to 4,900 (one run each), but the
 fleet was still not ready after 25 s. On 32 cores all 2,400 peers were provisioned and ready in 37 s.
+[overload.md](overload.md) has the causes and the fix.
