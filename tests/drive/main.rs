@@ -7,3 +7,4 @@ mod repair;
 mod slow_links;
 mod stored_format;
 mod support;
+mod uploads;
