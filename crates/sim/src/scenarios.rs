@@ -6,7 +6,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::record::{LogId, RecordKind};
-use meshdrive_drive::{DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_drive::{
+    Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, MoveRequest, VersionInfo, WriteOptions,
+};
+use meshdrive_gossip::{Exposure, ReadPolicy};
 use meshdrive_lease::messages::{Accept, Envelope};
 use meshdrive_namespace::BaseRule;
 use meshdrive_simenv::{Simulation, Verdict, World};
@@ -199,4 +202,38 @@ fn replacement_that_was_proposed_during_a_partition_stalls_until_the_crashed_ser
     propose_held_replacement(&simulation, &cluster);
     simulation.heal_network();
     assert_eq!(count_stalls_after_crash(&simulation, &cluster), 1);
+}
+
+#[test]
+fn crash_after_a_read_does_not_expose_half_of_an_earlier_move() -> DriveResult<()> {
+    // Each seed loses another suffix of the read's unsynced writes.
+    for seed in 0..64 {
+        let simulation = Simulation::new(seed);
+        let cluster = start_cluster(&simulation);
+        let (writer, options) = (cluster.get_services(SERVER).unwrap(), WriteOptions::default);
+        let save_source = async || {
+            let write = writer.namespace.begin_write(&parse_path("a"), BaseRule::Optional, options()).await?;
+            write.commit_file(&mut Upload { model: &writer.content, file_key: write.get_file_key() }).await
+        };
+        let read_version = async |path, consistency, exposure| {
+            let policy = ReadPolicy { exposure, ..ReadPolicy::new(consistency, DEFAULT_TIMEOUT) };
+            let namespace = &cluster.get_services(LAPTOP).unwrap().namespace;
+            namespace.find_version(&parse_path(path), None, policy).await.map(|(_, info)| info.version)
+        };
+        simulation.block_on(async {
+            let from_etag = Some(save_source().await?.etag);
+            read_version("a", Consistency::Latest, Exposure::Newest).await?;
+            let request =
+                MoveRequest { from: parse_path("a"), to: parse_path("b"), from_etag, ..MoveRequest::default() };
+            writer.namespace.move_entry(request, options()).await?;
+            let expected = save_source().await?.version;
+            read_version("a", Consistency::Latest, Exposure::Newest).await?;
+            cluster.stop_peer(LAPTOP, World::crash_peer);
+            cluster.start_peer(LAPTOP);
+            read_version("b", Consistency::Local, Exposure::Newest).await?;
+            assert_eq!(read_version("a", Consistency::Offline, Exposure::Shown).await?, expected, "seed {seed}");
+            Ok::<_, DriveError>(())
+        })?;
+    }
+    Ok(())
 }

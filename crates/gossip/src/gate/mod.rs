@@ -329,6 +329,8 @@ impl Gate {
 
     /// Raises the floors for `entry`, which has passed the gate, and for the transactions before it.
     fn record_exposure(&self, file_key: FileKey, entry: &Entry, is_proven: bool) {
+        // A crash may lose any suffix of these writes, and a transaction that is marked as shown raises no floor again.
+        self.raise_floors(file_key, entry, is_proven);
         if let Some(range) = self.transactions.find_unshown_range(file_key, entry) {
             for part in self.transactions.iterate_unshown_parts(range) {
                 self.floors.raise_floors(self.build_part_floors(&part));
@@ -336,7 +338,6 @@ impl Gate {
             }
             self.transactions.record_range_shown(range);
         }
-        self.raise_floors(file_key, entry, is_proven);
         self.transactions.record_shown(entry);
     }
 
