@@ -106,6 +106,15 @@ may have become reachable since, and then reports ready until the record is deci
 | --- | ---: | --- |
 | f12711f | 622,962 | 17, all fixed since. The two seeds above were the last. |
 | 13b00ae | 1,282,266, on 120 four-core VMs | 1: seed 13037453, an error of the simulator (below). The final crashes still waited for proposed replacements. |
+| 0fde2bf, before its rebase | 259,681, from seed 22,000,000 | 0, and no counted stall |
+| d091ef0 | 147,194, from seed 23,000,000 | 0, and no counted stall |
+
+The runs of the two rarest mutations at d091ef0 each ended at an unrelated bug instead, so neither counts as detected:
+
+| Seed | Bug | State |
+| --- | --- | --- |
+| 117239, also without the patch | Showing a version marked its file's earlier move as shown, and then raised the file's floor. A crash lost only the second write. An offline read then showed the source from before the move, after the destination had been shown. | Fixed: the floor is written first. `crash_after_a_read_does_not_expose_half_of_an_earlier_move` |
+| 95949, with `single-round-cold-start` | A laptop learned of a transaction from the primary file's history, and had the other file's intent as its head because it was the writer. `await_intents` assumed that the streams had every version before that intent, but no server's change for version 4 had reached them. They got version 5 without it. | **Open.** Untried idea: wait for a sync of the session before `await_intents`, so that the server's own change supplies the base. |
 
 ## A retry across a directory move
 
