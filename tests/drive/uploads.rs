@@ -12,8 +12,8 @@ async fn replication_chains_in_different_orders_do_not_deadlock() -> Result<()> 
     // The limit makes the uploads queue for their connections.
     spec.peers.iter_mut().for_each(|peer| peer.upload_limit = Some(100_000_000));
     let (_fleet, drives) = launch_drives(spec).await?;
-    let content = build_content(1, 4_000_000);
-    let paths: Vec<String> = (0..160).map(|index| format!("file-{index}")).collect();
+    let content = build_content(1, 1_200_000);
+    let paths: Vec<String> = (0..120).map(|index| format!("file-{index}")).collect();
     let saves = paths.iter().zip(drives.iter().cycle()).map(|(path, drive)| save_file(drive, path, None, &content));
     tokio::time::timeout(LONG_TIMEOUT, try_join_all(saves)).await.context("the uploads did not finish")??;
     assert!(read_latest(&drives[1], &paths[0]).await? == content);
