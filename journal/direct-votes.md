@@ -57,8 +57,45 @@ also has unrelated changes to the transport and to CPU use. No save failed. Save
 | `--fault kill --victims server-0,server-1` | p99 during the fault | 250-265 | 207-227 |
 
 The fault window gained less than the quiet figure, so it is now 1.25 to 1.37 times that, against a goal of 1.25. Its slowest reads
-wait 30 ms for the announcement or 60 ms for content. The likely cause is that votes and pushes go to a failed server for the
-4 to 5 s until liveness drops it. Redirecting them as soon as the link stalls was not tried.
+wait 30 ms for the announcement or 60 ms for content.
+
+## Failed servers
+
+With 2 of a site's 3 servers paused, the record showed the slow reads at that site in the first 4 s. They waited 32 to 37 ms
+for the announcement and 50 to 71 ms for content. Votes and pushes went to the failed servers until liveness dropped them.
+
+| Option | Verdict |
+| --- | --- |
+| Each sender avoids its own stalled links | Not built. A laptop plans the push but has no link to other sites, and acceptors that notice at different times split their votes. |
+| Faster heartbeats | Not built. They cost CPU when idle, and a false removal blocks reads at the gate. |
+| The assembler times its site's replies, and reports a silent server to all | Chosen (30fc9a6). It adds one LAN reply for each server and write, and nothing when idle. |
+
+Alone, in one run each of a development build on the shared machine with seed 1, that gave a p99 of 181 ms during the pause (168
+before it) and 177 ms during the kill (166 before it).
+
+Then 96e54f1 and 89fa377 ran alternately, as release builds with seeds 1 to 3. The later commit also hedges reads past a small
+site's gateways ([bugs-swarm.md](bugs-swarm.md)). No save failed. Save-to-read p99 in ms:
+
+| Fleet and fault | Window | 96e54f1 | 89fa377 |
+| --- | --- | --- | --- |
+| `--servers 24`, 2 of one site paused | Before | 169, 196, 168 | 173, 210, 191 |
+| | During | 214, 256, 244 | 178, 254, 203 |
+| | After | 167, 195, 205 | 166, 202, 198 |
+| | During / before | 1.27, 1.31, 1.45 | 1.03, 1.21, 1.06 |
+| `--servers 6`, the only servers of 2 sites killed | During | 1,952, 1,887, 1,940 | 647, 588, 601 |
+| `--servers 18`, overloaded: no fault | 10 to 20 s | 374, 280, 207 | 268, 271, 241 |
+| The same, 2 of one site paused | During | 452, 306, 262 | 252, 275, 266 |
+| The same, 2 killed at different sites | During | 351, 300, 240 | 260, 288, 245 |
+
+The three fleets with 18 servers ran at once, beside a fourth that was starting. That was too much for 32 cores: their medians
+were 141 to 171 ms instead of 132. Their ratios to the fleet without a fault are 0.94 to 1.10, but the load hides part of any
+difference. A repeat on the shared machine, at load 100 to 230, was noisier still: pause 1,734, 315, 262 against 274, 306, 254, and
+kill 207, 287, 214 against 205, 262, 197. A server's CPU use did not change measurably: 18.0-18.2% against 17.8-18.6%.
+
+A window has 500 saves, so its p99 depends on which appends overlap. Seed 2's middle window has a p99 of 262 ms without any fault.
+
+**A site that loses its only server misses the goal**, at 3.0 to 3.7 times the quiet value. Its laptops send each request through a
+server of another site, which doubles most round trips, and they get no pushes.
 
 ## Options not built
 
