@@ -114,7 +114,7 @@ The runs of the two rarest mutations at d091ef0 each ended at an unrelated bug i
 | Seed | Bug | State |
 | --- | --- | --- |
 | 117239, also without the patch | Showing a version marked its file's earlier move as shown, and then raised the file's floor. A crash lost only the second write. An offline read then showed the source from before the move, after the destination had been shown. | Fixed: the floor is written first. `crash_after_a_read_does_not_expose_half_of_an_earlier_move` |
-| 95949, with `single-round-cold-start` | A laptop learned of a transaction from the primary file's history, and had the other file's intent as its head because it was the writer. `await_intents` assumed that the streams had every version before that intent, but no server's change for version 4 had reached them. They got version 5 without it. | **Open.** Untried idea: wait for a sync of the session before `await_intents`, so that the server's own change supplies the base. |
+| 95949, with `single-round-cold-start` | A laptop learned of a transaction from the primary file's history, and had the other file's intent as its head because it was the writer. `await_intents` assumed that the streams had every version before that intent, but no server's change for version 4 had reached them. They got version 5 without it. | Fixed: the laptop first has a session deliver a quorum sync, so the server's own change supplies the base. Its streams end if that takes over 60 s. `intent_that_only_the_laptop_has_does_not_skip_the_version_before_it` |
 
 ## A retry across a directory move
 

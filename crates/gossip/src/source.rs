@@ -68,5 +68,8 @@ pub(crate) trait HeadSource: Send + Sync {
     /// Without a tree, it waits only for the catch-up.
     async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError>;
 
+    /// Waits until the feed has the watched changes that lead to the local heads. Returns `false` at `deadline`.
+    async fn flush_feed(&self, deadline: MonotonicTime) -> bool;
+
     fn list_unsynced_shards(&self) -> Vec<ShardId>;
 }

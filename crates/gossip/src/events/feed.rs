@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures::StreamExt;
 use futures::stream::{BoxStream, poll_fn};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{DirectoryId, FileKey};
+use meshdrive_core::ids::{DirectoryId, FileKey, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
@@ -25,14 +25,20 @@ struct Watcher {
     events: mpsc::Sender<Arc<(FileKey, Entry)>>,
 }
 
+pub(crate) enum FeedItem {
+    Change(Change),
+    /// Intents that a version from the history has proved to be versions.
+    CommittedIntents(Vec<(FileKey, Version)>),
+}
+
 pub(crate) struct ChangeFeed {
     watchers: Mutex<Vec<Watcher>>,
     added_count: AtomicU64,
-    changes: mpsc::Sender<Change>,
+    changes: mpsc::Sender<FeedItem>,
 }
 
 impl ChangeFeed {
-    pub fn new() -> (Arc<Self>, mpsc::Receiver<Change>) {
+    pub fn new() -> (Arc<Self>, mpsc::Receiver<FeedItem>) {
         let (changes, receiver) = mpsc::channel(MAX_BACKLOG);
         (Arc::new(Self { watchers: Mutex::default(), added_count: AtomicU64::new(0), changes }), receiver)
     }
@@ -86,7 +92,11 @@ impl ChangeFeed {
     }
 
     pub fn push_change(&self, change: &Change) {
-        if self.has_watchers() && self.changes.try_send(change.clone()).is_err() {
+        self.push_item(|| FeedItem::Change(change.clone()));
+    }
+
+    pub(super) fn push_item(&self, build_item: impl FnOnce() -> FeedItem) {
+        if self.has_watchers() && self.changes.try_send(build_item()).is_err() {
             self.end_streams();
         }
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::MAX_BACKLOG;
+use super::feed::FeedItem;
 use crate::gate::{Blocker, Verdict};
 use crate::messages::Change;
 use crate::policy::Read;
@@ -95,12 +96,15 @@ pub(crate) struct EventPublisher {
 }
 
 impl EventPublisher {
-    pub fn start(catalog: Arc<Catalog>, mut changes: mpsc::Receiver<Change>) {
+    pub fn start(catalog: Arc<Catalog>, mut changes: mpsc::Receiver<FeedItem>) {
         let environment = catalog.context.environment.clone();
         let publisher = Arc::new(Self { catalog, inboxes: Mutex::default() });
         environment.spawn(async move {
-            while let Some(change) = changes.recv().await {
-                publisher.dispatch_change(&change);
+            while let Some(item) = changes.recv().await {
+                match item {
+                    FeedItem::Change(change) => publisher.dispatch_change(&change),
+                    FeedItem::CommittedIntents(intents) => publisher.await_intents(&intents),
+                }
             }
         });
     }
@@ -125,6 +129,23 @@ impl EventPublisher {
             let base_version = version.saturating_sub(1);
             self.add_backlog(part_key, Backlog { base_version, awaited_version: version, ..Backlog::default() });
         }
+    }
+
+    /// Queues the committed `intents` behind their files' own changes, which show the versions that the streams lack.
+    /// A laptop's heads may be ahead of its feed.
+    fn queue_intents(&self, intents: Vec<(FileKey, Version)>) {
+        if intents.is_empty() {
+            return;
+        }
+        let (catalog, environment) = (self.catalog.clone(), &self.catalog.context.environment);
+        let deadline = environment.get_time() + HISTORY_TIMEOUT;
+        environment.spawn(async move {
+            if catalog.source.flush_feed(deadline).await {
+                catalog.feed.push_item(|| FeedItem::CommittedIntents(intents));
+            } else {
+                catalog.feed.end_streams();
+            }
+        });
     }
 
     fn add_backlog(self: &Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
@@ -228,7 +249,7 @@ impl EventPublisher {
             feed.send_event(&ancestors, file_key, entry.clone());
             // No change names the other parts of a version that came from the history.
             if entry.version < backlog.get_last_version() {
-                self.await_intents(&gate.list_committed_intents(entry));
+                self.queue_intents(gate.list_committed_intents(entry));
             }
             published_version = Some(entry.version);
         }

@@ -62,6 +62,10 @@ pub(super) struct Attachments {
     /// The last poll that was built before the newest tree was added.
     outdated_poll_sequence: u64,
     sync_request_count: u64,
+    /// The last [`Poll::sync_request`] that was drawn to flush the feed.
+    flush_request: u64,
+    /// The highest one whose changes a continuous session has put into the feed.
+    pub delivered_sync_request: u64,
     /// The server that was last the first to push a head.
     pub fastest_server: Option<PeerId>,
     /// Since when no connected server has had all shards synced.
@@ -177,6 +181,12 @@ impl Attachments {
         was_connected
     }
 
+    pub fn draw_flush_request(&mut self) -> u64 {
+        self.sync_request_count += 1;
+        self.flush_request = self.sync_request_count;
+        self.flush_request
+    }
+
     pub fn build_poll(&mut self, server: PeerId, boot_id: BootId, watched_trees: BTreeSet<DirectoryId>) -> Poll {
         self.poll_sequence += 1;
         let attachment = self.servers.entry(server).or_default();
@@ -184,7 +194,9 @@ impl Attachments {
         attachment.watched_trees.retain(|tree| watched_trees.contains(tree));
         let (cursor, is_continuous) = (attachment.cursor, attachment.is_continuous);
         let waiting = self.iterate_connected().filter(|other| is_continuous && !other.is_continuous);
-        let sync_request = waiting.filter_map(|other| other.sync_request).max().unwrap_or(0);
+        let flush_request =
+            Some(self.flush_request).filter(|&request| is_continuous && request > self.delivered_sync_request);
+        let sync_request = waiting.filter_map(|other| other.sync_request).chain(flush_request).max().unwrap_or(0);
         let fastest =
             self.fastest_server.filter(|&fastest| fastest != server).and_then(|fastest| self.servers.get(&fastest));
         let is_standby = fastest.is_some_and(|fastest| fastest.is_connected && fastest.is_continuous);
@@ -209,6 +221,9 @@ impl Attachments {
         if is_complete && sync_request.is_none() {
             self.sync_request_count += 1;
             sync_request = Some(self.sync_request_count);
+        }
+        if was_continuous {
+            self.delivered_sync_request = self.delivered_sync_request.max(reply.cursor.completed_sync_request);
         }
         // These precede the held changes of other sessions, which may build on them.
         let mut changes = if was_continuous { std::mem::take(&mut held_changes) } else { Vec::new() };

@@ -159,6 +159,12 @@ impl HeadSource for LaptopSource {
         Ok(())
     }
 
+    async fn flush_feed(&self, deadline: MonotonicTime) -> bool {
+        let request = self.poller.request_flush();
+        let is_flushed = || self.poller.attachments.lock().delivered_sync_request >= request;
+        self.context.wait_for_condition(&self.poller.session_changes, deadline, is_flushed).await
+    }
+
     fn list_unsynced_shards(&self) -> Vec<ShardId> {
         if self.is_caught_up.load(Ordering::Acquire) {
             return Vec::new();

@@ -54,6 +54,13 @@ impl Poller {
         self.tree_additions.notify(usize::MAX);
     }
 
+    /// Makes every task poll again with a new [`crate::messages::Poll::sync_request`], which it returns.
+    pub fn request_flush(&self) -> u64 {
+        let request = self.attachments.lock().draw_flush_request();
+        self.tree_additions.notify(usize::MAX);
+        request
+    }
+
     /// On a slow link, a session with another site costs too much to be a mere standby.
     fn is_task_needed(&self, task_index: usize, current: Option<PeerId>) -> bool {
         let topology = self.context.liveness.get_topology();

@@ -111,6 +111,11 @@ impl HeadSource for ServerSource {
         has_synced.then_some(()).ok_or_else(|| self.describe_catch_up())
     }
 
+    /// Each change of a server's heads enters its feed at once.
+    async fn flush_feed(&self, _: MonotonicTime) -> bool {
+        true
+    }
+
     fn list_unsynced_shards(&self) -> Vec<ShardId> {
         self.sync.list_unsynced_shards(FIRST_ROUND)
     }

@@ -166,6 +166,24 @@ fn intent_from_before_the_stream_gets_its_event_although_the_primary_head_was_sk
 }
 
 #[test]
+fn intent_that_only_the_laptop_has_does_not_skip_the_version_before_it() {
+    let laptop = get_laptop(SLOW_SITE);
+    let (cluster, mut pair) = prepare_pair(laptop);
+    let (primary_key, secondary_key) = (pair.primary.0, pair.secondary.0);
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    cluster.drop_gossip();
+    pair.secondary.1 = cluster.write_file(secondary_key) + 1;
+    cluster.commit_intent(&pair);
+    cluster.commit_primary(&pair);
+    cluster.write_file(primary_key);
+    let get_head = |file_key| cluster.get_peer(WRITER).heads.get_head(LogId::File(file_key)).unwrap();
+    cluster.get_peer(laptop).heads.add_verified_record(get_head(secondary_key));
+    cluster.get_peer(get_server(SLOW_SITE, 0)).heads.add_verified_record(get_head(primary_key));
+    let expected = [(primary_key, 2), (primary_key, 3), (secondary_key, 2), (secondary_key, 3)];
+    assert_eq!(watcher.collect_events(&cluster), expected);
+}
+
+#[test]
 fn later_version_does_not_skip_the_event_of_a_blocked_transaction() {
     for reader in list_readers() {
         let (cluster, pair) = prepare_pair(reader);
