@@ -35,7 +35,7 @@ What is left is the 3% of saves that wait for another save of the same file, and
 | A waiting writer assembles its predecessor's certificate | p99 up to 64 KiB 282-371 to 233-317 ms, 18 peers | [lease-protocol.md](lease-protocol.md) |
 | Batch a hot file's appends | 108 to all 1,012 appends saved | [hot-file-appends.md](hot-file-appends.md) |
 
-Sending votes straight to the readers' sites was not tried. It would save half a round trip, for 3 to 5 times the gossip.
+Sending votes straight to the readers' sites came later ([direct-votes.md](direct-votes.md)).
 
 ## What gives way
 
@@ -59,3 +59,29 @@ program file. One idle laptop used 0.14% of a core.
 
 The first comparison with `baseline` used 240 peers and 10,000 files on one machine. All six runs reached their 135 s limit
 without a result, at 19 to 23 busy cores. The one in docs/performance.md uses 60 peers instead.
+
+## With direct votes
+
+The same machines and method, with 8 MB socket buffers allowed, and runs of about 30 s. No save failed, and the checker found no violation.
+
+| Commit | Run | Up to 1 MiB, p50 / p99 | Up to 64 KiB, p99 | Success to the last watcher, p99 |
+| --- | --- | --- | --- | --- |
+| `baseline` | 3,000 files | 241 / 376 | 306 | |
+| `f12711f` | 2,000 files | 152 / 256 | 187 | |
+| `f12711f` | All peers watch the directory of rank 3 | p99 369 | 274 | 137, of 31 saves |
+| `13b00ae` | 10,000 files, seed 1 | 158 / 287 | 202 | |
+| `13b00ae` | The same, seed 2 | 155 / 269 | 198 | |
+| `13b00ae` | All peers watch the directory of rank 1 | p99 491 | 377 | 232, of 74 saves |
+| `52f6b93` | 10,000 files, seed 3, 100 watchers | 156 / 277 | 219 | 123, of 289 saves |
+| `52f6b93` | 3,000 files; 2 machines of one site lose power after 15 s | 158 / 265; 256, 281 and 260 in each 10 s | 215 | |
+| `52f6b93` | 3,000 files; 2 removals of 1.4 s each, and the paused writer | 156 / 458; 718 around the removals | 426 | |
+
+- Against `baseline`, direct votes removed 29 ms from the median wait for visibility, and pushes 60 ms from the median read. A server
+  sends 1.2 MB/s instead of 0.45 for that.
+- The median save-to-read is 156 ms here and 132 ms on one machine, which has no tunnels. That difference is as large as the miss of the
+  200 ms goal. This is an inference: the fleet was not run on a faster LAN.
+- One run at `f12711f` timed out while it created its files; c897c6c fixed that. The fault runs of `13b00ae` were interrupted, and have no result.
+- Right after the three runs of `52f6b93`, laptops had 28 MB resident at the median and 33 MB at most, and servers 148 and 157 MB.
+- The paused writer lost its lease after 10.2 s. Both late appends got `stale_lease`, and the file held only the two legitimate ones.
+- A scaled fan-out to 2,279 pinned laptops ended after 49.0 s, 1.23 times the floor, with a median of 44.9 s. All 2,280 copies were verified.
+- All 2,400 peers were ready 12 and 15 s after their start. `baseline` needed 7 s.

@@ -104,10 +104,12 @@ may have become reachable since, and then reports ready until the record is deci
 
 | Commit | Schedules | Failures |
 | --- | ---: | --- |
+| d51a0b2 | 1,053,000 | 8, all of `Recovery`: 4 second catch-ups, 3 errors of the simulator, and a file without a path (fixed in 7a850d9) |
 | f12711f | 622,962 | 17, all fixed since. The two seeds above were the last. |
 | 13b00ae | 1,282,266, on 120 four-core VMs | 1: seed 13037453, an error of the simulator (below). The final crashes still waited for proposed replacements. |
 | 0fde2bf, before its rebase | 259,681, from seed 22,000,000 | 0, and no counted stall |
 | d091ef0 | 147,194, from seed 23,000,000 | 0, and no counted stall |
+| 76b87ab | 1,471,538, from seed 20,000,000 | 0, and no counted stall |
 
 The runs of the two rarest mutations at d091ef0 each ended at an unrelated bug instead, so neither counts as detected:
 
