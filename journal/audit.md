@@ -92,3 +92,26 @@ No mismatch with a library was found. SQLite's source syncs the log before a che
 with `synchronous = NORMAL`, so the store's own sync of the log suffices. fuser never drops a request's future on an
 interrupt, on which the mount's drafts depend. quinn sends at most 10 packets at once, as the MTU bound assumes. Of
 `crates/net`, only the endpoint, TLS and inbound code were read.
+
+## Probes of promises without a checker rule
+
+These ran once at 9dd63f7, through curl, the command line and the mount, on 6 servers and 2 laptops.
+
+| Probe | Result |
+| --- | --- |
+| A fleet file with a byte-order mark, CRLF and `500MB/s`; about 20 invalid headers, parameters and paths | Accepted; refused with their causes |
+| `put` of a stale copy: plain, in another letter case, with `--atomic`, after `get --version` | Refused. `get` kept the local edit. |
+| `lock` while its peer is paused, also with a surviving grandchild | Exit code 3, and the late write was refused |
+| Saves with each of 3 pairs of servers killed | 8 saves in under 0.3 s |
+| The mount killed after `fsync` of a patch across blocks of a 20 MB file | The synced bytes were saved, and no others |
+| The mount paused for 20 s while a colleague saves | `close` gave `ESTALE`, and the edit was kept encrypted |
+| A WebDAV client's stale save and delete after SIGKILL of its peer | Refused |
+| SIGKILL of all peers; one server's redo log overwritten and another's deleted | All 30 appends were kept |
+
+None lost a saved version. These behaviours may still surprise a user:
+
+- A reused `Idempotency-Key` returns the first result also for a different body or method on the same path. The second
+  body is not saved.
+- An unknown query parameter is ignored, so a misspelt `consistency` gives a `local` read.
+- `put` of an old copy recreates a file that a colleague has changed and then deleted. The history keeps every version.
+- After a power loss a server logs a warning for each lost cache entry: up to 32,000 in these runs.

@@ -72,6 +72,37 @@ The last pair was started while the third still ran, hence the other seeds. Seed
 fix. Replacing a server took 4 to 73 s in the last four runs. Later commits had only shorter runs, all clean: three of
 7 minutes on d92b875, and two of 150 s on 7839d87.
 
+## The repeat after the speed work
+
+About 100 commits, among them direct votes, the redo log, batching and trunks, had had only short runs. Each local fleet
+below ran on an 8-core virtual machine. "Workloads" means all five, with `--retention 60s --cache-quota 1MB`.
+
+| Commit | Run | Seed | Faults | Versions | Result |
+| --- | --- | --- | --- | --- | --- |
+| 9dd63f7 | 64 peers, `fibre`, 30 min | 31 | 238 | 90,487 | Passed |
+| 9dd63f7 | 64 peers, `field`, 30 min | 32 | 189 | 85,776 | Passed, with slow repair |
+| 9dd63f7 | Workloads, 20 peers, `fibre`, 6 min, sharing a machine with the next | 33 | 36 | 19,452 | Passed, but 16 of 387 large writes succeeded |
+| 9dd63f7 | Workloads, 24 peers, `field`, 6 min | 34 | 39 | 18,365 | **Failed**: 3 of OfflineReads |
+| 9dd63f7 | Seed 33 alone, 4 min | 33 | 35 | 14,815 | Passed; 50 of 98 large writes succeeded |
+| 9dd63f7 | 12 mounts, `fibre`, 5 min | 35 | 48 | 4,237 | Passed |
+| 9dd63f7 | 20 mounts, `field`, 5 min | 36 | 41 | 2,468 | Passed |
+| 9dd63f7 | Power loss, 24 peers on 12 machines, 8 min | 41 | 24, 8 of all machines | 27,101 | Passed |
+| 9dd63f7 | The same with the five workloads and 4 clock jumps of an hour, 6 min | 42 | 16, 5 of all machines | 14,019 | Passed |
+| f5b6e1f | 64 peers, `field`, 14 min | 37 | 111 | 41,319 | Passed |
+| f5b6e1f | Workloads, 24 peers, `field`, 8 min | 38 | 53 | 27,852 | **Failed**: 2 of OfflineReads, 37 of Progress |
+| f5b6e1f, 89fa377 | Only `replace-server`, 8 peers, 3 min | 39 | 12 each | 15,981; 16,071 | Passed |
+
+| Finding | Cause | How it was isolated |
+| --- | --- | --- |
+| A complete pin could not be read offline. | A subscription raised the floors of files that its prefix filtered out. Fixed in 89fa377. | Only the one laptop with both a pin and a subscription failed. Two laptops with a `download_limit`, one of them watching another prefix, reproduced it. |
+| A removal took 278 s, and the refill of a wiped server about 330 s. The test waits 300 s. | Copies were bound by round trips, and daebff2 had halved their concurrency for superseded trees. Raised in 800a72d. | The server received 1 MB/s on a 74% idle machine, with a flat CPU profile. |
+| 37 concurrent appends after a key rotation never returned. | A deadlock of replication chains. A holder replies after it has forwarded a chunk, and first hops and forwards shared each connection's budget. | Traffic stopped after 4 s on an idle machine. 32 concurrent uploads of 40 MB through 4 servers hung too, with default settings and no fault. |
+
+No other load had more than a few large uploads in flight at once, so the deadlock had survived every earlier run.
+
+**A control of the power-loss run.** With a preloaded library that skips `fdatasync` on the redo log only, 2 losses of all
+machines in 50 s gave 154 violations of 9 rules, 51 of them Durability. So the run does test that sync.
+
 ## Wrong guesses
 
 - `nice` was expected to protect the long runs from other jobs. It has no effect between
@@ -79,3 +110,6 @@ fix. Replacing a server took 4 to 73 s in the last four runs. Later commits had 
 - The power-loss test ended by cutting all machines and restarting all but two, and expected the rest to recover by
   themselves. By design they wait for the missing acceptors. The audit ran after `peer remove --lost`.
 - The first runs, of 90 s, found none of the bugs above.
+- The stalled large writes of seed 33 were put down to the saturated CPU, because the run was healthy alone. Retries had
+  piled up dozens of uploads, so they may have been the deadlock, which was found 25 minutes later. Progress passed,
+  since it needs only one success of each kind of call.
