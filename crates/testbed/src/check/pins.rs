@@ -1,15 +1,21 @@
 //! A pinned file stays readable on its peer, and does not go backward, for as long as that peer keeps its disk.
+//!
+//! A peer may acknowledge an append or patch without having its base, and may then show no older version. That
+//! suspends the first rule for that file, until the pin is complete again.
 
 use std::collections::BTreeMap;
 
 use super::index::Index;
 use super::{Rule, Violations};
-use crate::record::{Call, ReadMode, Reply, Request};
+use crate::record::{Call, Change, ReadMode, Reply, Request};
 
 pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
     let mut calls_by_peer: BTreeMap<&str, Vec<&Call>> = BTreeMap::new();
     for &call in &index.calls {
-        if matches!(call.request, Request::AddPin { .. } | Request::Read { mode: ReadMode::Pinned, .. }) {
+        if matches!(
+            call.request,
+            Request::AddPin { .. } | Request::Write(_) | Request::Read { mode: ReadMode::Pinned, .. }
+        ) {
             calls_by_peer.entry(&call.peer).or_default().push(call);
         }
     }
@@ -23,7 +29,10 @@ pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
                 Reply::Problem { .. } => {
                     let completion =
                         earlier_calls.find(|earlier| matches!(earlier.reply, Reply::Pin { complete: true }));
-                    if let Some(completion) = completion.filter(|completion| has_same_disk(completion)) {
+                    let is_own_edit = |write: &Call| write.start < call.end && is_saved_edit(write, path);
+                    if let Some(completion) = completion.filter(|completion| has_same_disk(completion))
+                        && !calls.iter().any(|write| completion.start < write.end && is_own_edit(write))
+                    {
                         let message = format!("{path}: {peer} cannot read it, although its pin was complete");
                         violations.add(Rule::OfflineReads, message, [completion, call]);
                     }
@@ -42,4 +51,10 @@ pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
             }
         }
     }
+}
+
+fn is_saved_edit(call: &Call, path: &str) -> bool {
+    let Request::Write(write) = &call.request else { return false };
+    let mut parts = write.parts.iter().filter(|part| part.path == path);
+    call.reply.is_success() && parts.any(|part| matches!(part.change, Change::Append(..) | Change::Patch(..)))
 }
