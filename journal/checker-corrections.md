@@ -10,4 +10,5 @@ because of a failed run. None changed a limit, a timing, a seed or the mix of op
 | 3c3e08d | ExactlyOnce and Durability for version 1 of 26 paths. | All 26 were parent directories, announced by events with `kind: directory`. No write names them. | The load records only the events of files. |
 | e1f4ec8 | Revocation: a removed server wrote a version under the new key. | Its attempt was interrupted. The retry through `server-4` saved the write; the rule had blamed the first attempt's peer. | It is a violation if every attempt that can have applied the write went through a removed peer. This also catches a write that a remaining peer refused first, which the old rule missed. |
 | 7a50c7f | JustifiedRefusal in an overloaded benchmark. | The rival was an `outcome_unknown` write whose version nobody read, since the benchmark has no audit. | In a record without an audit, an indeterminate rival justifies the refusal. Fault runs always have an audit, so their rule is unchanged. |
-| b235c0b | OfflineReads, on a laptop that had acknowledged retries of overwrites. | That was the product's fault. But the record showed that retries reach the pinning laptops, against the load's premise. After a forwarded append such a laptop lacks the base, and P4 forbids its older version. | A peer's own append or patch suspends the rule for that file until the pin is complete again. That is weaker by exactly this case. Overwrites stay checked, so the run still fails. |
+| b235c0b | OfflineReads, on a laptop that had acknowledged retries of overwrites. | That was the product's fault. But the record showed that retries reach the pinning laptops, against the load's premise. After a forwarded append such a laptop lacks the base, and P4 forbids its older version. | A peer's own append or patch suspends the rule for that file until the pin is complete again or it has read that version. That is weaker by this case. All 31 violations of that record remain; a first form without the read hid 7. |
+| 76b87ab | Nothing: a gap in a run that failed otherwise. | After a read had hung for 40 s, the audit's progress timeout had passed, and it silently skipped its appends. | The timeout restarts before the appends. That is stricter. |

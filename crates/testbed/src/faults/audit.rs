@@ -127,6 +127,7 @@ impl Auditor<'_> {
 
     /// Shows that no file is blocked, and decides every write that was still indeterminate.
     async fn append_to_every_file(&self) {
+        self.restart_progress_timeout();
         let fastest_endpoints = self.list_fastest_endpoints();
         let appends = self.recorder.list_known_files().into_keys().map(|path| {
             // After a removal each append uploads its whole file, and slow links cannot carry all large files at once.

@@ -162,3 +162,13 @@ fn only_its_own_edit_excuses_an_unreadable_pin_until_it_is_complete_again() {
         record.add_read("laptop", ReadMode::Pinned, build_problem(503, "unavailable")).assert_violations(expected);
     }
 }
+
+#[test]
+fn an_own_edit_that_was_read_excuses_no_unreadable_pin() {
+    let mut record = build_pinned_record(true);
+    record.add_call("laptop", Request::Write(build_append(3)), Reply::Versions(vec![build_version(3, 3)]));
+    record.add_read("laptop", ReadMode::Pinned, build_file(3, &[1, 2, 3]));
+    record
+        .add_read("laptop", ReadMode::Pinned, build_problem(503, "unavailable"))
+        .assert_violations(&[Rule::OfflineReads]);
+}
