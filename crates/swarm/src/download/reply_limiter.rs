@@ -11,8 +11,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Unsent reply bytes for all requesters together, for bulk and for interactive requests each.
 const MAX_TOTAL_BYTES: usize = 48 << 20;
-/// Unsent replies for one requester, so that a paused one cannot use up the total.
-const MAX_REPLIES_PER_PEER: usize = 8;
+/// Unacknowledged reply bytes for one requester, so that a paused one cannot use up the total.
+const MAX_BYTES_PER_PEER: usize = 8 << 20;
+/// Enough for a LAN or a slow link, where more would only queue.
+const MIN_REPLIES_PER_PEER: usize = 8;
+/// Leaves three quarters of a connection's message budget to other traffic.
+const MAX_REPLIES_PER_PEER: usize = 256;
 
 type SharedTime = Arc<Mutex<Option<MonotonicTime>>>;
 
@@ -38,9 +42,18 @@ impl Default for ReplyLimiter {
 }
 
 impl ReplyLimiter {
-    /// Waits until a reply of about `length` bytes to `peer` may be built.
-    pub async fn acquire_permit(&self, peer: PeerId, priority: Priority, length: u32) -> ReplyPermit {
-        let create_semaphore = || Arc::new(Semaphore::new(MAX_REPLIES_PER_PEER));
+    /// Waits until a reply of about `length` bytes to `peer` may be built. With `is_fast_wan`, small replies get
+    /// enough permits to fill a round trip.
+    pub async fn acquire_permit(
+        &self,
+        peer: PeerId,
+        priority: Priority,
+        length: u32,
+        is_fast_wan: bool,
+    ) -> ReplyPermit {
+        let max_count = if is_fast_wan { MAX_REPLIES_PER_PEER } else { MIN_REPLIES_PER_PEER };
+        let reply_count = (MAX_BYTES_PER_PEER / length as usize).clamp(MIN_REPLIES_PER_PEER, max_count);
+        let create_semaphore = || Arc::new(Semaphore::new(reply_count));
         let replies = self.replies_by_peer.lock().entry((peer, priority)).or_insert_with(create_semaphore).clone();
         let total = if priority == Priority::Bulk { &self.bulk_bytes } else { &self.interactive_bytes };
         ReplyPermit {
@@ -92,5 +105,22 @@ struct LimitedPayload {
 impl AsRef<[u8]> for LimitedPayload {
     fn as_ref(&self) -> &[u8] {
         &self.payload
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn small_chunks_get_more_replies_only_on_a_fast_wan() {
+        for (length, is_fast_wan, expected_count) in [(4096, true, 256), (4096, false, 8), (1 << 20, true, 8)] {
+            let limiter = ReplyLimiter::default();
+            let acquire_permit =
+                || limiter.acquire_permit(PeerId(0), Priority::Bulk, length, is_fast_wan).now_or_never();
+            assert_eq!(Vec::from_iter(std::iter::from_fn(acquire_permit)).len(), expected_count);
+        }
     }
 }

@@ -36,8 +36,11 @@ impl Swarm {
         let _protection = self.store.protect(request.ids.iter().copied());
         let is_neighbour = matches!(request.mode, FetchMode::Neighbour { .. });
         let max_backlog = if is_neighbour { MAX_NEIGHBOUR_BACKLOG } else { MAX_FETCH_TIME };
-        let chunk_size = self.get_topology().roster.chunk_size;
-        let permit = self.downloads.reply_limiter.acquire_permit(sender, request.priority, chunk_size);
+        let topology = self.get_topology();
+        let chunk_size = topology.roster.chunk_size;
+        let is_fast_wan = !topology.is_local(sender)
+            && [sender, self.environment.peer_id].into_iter().all(|peer| topology.is_well_connected(peer));
+        let permit = self.downloads.reply_limiter.acquire_permit(sender, request.priority, chunk_size, is_fast_wan);
         let encode_empty_reply = || encode::<[Bytes]>(&[]).into();
         let Ok(ids) = self.environment.run_with_timeout(MAX_FETCH_TIME, self.obtain_objects(request)).await else {
             return encode_empty_reply();
