@@ -163,3 +163,34 @@ async fn only_a_delivered_event_supersedes_the_pinned_version() -> Result<()> {
     assert_eq!(read_file(laptop, "maps/unwatched", options).await?, b"first");
     Ok(())
 }
+
+#[tokio::test]
+async fn own_save_stays_readable_offline_while_the_pin_is_busy() -> Result<()> {
+    let mut spec = FleetSpec::new(1, 4, 1);
+    spec.peers[4].download_limit = Some(100_000);
+    let (fleet, drives) = launch_drives(spec).await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    fleet.kill_all()?;
+    set_config_value(&fleet.peers[4].data_directory, "cache_quota", 1_000_000)?;
+    fleet.start_all().await?;
+    // These occupy all of the pin's concurrent downloads for minutes.
+    for index in 0..16 {
+        save_file(writer, &format!("maps/{index}"), None, &build_content(index, 2_000_000)).await?;
+    }
+    laptop.add_pin(&parse_path("maps")).await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        ensure!(laptop.list_pins().await?[0].total_bytes == 32_000_000, "the pin has not listed its files");
+        Ok(())
+    })
+    .await?;
+    save_file(laptop, "maps/own", None, &build_content(16, 10_000)).await?;
+    for index in 0..150 {
+        save_file(laptop, &format!("unpinned-{index}"), None, &build_content(index, 50_000)).await?;
+    }
+
+    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
+    assert!(
+        read_file(laptop, "maps/own", build_read_options(Consistency::Offline)).await? == build_content(16, 10_000)
+    );
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, DriveError, ReadOptions, RemovalRequest};
+use meshdrive_drive::{Administration, Drive, DriveError, ReadOptions, RemovalRequest};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file, set_config_value};
@@ -128,5 +128,46 @@ async fn expired_versions_and_refused_uploads_are_discarded() -> Result<()> {
     assert_eq!(read_latest(&drives[1], "file").await?, build_content(20, LENGTH));
     let expired = read_file(&drives[1], "file", ReadOptions { version: Some(1), ..Default::default() }).await;
     assert!(matches!(expired, Err(DriveError::NotFound { .. })), "{:?}", expired.map(|content| content.len()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_whose_version_expires_during_a_read_does_not_look_deleted() -> Result<()> {
+    let mut spec = FleetSpec::new(1, 4, 1);
+    spec.extra.insert("retention".to_owned(), "1s".into());
+    // The read would need 100 s.
+    spec.peers[4].download_limit = Some(30_000);
+    let (fleet, drives) = launch_drives(spec).await?;
+    shrink_caches(&fleet).await?;
+    let first = save_file(&drives[0], "file", None, &build_content(0, 3_000_000)).await?;
+    let build_options =
+        |min_version| ReadOptions { min_version, timeout: Duration::from_secs(3), ..Default::default() };
+    let supersede = async {
+        retry_until_ok(LONG_TIMEOUT, async || {
+            ensure!(drives[4].get_status().await?.stored_bytes > 0, "the read has not begun");
+            Ok(())
+        })
+        .await?;
+        save_file(&drives[0], "file", Some(&first), b"second").await?;
+        retry_until_ok(LONG_TIMEOUT, || drives[4].get_info(&first.path, build_options(2))).await?;
+        // The restart ends the queued requests, which protect their chunks from collection.
+        fleet.peers[4].pause()?;
+        fleet.peers[..4].iter().try_for_each(|server| server.restart())?;
+        for drive in &drives[..4] {
+            retry_until_ok(LONG_TIMEOUT, async || {
+                ensure!(drive.get_status().await?.stored_bytes < 10_000, "the first version is still stored");
+                Ok(())
+            })
+            .await?;
+        }
+        fleet.peers[4].resume()
+    };
+    let http_read = fleet.peers[4].client.read("file").with_min_version(1).with_timeout(build_options(1).timeout);
+    let (http_read, read, superseded) =
+        tokio::join!(http_read, read_file(&drives[4], "file", build_options(1)), supersede);
+    superseded?;
+    let http_error = http_read.err().map(|error| error.to_string());
+    assert!(http_error.as_ref().is_some_and(|error| error.starts_with("HTTP 503")), "{http_error:?}");
+    assert!(matches!(read, Err(DriveError::Unavailable(_))), "{:?}", read.map(|content| content.len()));
     Ok(())
 }

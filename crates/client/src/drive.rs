@@ -19,6 +19,7 @@ use reqwest::Method;
 
 use crate::HttpDrive;
 use crate::call::{Call, create_lost_reply_error};
+use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 
 #[async_trait]
@@ -32,7 +33,7 @@ impl Drive for HttpDrive {
         if info.kind == FileKind::Directory {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
-        Ok(self.open_version(info))
+        Ok(Arc::new(HttpFileReader { peer: self.clone(), info, is_explicit_version: options.version.is_some() }))
     }
 
     async fn write_file(

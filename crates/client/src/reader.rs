@@ -16,15 +16,17 @@ use crate::HttpDrive;
 use crate::call::{Call, convert_error, create_lost_reply_error};
 
 /// Names its version and etag in every request, so two ranges never come from different versions.
-struct HttpFileReader {
-    peer: HttpDrive,
-    info: VersionInfo,
+pub(crate) struct HttpFileReader {
+    pub peer: HttpDrive,
+    pub info: VersionInfo,
+    /// Whether the caller chose this version. Otherwise its expiry must not look like a missing file.
+    pub is_explicit_version: bool,
 }
 
 impl HttpDrive {
     /// Opens a version that the caller has already been shown, without a request.
     pub fn open_version(&self, info: VersionInfo) -> Arc<dyn FileReader> {
-        Arc::new(HttpFileReader { peer: self.clone(), info })
+        Arc::new(HttpFileReader { peer: self.clone(), info, is_explicit_version: true })
     }
 }
 
@@ -51,6 +53,9 @@ impl FileReader for HttpFileReader {
             Err(DriveError::StaleVersion(_)) => {
                 let detail = format!("version {version} of {path} is gone: a directory above it was moved");
                 Err(DriveError::NotFound { detail, version: None })
+            }
+            Err(DriveError::NotFound { detail, .. }) if !self.is_explicit_version => {
+                Err(DriveError::Unavailable(detail))
             }
             Err(error) => Err(error),
         }

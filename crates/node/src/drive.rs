@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use meshdrive_drive::{
     Body, DirectoryPage, Drive, DriveError, DrivePath, DriveResult, DriveStream, FileReader, FileSetPart, HistoryPage,
     LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
@@ -39,7 +40,13 @@ impl Drive for Node {
         if !version.is_file() {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
-        Ok(Arc::new(VersionReader { namespace: self.namespace.clone(), swarm: self.swarm.clone(), version, info }))
+        Ok(Arc::new(VersionReader {
+            namespace: self.namespace.clone(),
+            swarm: self.swarm.clone(),
+            version,
+            info,
+            is_explicit_version: options.version.is_some(),
+        }))
     }
 
     async fn write_file(
@@ -49,7 +56,9 @@ impl Drive for Node {
         body: Body,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.saver.save_file(path, mode, body, options).await
+        let info = self.saver.save_file(path, mode, body, options).await?;
+        self.pins.protect_own_save(path).await;
+        Ok(info)
     }
 
     async fn write_file_set(
@@ -57,7 +66,9 @@ impl Drive for Node {
         parts: DriveStream<FileSetPart>,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        self.saver.save_file_set(parts, options).await
+        let infos = self.saver.save_file_set(parts, options).await?;
+        join_all(infos.iter().map(|info| self.pins.protect_own_save(&info.path))).await;
+        Ok(infos)
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {

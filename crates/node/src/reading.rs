@@ -55,6 +55,8 @@ pub(crate) struct VersionReader {
     pub swarm: Arc<Swarm>,
     pub version: FileVersion,
     pub info: VersionInfo,
+    /// Whether the client asked for this version by number. Otherwise `not_found` would say that the file does not exist.
+    pub is_explicit_version: bool,
 }
 
 #[async_trait]
@@ -66,12 +68,13 @@ impl FileReader for VersionReader {
     async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
         let range = range.start..range.end.min(self.info.size);
         match OpenContent::open(&self.swarm, &self.version, Priority::Interactive, timeout) {
-            Some(content) if !range.is_empty() => {
-                if let Err(error) = content.fetch_range(range.clone(), drop).await {
-                    return Err(self.namespace.explain_missing_content(&self.version, error, timeout).await);
+            Some(content) if !range.is_empty() => match content.fetch_range(range.clone(), drop).await {
+                Ok(()) => Ok(stream_plaintext(content.tree, range, content.download)),
+                Err(error) if self.is_explicit_version => {
+                    Err(self.namespace.explain_missing_content(&self.version, error, timeout).await)
                 }
-                Ok(stream_plaintext(content.tree, range, content.download))
-            }
+                Err(error) => Err(error),
+            },
             _ => Ok(stream::empty().boxed()),
         }
     }

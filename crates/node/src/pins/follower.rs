@@ -20,7 +20,7 @@ use crate::pins::progress::{PendingFile, PinProgress};
 use crate::reading::{OpenContent, convert_content_error};
 
 /// A pin sees new versions without raising the floor, so the last complete version stays readable offline.
-const PEEK: ReadPolicy =
+pub(super) const PEEK: ReadPolicy =
     ReadPolicy { consistency: Consistency::Local, min_version: 0, timeout: DEFAULT_TIMEOUT, exposure: Exposure::Peek };
 /// Enough to fill a link with small files; a large file fills it alone.
 const MAX_CONCURRENT_DOWNLOADS: usize = 16;
@@ -173,6 +173,7 @@ impl PinFollower {
         self.cancel_download(file_key);
         let mut progress = self.progress.lock();
         progress.pending.remove(&file_key);
+        progress.release_own_saves(file_key, Version::MAX);
         if let Some(file) = self.pins.trees.get_file(self.pin, file_key) {
             progress.complete_bytes -= file.size;
             self.pins.trees.remove_file(self.pin, file_key);
@@ -216,6 +217,7 @@ impl PinFollower {
         self.pins.trees.put_file(self.pin, &file, guard);
         let synced = self.pins.environment.database.sync().await;
         let mut progress = self.progress.lock();
+        progress.release_own_saves(file_key, file.version);
         let pending = progress.pending.remove(&file_key);
         let replaced_size = pending.as_ref().map_or(0, |pending| pending.replaced_size);
         if let Some(newer) = pending.filter(|pending| pending.version > file.version) {

@@ -1,6 +1,7 @@
 //! Pins: paths whose newest versions this peer downloads and never evicts.
 
 mod follower;
+mod own_saves;
 mod pinned_trees;
 mod progress;
 

@@ -8,7 +8,7 @@ use meshdrive_content::ContentError;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::{Database, Environment, Table};
 use meshdrive_core::ids::{FileKey, ObjectId, PathHash, Version};
-use meshdrive_store::{ChunkStore, Retention};
+use meshdrive_store::{ChunkStore, Protection, Retention};
 use meshdrive_swarm::TreeWalk;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
@@ -70,6 +70,11 @@ impl PinnedTrees {
             Some(id) => Err(ContentError::Unavailable(format!("object {id} is no longer on this peer"))),
             None => Ok(guard),
         }
+    }
+
+    /// Exempts the objects of `root` from eviction until the result is dropped. Fails if an index page is not local.
+    pub async fn protect_tree(&self, root: TreeRoot) -> Result<Protection, ContentError> {
+        Ok(self.store.protect(self.list_objects(Some(root)).await?))
     }
 
     pub fn put_file(&self, pin: PathHash, file: &PinnedFile, _guard: SweepGuard) {

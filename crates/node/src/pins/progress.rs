@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_drive::{DrivePath, PinStatus};
+use meshdrive_store::Protection;
 
 /// A version that is not completely local yet.
 pub(super) struct PendingFile {
@@ -18,13 +19,19 @@ pub(super) struct PinProgress {
     /// The size of each file's last complete version, summed.
     pub complete_bytes: u64,
     pub pending: BTreeMap<FileKey, PendingFile>,
+    /// Versions that this peer saved and the pin has not retained yet.
+    pub own_saves: BTreeMap<(FileKey, Version), Protection>,
     /// Whether `pending` covers the whole pinned tree.
     pub is_listed: bool,
 }
 
 impl PinProgress {
     pub fn new(complete_bytes: u64) -> Self {
-        Self { complete_bytes, pending: BTreeMap::new(), is_listed: false }
+        Self { complete_bytes, pending: BTreeMap::new(), own_saves: BTreeMap::new(), is_listed: false }
+    }
+
+    pub fn release_own_saves(&mut self, file_key: FileKey, max_version: Version) {
+        self.own_saves.extract_if((file_key, 0)..=(file_key, max_version), |_, _| true).for_each(drop);
     }
 
     pub fn describe_pin(&self, path: &DrivePath) -> PinStatus {

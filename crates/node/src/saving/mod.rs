@@ -183,8 +183,13 @@ impl FileSaver {
             )));
         }
         let length = info.size;
-        let reader =
-            VersionReader { namespace: self.namespace.clone(), swarm: self.uploader.swarm.clone(), version, info };
+        let reader = VersionReader {
+            namespace: self.namespace.clone(),
+            swarm: self.uploader.swarm.clone(),
+            version,
+            info,
+            is_explicit_version: true,
+        };
         Ok(Body { stream: reader.read_range(0..length, timeout).await?, length: Some(length) })
     }
 
