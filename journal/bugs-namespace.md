@@ -22,3 +22,5 @@
 | Outside checker | A retried directory move got `invalid_request` on a peer that still showed the source: the reply looked for the drive-wide log of moves among the parts. Any retried move failed once the source's parent had been moved. | That log is skipped. A refused move looks for its first result with the former parents. | `retried_move_returns_the_first_result_also_after_its_parent_was_moved` |
 | Review, reproduced | A retry after a directory move only looked in the file's former log. A first call that was still in flight, or whose peer had not seen the move, then committed there: the write applied twice. | The retry commits a no-op with its request ID in that log. See [simulation.md](simulation.md). | `retry_after_a_directory_move_applies_once_although_the_first_call_commits_late` |
 | Outside checker, pins on `field`, seed 34 | A subscription raised the floors of files that its prefix excluded. A pinned file's last complete version was then unreadable offline, although no client had seen its successor. | Only a delivered event raises the floor. | `only_a_delivered_event_supersedes_the_pinned_version` |
+| Outside checker, retention on `field`, seed 38 | A plain read that fell back to an expired version got 404, although the file existed. The client library did the same. | Only a read that names a version gets `not_found` for its expiry. | `file_whose_version_expires_during_a_read_does_not_look_deleted` |
+| The same run | A laptop saved a pinned file, and its small cache evicted the content before the pin had retained it. Reads may not go backward, so the file was unreadable offline. | An own save is protected until the pin has that version. The protection is in memory, and cannot help an append whose base is not local. | `own_save_stays_readable_offline_while_the_pin_is_busy` |

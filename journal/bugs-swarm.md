@@ -13,6 +13,7 @@
 | The same | 6 index pages that each list one child 64 times made a read or a pin list 69 billion chunks. | Neither traversal noticed a repeated page. | A read refuses such a tree. Pins use `TreeWalk`, which visits an object once. | `six_pages_that_describe_billions_of_chunks_are_refused` |
 | Fault run with re-encryption, `field`, seed 38 | With 8 concurrent 40 MB saves on each of 4 servers, all 32 hung on an idle machine. | A holder replies after it has forwarded a chunk. First hops filled the 32 MiB of each connection, and the forwards waited behind them, in a cycle. | Requests with 1 and with 2 further holders each get 12 MiB for a receiver. All 32 then take 22 s in a development build, and one 300 MB save at 50 MB/s takes 6.3 to 6.4 s as before. Senders that share a relay's connection are not bounded together; that needs separate budgets in the transport. | `replication_chains_in_different_orders_do_not_deadlock` |
 | Benchmark with a site's only server killed | Each read at that site took 1.57 s, until liveness dropped the server. | A laptop bypassed its last gateway only after the bulk timeout. | A short read at a well-connected site with 1 or 2 servers hedges after one ping timeout. | `small_read_bypasses_the_paused_gateways_of_a_small_site_at_once` |
+| Fault run with large files, `field`, seed 38 | Reads of 8 to 10 MB took over 40 s. | A source allowed each requester 8 replies, whatever their size: 0.8 MB/s with chunks of 4 KiB and 40 ms. | Between well-connected sites the bound is 8 MiB, in up to 256 replies. Nothing changes with chunks of 1 MiB. | `small_chunks_get_more_replies_only_on_a_fast_wan` |
 
 ## The allocation of 436 GB
 
