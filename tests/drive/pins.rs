@@ -183,14 +183,14 @@ async fn own_save_stays_readable_offline_while_the_pin_is_busy() -> Result<()> {
         Ok(())
     })
     .await?;
-    save_file(laptop, "maps/own", None, &build_content(16, 10_000)).await?;
+    save_file(laptop, "maps/own", None, &build_content(16, 60_000)).await?;
     for index in 0..150 {
         save_file(laptop, &format!("unpinned-{index}"), None, &build_content(index, 50_000)).await?;
     }
 
     fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
     assert!(
-        read_file(laptop, "maps/own", build_read_options(Consistency::Offline)).await? == build_content(16, 10_000)
+        read_file(laptop, "maps/own", build_read_options(Consistency::Offline)).await? == build_content(16, 60_000)
     );
     Ok(())
 }
