@@ -103,6 +103,34 @@ No other load had more than a few large uploads in flight at once, so the deadlo
 **A control of the power-loss run.** With a preloaded library that skips `fdatasync` on the redo log only, 2 losses of all
 machines in 50 s gave 154 violations of 9 rules, 51 of them Durability. So the run does test that sync.
 
+### After those fixes
+
+These shared one 32-core machine, except for power loss. docs/testing.md has the newest run of each kind.
+
+| Commit | Run | Seed | Faults | Versions | Result |
+| --- | --- | --- | --- | --- | --- |
+| Just after b235c0b | Workloads, `field` | 34 | 42 | 21,227 | Passed |
+| The same | Workloads, `field` | 38 | 53 | 27,635 | **Failed**: 1 of MonotonicReads, 31 of OfflineReads, 15 of Durability and Retention |
+| 76b87ab | 64 peers, `fibre` and `field`, 30 min | 31, 32 | 231; 208 | 91,541; 85,973 | Passed. The longest removals took 42 and 91 s. |
+| 76b87ab | Power loss | 41, 42 | 24; 16 | 27,248; 13,722 | Passed |
+| 76b87ab | Workloads, `field`, at a load average of 200 | 34 | 39 | 21,258 | **Failed**: 31 of Progress |
+| 76b87ab | The same | 38 | 31 | 18,402 | **Failed**: 1 of Retention, 1 of Visibility |
+| 76b87ab | Workloads, `fibre` | 33 | | | Stopped for the next build |
+| 7cba5ca | Workloads and mounts, `fibre` | 33, 35 | 49; 48 | 21,814; 4,225 | Passed |
+| 7cba5ca | 20 mounts, `field` | 36 | 41 | 2,477 | **Failed**: 1 of UnsavedEdit ([corrections](checker-corrections.md)) |
+
+| Finding | Cause |
+| --- | --- |
+| A `local` read of an existing file gave 404. | It fell back to an expired version, and got the error meant for `version=N`. |
+| A complete pin could not be read offline. | The laptop had acknowledged an overwrite, whose content it did not keep. The first diagnosis blamed the test for all of it. |
+| Five large versions could not be read in 40 s. | A source allowed 8 unsent replies for each reader, whatever their size: 0.8 MB/s with 4 KiB chunks and 40 ms. An idle fleet showed the same rate. It probably also caused the slow repair above. |
+
+7cba5ca has their fixes. The two failures at 76b87ab were not isolated. Pack files kept growing during seed 34's
+appends, which speaks against a deadlock; both the saturated CPU and the limit on replies slow such transfers.
+
+With b235c0b, 32 to 64 concurrent uploads of 25 to 40 MB all finished in five layouts, including gateways, sites without
+servers and Starlink sites. Senders that share a relay are still not bounded together; no run made that deadlock.
+
 ## Wrong guesses
 
 - `nice` was expected to protect the long runs from other jobs. It has no effect between
