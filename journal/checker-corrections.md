@@ -12,3 +12,4 @@ because of a failed run. None changed a limit, a timing, a seed or the mix of op
 | 7a50c7f | JustifiedRefusal in an overloaded benchmark. | The rival was an `outcome_unknown` write whose version nobody read, since the benchmark has no audit. | In a record without an audit, an indeterminate rival justifies the refusal. Fault runs always have an audit, so their rule is unchanged. |
 | b235c0b | OfflineReads, on a laptop that had acknowledged retries of overwrites. | That was the product's fault. But the record showed that retries reach the pinning laptops, against the load's premise. After a forwarded append such a laptop lacks the base, and P4 forbids its older version. | A peer's own append or patch suspends the rule for that file until the pin is complete again or it has read that version. That is weaker by this case. All 31 violations of that record remain; a first form without the read hid 7. |
 | 76b87ab | Nothing: a gap in a run that failed otherwise. | After a read had hung for 40 s, the audit's progress timeout had passed, and it silently skipped its appends. | The timeout restarts before the appends. That is stricter. |
+| 7cba5ca | The mount's UnsavedEdit, after `fsync` failed with `EIO`. | The edit had been kept. The `close` that followed, whose result the program ignored, lasted until the partition ended and logged no failure. A save removes the kept copy. The program then deleted its temporary file. | After such an `fsync`, a successful `close` counts as a confirmed save, which Durability checks. Otherwise the edit must be kept, as before. The 5-minute run was not repeated. |

@@ -140,10 +140,15 @@ impl Program {
             file.write_all_at(bytes, offset as u64).map_err(describe_failure(SystemCall::Write))?;
         }
         self.pause_randomly();
-        if self.rng.random_bool(FSYNC_PROBABILITY) {
-            file.sync_all().map_err(describe_failure(SystemCall::Fsync))?;
+        let sync_result = if self.rng.random_bool(FSYNC_PROBABILITY) { file.sync_all() } else { Ok(()) };
+        let close_result = nix::unistd::close(file).map_err(io::Error::from);
+        // After EIO, `close` tries the save again, and its success confirms the edit.
+        if let Err(error) = sync_result
+            && (close_result.is_err() || error.raw_os_error() != Some(nix::libc::EIO))
+        {
+            return Err(describe_failure(SystemCall::Fsync)(error));
         }
-        nix::unistd::close(file).map_err(io::Error::from).map_err(describe_failure(SystemCall::Close))
+        close_result.map_err(describe_failure(SystemCall::Close))
     }
 }
 
