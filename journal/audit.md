@@ -115,3 +115,13 @@ None lost a saved version. These behaviours may still surprise a user:
 - An unknown query parameter is ignored, so a misspelt `consistency` gives a `local` read.
 - `put` of an old copy recreates a file that a colleague has changed and then deleted. The history keeps every version.
 - After a power loss a server logs a warning for each lost cache entry: up to 32,000 in these runs.
+
+## The reviewer's own changes to fault tests
+
+A model that wrote none of these changes checked them.
+
+| Change | Was the test wrong? | Is the replacement as strict? |
+| --- | --- | --- |
+| OfflineReads exempts a file after its peer's own append or patch (2b67e57, ea4d0b1) | In part. P4 forbids the older version, and a retry can acknowledge a version that another peer saved. But a peer could fetch the base of its own append before it commits. | **Weaker.** Seed 38 at 7cba5ca had 5 such failed reads in 15 s, on one laptop. They violate the first rule, and not the new one. The product does not fetch that base yet. |
+| The final audit restarts its timeout before its appends (ea4d0b1) | Yes. A hung read made it skip them. | Stricter. |
+| The mount test counts a successful `close` after `EIO` as a save (5aa96f0) | Yes. The edit was saved, so nothing was left to export. | Equal: the edit must now be in the history. |

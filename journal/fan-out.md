@@ -146,3 +146,8 @@ geostationary link is congestion control: 1.02 copies of objects take 1.41 copie
 ## One peer's data path
 
 journal/bulk-data-path.md has the roofline, and compares TCP with QUIC.
+
+## After the last changes
+
+With 100 scaled peers at 4 sites on one machine, 7cba5ca gave 1.05 times the floor for pins, 1.10 without, and 1.12 with failures, in
+one run each. The table in docs/transfer.md is older; its fleets were not run again.

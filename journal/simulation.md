@@ -118,6 +118,11 @@ The runs of the two rarest mutations at d091ef0 each ended at an unrelated bug i
 | 117239, also without the patch | Showing a version marked its file's earlier move as shown, and then raised the file's floor. A crash lost only the second write. An offline read then showed the source from before the move, after the destination had been shown. | Fixed: the floor is written first. `crash_after_a_read_does_not_expose_half_of_an_earlier_move` |
 | 95949, with `single-round-cold-start` | A laptop learned of a transaction from the primary file's history, and had the other file's intent as its head because it was the writer. `await_intents` assumed that the streams had every version before that intent, but no server's change for version 4 had reached them. They got version 5 without it. | Fixed: the laptop first has a session deliver a quorum sync, so the server's own change supplies the base. Its streams end if that takes over 60 s. `intent_that_only_the_laptop_has_does_not_skip_the_version_before_it` |
 
+Longer runs at 76b87ab detected `no-source-confirmation` (seed 34212648, `CatchUpIsComplete`), but not `single-round-cold-start` in 763,323
+schedules. They also met seed 34136242, which fails without a patch and is **open**. A forwarded append with a timeout of 15.75 s
+takes about 45 s to report an unknown outcome, probably one timeout each for the forwarding, the peer's queue and its own commit. Three such
+calls exceed the 120 s. Untried idea: let these steps share one timeout. The check was not changed.
+
 ## A retry across a directory move
 
 Request IDs are stored in each file's log, and the checker compared them within one log. So it could not see a write that
