@@ -141,3 +141,10 @@ servers and Starlink sites. Senders that share a relay are still not bounded tog
 - The stalled large writes of seed 33 were put down to the saturated CPU, because the run was healthy alone. Retries had
   piled up dozens of uploads, so they may have been the deadlock, which was found 25 minutes later. Progress passed,
   since it needs only one success of each kind of call.
+
+## The repeat at 7cba5ca
+
+Seeds 34 and 38 each ran alone on an 8-core machine, with the reply bound fixed, and met every time limit. Both things changed, so the
+cause of their failures at 76b87ab (31 and 2 violations) is not isolated. Seed 38 had 5 failed offline reads after an own append
+([audit.md](audit.md)). Seed 36 passed with the corrected mount test. At 76b87ab, seeds 31 and 32 had checked 91,541 and 85,973 versions
+under 231 and 208 faults, with no violation.
