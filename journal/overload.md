@@ -82,3 +82,8 @@ alternating runs. The later builds also have the reports of suspected servers ([
 | With those for overload too | 148 / 243 | 143 / 267 | 139 / 223 |
 
 After the fault, the last build's p99 was 232, 677 and 215 ms, against 201, 287 and 360 ms. The outlier was not explained.
+
+## The checker during an overload
+
+The benchmark's checker failed in overloaded runs. With 600 peers its two violations were both Progress. With 80 servers on 6 cores at
+50 writes a second it reported one violation, whose text was not read. A third of those saves failed, so Progress is likely but not confirmed.
