@@ -2,6 +2,7 @@
 
 mod appends;
 mod moves;
+mod pinned_versions;
 mod pins;
 mod repair;
 mod slow_links;

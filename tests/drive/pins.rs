@@ -3,9 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, Consistency, Drive, DriveError, MoveRequest, ReadOptions, WriteOptions};
+use meshdrive_drive::{Administration, Consistency, Drive, DriveError, MoveRequest, WriteOptions};
 use meshdrive_testbed::client::sum_metric;
 use meshdrive_testbed::{FleetSpec, Peer, retry_until_ok};
 
@@ -13,7 +12,7 @@ use crate::support::{
     LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file, set_config_value,
 };
 
-async fn wait_for_pinned_bytes(drive: &HttpDrive, expected_bytes: u64) -> Result<()> {
+pub async fn wait_for_pinned_bytes(drive: &HttpDrive, expected_bytes: u64) -> Result<()> {
     retry_until_ok(LONG_TIMEOUT, async || {
         let pin = drive.list_pins().await?.remove(0);
         ensure!(pin.complete && (pin.total_bytes, pin.local_bytes) == (expected_bytes, expected_bytes), "{pin:?}");
@@ -136,61 +135,5 @@ async fn pinned_file_that_is_saved_faster_than_it_downloads_becomes_readable_off
     fleet.peers[4].start()?;
     retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
     assert!(read_file(laptop, "scan.las", build_read_options(Consistency::Offline)).await? == build_content(1, LENGTH));
-    Ok(())
-}
-
-#[tokio::test]
-async fn only_a_delivered_event_supersedes_the_pinned_version() -> Result<()> {
-    let mut spec = FleetSpec::new(1, 4, 1);
-    // Each second version would need 100 s.
-    spec.peers[4].download_limit = Some(30_000);
-    let (fleet, drives) = launch_drives(spec).await?;
-    let (writer, laptop) = (&drives[0], &drives[4]);
-    let unwatched = save_file(writer, "maps/unwatched", None, b"first").await?;
-    let watched = save_file(writer, "maps/watched", None, b"first").await?;
-    laptop.add_pin(&parse_path("maps")).await?;
-    wait_for_pinned_bytes(laptop, 10).await?;
-    let mut events = laptop.subscribe_events("maps/watched").await?;
-    for base in [&unwatched, &watched] {
-        save_file(writer, base.path.as_str(), Some(base), &build_content(1, 3_000_000)).await?;
-    }
-    while events.try_next().await?.context("the event stream ended")?.version < 2 {}
-
-    let options = ReadOptions { prefer_pinned: true, ..build_read_options(Consistency::Offline) };
-    assert_eq!(laptop.get_info(&unwatched.path, options).await?.version, 1);
-    assert_eq!(laptop.get_info(&watched.path, options).await?.version, 2);
-    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
-    assert_eq!(read_file(laptop, "maps/unwatched", options).await?, b"first");
-    Ok(())
-}
-
-#[tokio::test]
-async fn own_save_stays_readable_offline_while_the_pin_is_busy() -> Result<()> {
-    let mut spec = FleetSpec::new(1, 4, 1);
-    spec.peers[4].download_limit = Some(100_000);
-    let (fleet, drives) = launch_drives(spec).await?;
-    let (writer, laptop) = (&drives[0], &drives[4]);
-    fleet.kill_all()?;
-    set_config_value(&fleet.peers[4].data_directory, "cache_quota", 1_000_000)?;
-    fleet.start_all().await?;
-    // These occupy all of the pin's concurrent downloads for minutes.
-    for index in 0..16 {
-        save_file(writer, &format!("maps/{index}"), None, &build_content(index, 2_000_000)).await?;
-    }
-    laptop.add_pin(&parse_path("maps")).await?;
-    retry_until_ok(LONG_TIMEOUT, async || {
-        ensure!(laptop.list_pins().await?[0].total_bytes == 32_000_000, "the pin has not listed its files");
-        Ok(())
-    })
-    .await?;
-    save_file(laptop, "maps/own", None, &build_content(16, 60_000)).await?;
-    for index in 0..150 {
-        save_file(laptop, &format!("unpinned-{index}"), None, &build_content(index, 50_000)).await?;
-    }
-
-    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
-    assert!(
-        read_file(laptop, "maps/own", build_read_options(Consistency::Offline)).await? == build_content(16, 60_000)
-    );
     Ok(())
 }

@@ -210,6 +210,16 @@ impl Catalog {
         self.gate.record_acknowledged(file_key, version);
     }
 
+    /// Returns the newest version of `file_key` that this peer has shown or acknowledged.
+    pub fn get_floor_version(&self, file_key: FileKey) -> Version {
+        self.gate.get_floor_version(file_key)
+    }
+
+    /// Returns the versions of other files to which [`Catalog::record_shown`] of `entry` would raise their floors.
+    pub fn list_unshown_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
+        self.gate.list_unshown_parts(file_key, entry)
+    }
+
     /// Makes `entry`, which a read with [`Exposure::Peek`] returned, the version that reads fall back to.
     pub fn record_shown(&self, file_key: FileKey, entry: Entry) {
         self.gate.record_shown(file_key, &entry);

@@ -187,6 +187,6 @@ impl PendingWrite<'_> {
         server: PeerId,
     ) -> Option<VersionInfo> {
         self.namespace.heads.add_record(head, server).await.ok()?;
-        Some(self.acknowledge_version(&self.namespace.open_version(self.get_file_key(), entry).ok()?))
+        self.acknowledge_version(&self.namespace.open_version(self.get_file_key(), entry).ok()?).await.ok()
     }
 }

@@ -1,4 +1,4 @@
-//! What the namespace needs from the code that encrypts and replicates content.
+//! What the namespace needs from the code that encrypts, replicates and pins content.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use meshdrive_core::content::Content;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::ids::{FileKey, KeyVersion, Signature, Slot};
-use meshdrive_drive::DriveResult;
+use meshdrive_drive::{DrivePath, DriveResult};
 
 use crate::FileVersion;
 
@@ -42,6 +42,13 @@ pub trait ContentBuilder: Send {
         key_version: KeyVersion,
         head_slot: Slot,
     ) -> DriveResult<PreparedContent>;
+}
+
+/// Keeps the files that this peer saves readable without a network.
+#[async_trait]
+pub trait VersionRetainer: Send + Sync {
+    /// Runs after `saved` is committed at `path`, and before reads on this peer stop returning older versions.
+    async fn retain_version(&self, path: &DrivePath, saved: &FileVersion, timeout: Duration) -> DriveResult<()>;
 }
 
 /// Supplies the content of moves and attribute changes.

@@ -85,7 +85,7 @@ impl Namespace {
                     .build_write_draft(&state, self.draft_version(&state, EntryKind::Tombstone, &write.location.name)),
             }
         });
-        write.acknowledge_commit(&committed.await?)
+        write.acknowledge_commit(&committed.await?).await
     }
 }
 

@@ -3,6 +3,7 @@
 //! A save is [`Namespace::begin_write`], which resolves the path, then [`PendingWrite::commit_file`], which checks the
 //! client's base against the head and seals the manifest. A read is [`Namespace::find_version`].
 
+mod acknowledgements;
 mod append_batches;
 mod content;
 mod directories;
@@ -19,10 +20,10 @@ mod transactions;
 mod versions;
 mod writes;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use append_batches::{AppendBuilder, AppendOrigin, SavedAppends};
-pub use content::{ContentBuilder, ContentCopier, PreparedContent};
+pub use content::{ContentBuilder, ContentCopier, PreparedContent, VersionRetainer};
 use meshdrive_core::environment::Environment;
 use meshdrive_gossip::Catalog;
 use meshdrive_heads::HeadStore;
@@ -40,6 +41,7 @@ pub struct Namespace {
     consensus: Arc<Consensus>,
     catalog: Arc<Catalog>,
     copier: Arc<dyn ContentCopier>,
+    retainer: OnceLock<Arc<dyn VersionRetainer>>,
     creation_locks: directories::CreationLocks,
     move_cache: moved_retries::MoveCache,
 }
@@ -54,9 +56,18 @@ impl Namespace {
         catalog: Arc<Catalog>,
         copier: Arc<dyn ContentCopier>,
     ) -> Arc<Self> {
-        let (creation_locks, move_cache) = Default::default();
-        let namespace =
-            Arc::new(Self { environment, roster, heads, consensus, catalog, copier, creation_locks, move_cache });
+        let (retainer, creation_locks, move_cache) = Default::default();
+        let namespace = Arc::new(Self {
+            environment,
+            roster,
+            heads,
+            consensus,
+            catalog,
+            copier,
+            retainer,
+            creation_locks,
+            move_cache,
+        });
         orphans::OrphanRecovery::start(namespace.clone());
         namespace
     }

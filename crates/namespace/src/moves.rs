@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_drive::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
-use meshdrive_gossip::ReadPolicy;
+use meshdrive_gossip::{Exposure, ReadPolicy};
 
 use crate::errors::build_conflict;
 use crate::resolution::{Directory, Location};
@@ -74,7 +74,7 @@ impl PendingWrite<'_> {
     /// Returns whether the client's base is a directory. It asks a quorum only if this peer shows another version.
     async fn names_directory(&self) -> DriveResult<bool> {
         for consistency in [Consistency::Local, Consistency::Latest] {
-            let policy = ReadPolicy::new(consistency, self.options.timeout);
+            let policy = ReadPolicy { exposure: Exposure::Peek, ..ReadPolicy::new(consistency, self.options.timeout) };
             if let Some(version) = self.namespace.read_version(self.get_file_key(), policy).await?
                 && self.options.base_etag == Some(version.get_etag())
             {

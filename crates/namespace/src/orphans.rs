@@ -3,11 +3,11 @@
 //! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
 //! act recreates the directory or, if its name is taken, moves its entries to `lost+found`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
+use hashlink::LruCache;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::environment::{Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
@@ -28,7 +28,7 @@ const SUSPECTED_DIRECTORIES: Table = Table(70);
 /// so that usually one server acts and the others find nothing left to do.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
 const CHECK_STAGGER: Duration = Duration::from_millis(250);
-/// Bounds the remembered links at about 300 KB. Reaching it drops them all.
+/// Bounds the remembered links at about 300 KB.
 const MAX_RECENT_LINKS: usize = 4096;
 const LOST_AND_FOUND: &str = "lost+found";
 
@@ -36,12 +36,13 @@ pub(crate) struct OrphanRecovery {
     namespace: Arc<Namespace>,
     suspicions: Event,
     /// The log that last showed each directory. Checking it again spares a scan for each new file.
-    recent_links: Mutex<BTreeMap<DirectoryId, FileKey>>,
+    recent_links: Mutex<LruCache<DirectoryId, FileKey>>,
 }
 
 impl OrphanRecovery {
     pub fn start(namespace: Arc<Namespace>) {
-        let recovery = Arc::new(Self { namespace, suspicions: Event::new(), recent_links: Mutex::default() });
+        let recent_links = Mutex::new(LruCache::new(MAX_RECENT_LINKS));
+        let recovery = Arc::new(Self { namespace, suspicions: Event::new(), recent_links });
         let observer = Arc::downgrade(&recovery);
         recovery.namespace.heads.add_change_observer(Box::new(move |change| {
             if let Some(recovery) = observer.upgrade() {
@@ -84,11 +85,9 @@ impl OrphanRecovery {
             return true;
         }
         let link = self.namespace.heads.find_directory_logs(directory_id).into_iter().find(|log| is_link(*log));
-        let mut recent_links = self.recent_links.lock();
-        if recent_links.len() >= MAX_RECENT_LINKS {
-            recent_links.clear();
+        if let Some(link) = link {
+            self.recent_links.lock().insert(directory_id, link);
         }
-        recent_links.extend(link.map(|link| (directory_id, link)));
         link.is_some()
     }
 

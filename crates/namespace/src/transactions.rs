@@ -138,17 +138,19 @@ impl Namespace {
             |version: &&FileVersion| version.entry.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
         let known_versions: Vec<&FileVersion> = secondary_versions.iter().chain([&primary]).filter(is_part).collect();
         let path_writes = writes.iter().filter(|write| write.get_file_key() != FileKey::DIRECTORY_MOVES);
-        let acknowledgements = path_writes.map(|write| async {
+        let versions = try_join_all(path_writes.clone().map(|write| async {
             let file_key = write.get_file_key();
-            if let Some(version) = known_versions.iter().find(|version| version.file_key == file_key) {
-                return Ok(write.acknowledge_version(version));
+            if let Some(&version) = known_versions.iter().find(|version| version.file_key == file_key) {
+                return Ok(version.clone());
             }
             let part = transaction.other_parts.iter().find(|(part_key, _)| *part_key == file_key);
             let &(_, version) = part.ok_or_else(|| writes[0].build_key_reuse_error())?;
-            let version = self.read_past_version(file_key, version, write.options.timeout).await;
-            Ok(write.acknowledge_version(&version.or(Err(DriveError::OutcomeUnknown))?))
-        });
-        try_join_all(acknowledgements).await
+            self.read_past_version(file_key, version, write.options.timeout).await.or(Err(DriveError::OutcomeUnknown))
+        }))
+        .await?;
+        let parts: Vec<_> = path_writes.zip(&versions).collect();
+        try_join_all(parts.iter().map(|(write, version)| write.retain_version(version))).await?;
+        Ok(parts.iter().map(|(write, version)| write.expose_version(version)).collect())
     }
 }
 

@@ -185,7 +185,7 @@ impl PendingWrite<'_> {
     /// the same idempotency key, if that was saved.
     pub async fn check_early(&self) -> DriveResult<Option<VersionInfo>> {
         match self.probe_log().await? {
-            Probe::Decided(committed) => self.acknowledge_commit(&committed).map(Some),
+            Probe::Decided(committed) => self.acknowledge_commit(&committed).await.map(Some),
             Probe::Undecided(state) => self.check_file_base(&state).map(|_| None),
         }
     }
@@ -208,7 +208,7 @@ impl PendingWrite<'_> {
     pub(crate) async fn commit_change(&self, change: Change<'_>) -> DriveResult<VersionInfo> {
         let mut builder = ChangeBuilder { write: self, change };
         let committed = self.namespace.consensus.commit(self.build_request(), &mut builder).await;
-        self.acknowledge_commit(&committed.map_err(|error| self.namespace.convert_commit_error(error))?)
+        self.acknowledge_commit(&committed.map_err(|error| self.namespace.convert_commit_error(error))?).await
     }
 
     /// Commits the record that `build_draft` derives from the log's state.
@@ -283,28 +283,11 @@ impl PendingWrite<'_> {
         build_not_found(&self.location.path, state.current.as_ref().map(|tombstone| tombstone.entry.version))
     }
 
-    /// Returns the version that `committed` holds for this request.
-    pub(crate) fn find_own_version(&self, committed: &Committed) -> DriveResult<FileVersion> {
-        self.check_unfenced(committed)?;
-        let entry = committed.record.list_new_entries().into_iter().find(|entry| entry.request_id == self.request_id);
-        self.namespace.open_version(self.get_file_key(), entry.ok_or_else(|| self.build_key_reuse_error())?.clone())
-    }
-
     pub(crate) fn build_key_reuse_error(&self) -> DriveError {
         let key = self.options.idempotency_key.as_deref().unwrap_or_default();
         DriveError::InvalidRequest(format!(
             "idempotency key {key:?} was used for another kind of operation on this path"
         ))
-    }
-
-    pub(crate) fn acknowledge_commit(&self, committed: &Committed) -> DriveResult<VersionInfo> {
-        Ok(self.acknowledge_version(&self.find_own_version(committed)?))
-    }
-
-    /// Makes local reads include `version`, and describes it for the reply.
-    pub(crate) fn acknowledge_version(&self, version: &FileVersion) -> VersionInfo {
-        self.namespace.catalog.raise_floor(version.file_key, version.entry.version);
-        self.namespace.describe_version(&self.location.parent, version)
     }
 }
 

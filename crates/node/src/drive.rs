@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::join_all;
 use meshdrive_drive::{
     Body, DirectoryPage, Drive, DriveError, DrivePath, DriveResult, DriveStream, FileReader, FileSetPart, HistoryPage,
     LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
@@ -56,9 +55,7 @@ impl Drive for Node {
         body: Body,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        let info = self.saver.save_file(path, mode, body, options).await?;
-        self.pins.protect_own_save(path).await;
-        Ok(info)
+        self.saver.save_file(path, mode, body, options).await
     }
 
     async fn write_file_set(
@@ -66,9 +63,7 @@ impl Drive for Node {
         parts: DriveStream<FileSetPart>,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let infos = self.saver.save_file_set(parts, options).await?;
-        join_all(infos.iter().map(|info| self.pins.protect_own_save(&info.path))).await;
-        Ok(infos)
+        self.saver.save_file_set(parts, options).await
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {

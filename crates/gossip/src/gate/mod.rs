@@ -327,6 +327,14 @@ impl Gate {
         self.record_exposure(file_key, entry, self.is_version_proven(file_key, entry.version));
     }
 
+    /// Returns the other parts of the unshown transactions of `file_key`, up to and including that of `entry`.
+    pub fn list_unshown_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
+        let range = self.transactions.find_unshown_range(file_key, entry);
+        let earlier_parts = range.into_iter().flat_map(|range| self.transactions.iterate_unshown_parts(range));
+        let own_part = self.transactions.find_unshown_transaction(entry).map(|_| entry.clone());
+        earlier_parts.chain(own_part).flat_map(|part| Vec::from_iter(iterate_other_parts(&part))).collect()
+    }
+
     /// Raises the floors for `entry`, which has passed the gate, and for the transactions before it.
     fn record_exposure(&self, file_key: FileKey, entry: &Entry, is_proven: bool) {
         // A crash may lose any suffix of these writes, and a transaction that is marked as shown raises no floor again.

@@ -1,4 +1,4 @@
-//! Follows the versions under one pinned path and downloads them.
+//! Follows the versions under one pinned path and schedules their downloads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -6,22 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
-use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult};
-use meshdrive_gossip::{Exposure, ReadPolicy};
+use meshdrive_drive::{DEFAULT_TIMEOUT, DrivePath, DriveResult};
+use meshdrive_gossip::Exposure;
 use meshdrive_namespace::{Anchor, FileVersion};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, Id, JoinSet};
 
-use crate::pins::Pins;
-use crate::pins::pinned_trees::{PinnedFile, SweepGuard};
 use crate::pins::progress::{PendingFile, PinProgress};
-use crate::reading::{OpenContent, convert_content_error};
+use crate::pins::{PEEK, Pins};
 
-/// A pin sees new versions without raising the floor, so the last complete version stays readable offline.
-pub(super) const PEEK: ReadPolicy =
-    ReadPolicy { consistency: Consistency::Local, min_version: 0, timeout: DEFAULT_TIMEOUT, exposure: Exposure::Peek };
 /// Enough to fill a link with small files; a large file fills it alone.
 const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 /// How often failed downloads are retried and a move of a directory above the pin is detected.
@@ -30,7 +24,7 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SUPERSEDED_BYTES: u64 = 4 << 20;
 const LISTING_PAGE_LENGTH: usize = 1000;
 
-type DownloadResult = (FileKey, DriveResult<(FileVersion, SweepGuard)>);
+type DownloadResult = (FileKey, DriveResult<Version>);
 
 pub(super) struct PinFollower {
     pins: Arc<Pins>,
@@ -77,11 +71,12 @@ impl PinFollower {
                 }
                 Some(joined) = self.downloads.join_next_with_id() => {
                     if let Ok((id, result)) = joined {
-                        self.finish_download(id, result).await?;
+                        self.finish_download(id, result);
                     }
                 }
                 _ = rechecks.tick() => {
                     self.queued.append(&mut self.failed);
+                    self.recheck_unannounced_files().await?;
                     if namespace.find_anchor(&self.path, PEEK).await? != anchor {
                         return Ok(());
                     }
@@ -140,6 +135,16 @@ impl PinFollower {
         Ok(())
     }
 
+    async fn recheck_unannounced_files(&mut self) -> DriveResult<()> {
+        let file_keys = std::mem::take(&mut self.progress.lock().unannounced);
+        for file_key in file_keys {
+            if let Some(version) = self.pins.namespace.read_version(file_key, PEEK).await? {
+                self.track_version(&version);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the newest version of `file_key` that is pending or complete.
     fn get_tracked_version(&self, file_key: FileKey) -> Version {
         let pending = self.progress.lock().pending.get(&file_key).map(|file| file.version);
@@ -159,10 +164,11 @@ impl PinFollower {
         if self.progress.lock().pending.get(&file_key).is_some_and(is_long) {
             self.cancel_download(file_key);
         }
+        let mut progress = self.progress.lock();
         let replaced_size = self.pins.trees.get_file(self.pin, file_key).map_or(0, |file| file.size);
         let file =
             PendingFile { version: version.entry.version, size: version.manifest.size, local_bytes: 0, replaced_size };
-        self.progress.lock().pending.insert(file_key, file);
+        progress.pending.insert(file_key, file);
         self.failed.remove(&file_key);
         if !self.running.contains_key(&file_key) {
             self.queued.insert(file_key);
@@ -173,7 +179,6 @@ impl PinFollower {
         self.cancel_download(file_key);
         let mut progress = self.progress.lock();
         progress.pending.remove(&file_key);
-        progress.release_own_saves(file_key, Version::MAX);
         if let Some(file) = self.pins.trees.get_file(self.pin, file_key) {
             progress.complete_bytes -= file.size;
             self.pins.trees.remove_file(self.pin, file_key);
@@ -193,60 +198,29 @@ impl PinFollower {
             && let Some(file_key) = self.queued.pop_first()
         {
             let min_version = self.get_tracked_version(file_key);
-            let download = download_file(self.pins.clone(), self.progress.clone(), file_key, min_version);
-            self.running.insert(file_key, self.downloads.spawn(async move { (file_key, download.await) }));
+            let (pins, pin) = (self.pins.clone(), self.pin);
+            let download =
+                async move { (file_key, pins.update_file(pin, file_key, min_version, DEFAULT_TIMEOUT).await) };
+            self.running.insert(file_key, self.downloads.spawn(download));
         }
     }
 
-    async fn finish_download(&mut self, id: Id, (file_key, result): DownloadResult) -> DriveResult<()> {
+    fn finish_download(&mut self, id: Id, (file_key, result): DownloadResult) {
         if self.running.get(&file_key).is_none_or(|download| download.id() != id) {
-            return Ok(());
+            return;
         }
         self.running.remove(&file_key);
-        let (version, guard) = match result {
-            Ok(downloaded) => downloaded,
-            Err(error) => {
+        let mut progress = self.progress.lock();
+        match (result, progress.pending.get_mut(&file_key)) {
+            (Err(error), _) => {
                 tracing::warn!(%file_key, %error, "cannot download a pinned file");
                 self.failed.insert(file_key);
-                return Ok(());
             }
-        };
-        let root = version.entry.content.as_ref().map(|content| content.root);
-        let file = PinnedFile { file_key, version: version.entry.version, size: version.manifest.size, root };
-        self.pins.catalog.record_shown(file_key, version.entry);
-        self.pins.trees.put_file(self.pin, &file, guard);
-        let synced = self.pins.environment.database.sync().await;
-        let mut progress = self.progress.lock();
-        progress.release_own_saves(file_key, file.version);
-        let pending = progress.pending.remove(&file_key);
-        let replaced_size = pending.as_ref().map_or(0, |pending| pending.replaced_size);
-        if let Some(newer) = pending.filter(|pending| pending.version > file.version) {
-            progress.pending.insert(file_key, PendingFile { replaced_size: file.size, local_bytes: 0, ..newer });
-            self.queued.insert(file_key);
+            (Ok(version), Some(newer)) if newer.version > version => {
+                newer.local_bytes = 0;
+                self.queued.insert(file_key);
+            }
+            (Ok(_), _) => drop(progress.pending.remove(&file_key)),
         }
-        progress.complete_bytes = progress.complete_bytes - replaced_size + file.size;
-        Ok(synced?)
     }
-}
-
-async fn download_file(
-    pins: Arc<Pins>,
-    progress: Arc<Mutex<PinProgress>>,
-    file_key: FileKey,
-    min_version: Version,
-) -> DriveResult<(FileVersion, SweepGuard)> {
-    let version = pins.namespace.read_version(file_key, ReadPolicy { min_version, ..PEEK }).await?;
-    let version = version.ok_or_else(|| DriveError::Unavailable(format!("version {min_version} is not exposed")))?;
-    let update_progress = |update: &dyn Fn(u64) -> u64| {
-        if let Some(file) = progress.lock().pending.get_mut(&file_key) {
-            file.local_bytes = update(file.local_bytes);
-        }
-    };
-    update_progress(&|_| 0);
-    let content = OpenContent::open(&pins.swarm, &version, Priority::Bulk, DEFAULT_TIMEOUT);
-    if let Some(content) = &content {
-        content.fetch_range(0..content.tree.size, |size| update_progress(&|local_bytes| local_bytes + size)).await?;
-    }
-    let guard = pins.trees.retain_tree(content.as_ref().map(|content| content.tree.root)).await;
-    Ok((version, guard.map_err(convert_content_error)?))
 }

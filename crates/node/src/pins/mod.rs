@@ -1,5 +1,6 @@
 //! Pins: paths whose newest versions this peer downloads and never evicts.
 
+mod downloads;
 mod follower;
 mod own_saves;
 mod pinned_trees;
@@ -11,8 +12,8 @@ use std::sync::Arc;
 use meshdrive_core::entry::{Manifest, SealedManifest};
 use meshdrive_core::environment::{Environment, Table};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PathHash};
-use meshdrive_drive::{DriveError, DrivePath, DriveResult, PinStatus};
-use meshdrive_gossip::Catalog;
+use meshdrive_drive::{Consistency, DEFAULT_TIMEOUT, DriveError, DrivePath, DriveResult, PinStatus};
+use meshdrive_gossip::{Catalog, Exposure, ReadPolicy};
 use meshdrive_namespace::Namespace;
 use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
@@ -28,6 +29,9 @@ use crate::pins::progress::PinProgress;
 const PINS: Table = Table(100);
 /// Each pin has a task and a subscription. A pin of a directory covers any number of files.
 const MAX_PIN_COUNT: usize = 256;
+/// A pin sees new versions without raising the floor, so the last complete version stays readable offline.
+const PEEK: ReadPolicy =
+    ReadPolicy { consistency: Consistency::Local, min_version: 0, timeout: DEFAULT_TIMEOUT, exposure: Exposure::Peek };
 
 pub(crate) struct Pins {
     environment: Environment,
@@ -61,6 +65,7 @@ impl Pins {
     ) -> Arc<Self> {
         let trees = PinnedTrees::start(&environment, store);
         let pins = Arc::new(Self { environment, roster, namespace, catalog, swarm, trees, active: Mutex::default() });
+        pins.namespace.set_version_retainer(pins.clone());
         let database = &pins.environment.database;
         for (_, (pin, sealed)) in database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, MAX_PIN_COUNT) {
             let drive_key = pins.roster.get_drive_key(sealed.key_version);

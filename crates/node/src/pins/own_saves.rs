@@ -1,29 +1,34 @@
-//! Keeps what this peer saves under a pin from eviction until the pin has retained it.
+//! Keeps a pinned file readable offline when this peer saves it.
 //!
-//! After the save, no read here may return the older pinned version. So the new one must not depend on the network.
+//! After the acknowledgement, no read here may return the older pinned version. So the pin must have the new one first.
 
-use meshdrive_drive::{Consistency, DrivePath};
-use meshdrive_gossip::ReadPolicy;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::ids::PathHash;
+use meshdrive_drive::{DrivePath, DriveResult};
+use meshdrive_namespace::{FileVersion, VersionRetainer};
 
 use crate::pins::Pins;
-use crate::pins::follower::PEEK;
 
-const OFFLINE_PEEK: ReadPolicy = ReadPolicy { consistency: Consistency::Offline, ..PEEK };
+#[async_trait]
+impl VersionRetainer for Pins {
+    async fn retain_version(&self, path: &DrivePath, saved: &FileVersion, timeout: Duration) -> DriveResult<()> {
+        let (file_key, version) = (saved.file_key, saved.entry.version);
+        for pin in self.list_covering_pins(path) {
+            if self.list_outdated_pins(file_key, version).contains(&pin) {
+                self.update_file(pin, file_key, version, timeout).await?;
+            } else if self.trees.is_local(saved.entry.content.as_ref().map(|content| content.root)).await {
+                // The pin has no readable version to lose, so a failure is left to its follower.
+                self.update_file(pin, file_key, version, timeout).await.ok();
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Pins {
-    /// Does nothing unless `path` is pinned and the index of its newest version is local.
-    pub async fn protect_own_save(&self, path: &DrivePath) -> Option<()> {
-        let (pin, progress) = self
-            .active
-            .lock()
-            .iter()
-            .find_map(|(&pin, active)| path.starts_with(&active.path).then(|| (pin, active.progress.clone())))?;
-        let (saved, _) = self.namespace.find_version(path, None, OFFLINE_PEEK).await.ok()?;
-        let protection = self.trees.protect_tree(saved.entry.content.as_ref()?.root).await.ok()?;
-        let (mut progress, version) = (progress.lock(), saved.entry.version);
-        if self.trees.get_file(pin, saved.file_key).is_none_or(|file| file.version < version) {
-            progress.own_saves.insert((saved.file_key, version), protection);
-        }
-        Some(())
+    fn list_covering_pins(&self, path: &DrivePath) -> Vec<PathHash> {
+        self.active.lock().iter().filter(|(_, active)| path.starts_with(&active.path)).map(|(&pin, _)| pin).collect()
     }
 }

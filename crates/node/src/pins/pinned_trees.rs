@@ -8,10 +8,11 @@ use meshdrive_content::ContentError;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::environment::{Database, Environment, Table};
 use meshdrive_core::ids::{FileKey, ObjectId, PathHash, Version};
-use meshdrive_store::{ChunkStore, Protection, Retention};
+use meshdrive_store::{ChunkStore, Retention};
 use meshdrive_swarm::TreeWalk;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
+use tokio::sync::Notify;
 
 /// Maps a pin's path hash and a file key to a [`PinnedFile`].
 const PINNED_FILES: Table = Table(101);
@@ -28,13 +29,14 @@ pub(super) struct PinnedFile {
     pub root: Option<TreeRoot>,
 }
 
-/// Holds off sweeps between the retention of a tree and the row that names it.
-pub(super) type SweepGuard = OwnedRwLockReadGuard<()>;
+/// The objects of one tree. Sweeps spare them while it exists, between their retention and the row that names the tree.
+pub(super) type SweepGuard = Arc<[ObjectId]>;
 
 pub(super) struct PinnedTrees {
     database: Arc<dyn Database>,
     store: Arc<ChunkStore>,
-    sweep_lock: Arc<RwLock<()>>,
+    /// The guards that have existed since the last sweep began.
+    recent_guards: Mutex<Vec<SweepGuard>>,
     sweep_request: Notify,
 }
 
@@ -45,7 +47,7 @@ fn build_key(pin: PathHash, file_key: FileKey) -> Vec<u8> {
 impl PinnedTrees {
     pub fn start(environment: &Environment, store: Arc<ChunkStore>) -> Arc<Self> {
         let database = environment.database.clone();
-        let trees = Arc::new(Self { database, store, sweep_lock: Arc::default(), sweep_request: Notify::new() });
+        let trees = Arc::new(Self { database, store, recent_guards: Mutex::default(), sweep_request: Notify::new() });
         environment.spawn(trees.clone().run_sweeps());
         trees
     }
@@ -64,17 +66,19 @@ impl PinnedTrees {
 
     /// Syncs the local objects of `root` and exempts them from eviction.
     pub async fn retain_tree(&self, root: Option<TreeRoot>) -> Result<SweepGuard, ContentError> {
-        let guard = self.sweep_lock.clone().read_owned().await;
-        let missing = self.store.retain(Retention::Pin, &self.list_objects(root).await?).await?;
+        let guard = SweepGuard::from(self.list_objects(root).await?);
+        self.recent_guards.lock().push(guard.clone());
+        self.sweep_request.notify_one();
+        let missing = self.store.retain(Retention::Pin, &guard).await?;
         match missing.first() {
             Some(id) => Err(ContentError::Unavailable(format!("object {id} is no longer on this peer"))),
             None => Ok(guard),
         }
     }
 
-    /// Exempts the objects of `root` from eviction until the result is dropped. Fails if an index page is not local.
-    pub async fn protect_tree(&self, root: TreeRoot) -> Result<Protection, ContentError> {
-        Ok(self.store.protect(self.list_objects(Some(root)).await?))
+    /// Returns whether every object of `root` is stored on this peer.
+    pub async fn is_local(&self, root: Option<TreeRoot>) -> bool {
+        self.list_objects(root).await.is_ok_and(|ids| ids.into_iter().all(|id| self.store.contains(id)))
     }
 
     pub fn put_file(&self, pin: PathHash, file: &PinnedFile, _guard: SweepGuard) {
@@ -114,12 +118,16 @@ impl PinnedTrees {
 
     /// Returns the objects that no pinned file names to the cache.
     async fn sweep_objects(&self) -> Result<(), ContentError> {
-        let _guard = self.sweep_lock.write().await;
+        self.recent_guards.lock().retain(|guard| Arc::strong_count(guard) > 1);
         let mut marked = HashSet::new();
         for file in self.iterate_rows(Vec::new()) {
             marked.extend(self.list_objects(file.root).await?);
         }
+        let mut marked_guard_count = 0;
         for mut page in self.store.iterate_retained_pages(Retention::Pin, None) {
+            let guards = self.recent_guards.lock();
+            marked.extend(guards[marked_guard_count..].iter().flat_map(|guard| guard.iter()));
+            marked_guard_count = guards.len();
             page.retain(|id| !marked.contains(id));
             self.store.release(Retention::Pin, &page);
         }

@@ -1,10 +1,9 @@
 //! Counts what one pin has and what it still needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_drive::{DrivePath, PinStatus};
-use meshdrive_store::Protection;
 
 /// A version that is not completely local yet.
 pub(super) struct PendingFile {
@@ -19,19 +18,24 @@ pub(super) struct PinProgress {
     /// The size of each file's last complete version, summed.
     pub complete_bytes: u64,
     pub pending: BTreeMap<FileKey, PendingFile>,
-    /// Versions that this peer saved and the pin has not retained yet.
-    pub own_saves: BTreeMap<(FileKey, Version), Protection>,
+    /// Files that became complete without being pending. The follower may have seen their deletion before that.
+    pub unannounced: BTreeSet<FileKey>,
     /// Whether `pending` covers the whole pinned tree.
     pub is_listed: bool,
 }
 
 impl PinProgress {
     pub fn new(complete_bytes: u64) -> Self {
-        Self { complete_bytes, pending: BTreeMap::new(), own_saves: BTreeMap::new(), is_listed: false }
+        Self { complete_bytes, pending: BTreeMap::new(), unannounced: BTreeSet::new(), is_listed: false }
     }
 
-    pub fn release_own_saves(&mut self, file_key: FileKey, max_version: Version) {
-        self.own_saves.extract_if((file_key, 0)..=(file_key, max_version), |_, _| true).for_each(drop);
+    /// Records that the complete version of `file_key`, which had `old_size`, now has `new_size`.
+    pub fn replace_file(&mut self, file_key: FileKey, old_size: u64, new_size: u64) {
+        self.complete_bytes = self.complete_bytes - old_size + new_size;
+        match self.pending.get_mut(&file_key) {
+            Some(file) => file.replaced_size = new_size,
+            None => _ = self.unannounced.insert(file_key),
+        }
     }
 
     pub fn describe_pin(&self, path: &DrivePath) -> PinStatus {

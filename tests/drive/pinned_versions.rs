@@ -1,0 +1,137 @@
+//! A pinned version stays readable offline until the version that hides it is local.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use meshdrive_client::HttpDrive;
+use meshdrive_drive::{Consistency, Drive, FileSetPart, ReadOptions, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
+
+use crate::pins::wait_for_pinned_bytes;
+use crate::support::{
+    LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file, set_config_value,
+};
+
+/// Bytes that the laptop of [`launch_slow_pin`] downloads in a second.
+const DOWNLOAD_RATE: usize = 30_000;
+
+/// Starts 4 servers and a laptop whose pin has the returned versions of `maps/a` and `maps/b`.
+async fn launch_slow_pin() -> Result<(Fleet, Vec<HttpDrive>, [VersionInfo; 2])> {
+    let mut spec = FleetSpec::new(1, 4, 1);
+    spec.peers[4].download_limit = Some(DOWNLOAD_RATE as u64);
+    spec.peers[4].member = spec.peers[0].member.clone();
+    let (fleet, drives) = launch_drives(spec).await?;
+    let save_first = async |path| save_file(&drives[0], path, None, b"first").await;
+    let versions = [save_first("maps/a").await?, save_first("maps/b").await?];
+    drives[4].add_pin(&parse_path("maps")).await?;
+    wait_for_pinned_bytes(&drives[4], 10).await?;
+    Ok((fleet, drives, versions))
+}
+
+async fn restart_laptop_offline(fleet: &Fleet, laptop: &HttpDrive) -> Result<()> {
+    fleet.kill_all()?;
+    fleet.peers[4].start()?;
+    retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await.map(drop)
+}
+
+#[tokio::test]
+async fn own_append_to_a_version_that_is_not_downloaded_is_readable_offline() -> Result<()> {
+    let (fleet, drives, [first, _]) = launch_slow_pin().await?;
+    let (laptop, base) = (&drives[4], build_content(1, 3 * DOWNLOAD_RATE));
+    save_file(&drives[0], "maps/a", Some(&first), &base).await?;
+    laptop.write_file(&first.path, WriteMode::Append, Bytes::from("own").into(), WriteOptions::default()).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert!(
+        read_file(laptop, "maps/a", build_read_options(Consistency::Offline)).await? == [&base, &b"own"[..]].concat()
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_of_an_overwrite_that_another_peer_saved_is_readable_offline() -> Result<()> {
+    let (fleet, drives, [first, _]) = launch_slow_pin().await?;
+    let (laptop, content) = (&drives[4], Bytes::from(build_content(1, 3 * DOWNLOAD_RATE)));
+    let options =
+        WriteOptions { base_etag: Some(first.etag), idempotency_key: Some("key".into()), ..WriteOptions::default() };
+    for drive in [&drives[0], laptop] {
+        let saved = drive.write_file(&first.path, WriteMode::Replace, content.clone().into(), options.clone()).await?;
+        assert_eq!(saved.version, 2);
+    }
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert!(read_file(laptop, "maps/a", build_read_options(Consistency::Offline)).await? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn partly_downloaded_file_set_leaves_the_earlier_versions_readable_offline() -> Result<()> {
+    let (fleet, drives, [short, long]) = launch_slow_pin().await?;
+    let laptop = &drives[4];
+    let parts = [(short, 10), (long, 100 * DOWNLOAD_RATE)].map(|(base, length)| {
+        let (path, base_etag, body) = (base.path, Some(base.etag), Bytes::from(build_content(1, length)).into());
+        Ok(FileSetPart { path, base_etag, lease_epoch: None, attributes: Default::default(), body })
+    });
+    drives[0].write_file_set(Box::pin(futures::stream::iter(parts)), WriteOptions::default()).await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = laptop.list_pins().await?.remove(0);
+        ensure!(pin.local_bytes > 2 * DOWNLOAD_RATE as u64, "{pin:?}");
+        Ok(())
+    })
+    .await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    for path in ["maps/b", "maps/a"] {
+        assert_eq!(read_file(laptop, path, build_read_options(Consistency::Offline)).await?, b"first");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_a_delivered_event_supersedes_the_pinned_version() -> Result<()> {
+    let (fleet, drives, [unwatched, watched]) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    let mut events = laptop.subscribe_events(watched.path.as_str()).await?;
+    for base in [&unwatched, &watched] {
+        save_file(writer, base.path.as_str(), Some(base), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    }
+    while events.try_next().await?.context("the event stream ended")?.version < 2 {}
+
+    let options = ReadOptions { prefer_pinned: true, ..build_read_options(Consistency::Offline) };
+    assert_eq!(laptop.get_info(&unwatched.path, options).await?.version, 1);
+    assert_eq!(laptop.get_info(&watched.path, options).await?.version, 2);
+    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
+    assert_eq!(read_file(laptop, unwatched.path.as_str(), options).await?, b"first");
+    Ok(())
+}
+
+#[tokio::test]
+async fn own_save_stays_readable_offline_while_the_pin_is_busy() -> Result<()> {
+    let mut spec = FleetSpec::new(1, 4, 1);
+    spec.peers[4].download_limit = Some(100_000);
+    let (fleet, drives) = launch_drives(spec).await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    fleet.kill_all()?;
+    set_config_value(&fleet.peers[4].data_directory, "cache_quota", 1_000_000)?;
+    fleet.start_all().await?;
+    // These occupy all of the pin's concurrent downloads for minutes.
+    for index in 0..16 {
+        save_file(writer, &format!("maps/{index}"), None, &build_content(index, 2_000_000)).await?;
+    }
+    laptop.add_pin(&parse_path("maps")).await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        ensure!(laptop.list_pins().await?[0].total_bytes == 32_000_000, "the pin has not listed its files");
+        Ok(())
+    })
+    .await?;
+    save_file(laptop, "maps/own", None, &build_content(16, 60_000)).await?;
+    for index in 0..150 {
+        save_file(laptop, &format!("unpinned-{index}"), None, &build_content(index, 50_000)).await?;
+    }
+
+    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
+    assert!(
+        read_file(laptop, "maps/own", build_read_options(Consistency::Offline)).await? == build_content(16, 60_000)
+    );
+    Ok(())
+}
