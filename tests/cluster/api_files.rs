@@ -150,7 +150,7 @@ async fn invalid_paths_and_parameters_are_refused() -> Result<()> {
 
     let too_long = [format!("{longest_name}n"), format!("{longest_path}x")];
     let paths = ["%FF", "a//b", "a/./b", "a/../b", "%2E%2E/b", "a%2Fb", "a%2fb", "a%00b", &too_long[0], &too_long[1]];
-    let queries = ["a?timeout_ms=soon", "a?consistency=strong", "a?version=-1", "a?min_version=x"];
+    let queries = ["a?timeout_ms=soon", "a?consistency=strong", "a?version=-1", "a?min_version=x", "a?minVersion=1"];
     for (method, target) in paths.map(|path| ("PUT", path)).into_iter().chain(queries.map(|query| ("GET", query))) {
         let response = send_raw_request(&fleet.peers[4], method, &format!("/v1/files/{target}")).await?;
         let expected_parts = ["HTTP/1.1 400", "application/problem+json", "\"invalid_request\""];

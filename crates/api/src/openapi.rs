@@ -1,8 +1,11 @@
 //! The OpenAPI document, generated from the routes.
 
+use std::collections::BTreeSet;
+
 use utoipa::OpenApi as _;
+use utoipa::openapi::path::{Operation, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
@@ -31,16 +34,32 @@ pub fn generate_openapi() -> OpenApi {
         .description("An error, identified by its `code`")
         .content(PROBLEM_MEDIA_TYPE, Content::new(Some(Ref::from_schema_name(ProblemDetails::name()))))
         .build();
-    for item in document.paths.paths.values_mut() {
-        let operations =
-            [&mut item.get, &mut item.head, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
-        for operation in operations.into_iter().flatten() {
-            operation
-                .parameters
-                .get_or_insert_default()
-                .extend(TimeoutQuery::into_params(|| None).into_iter().map(Into::into));
-            operation.responses.responses.insert("default".to_owned(), error_response.clone().into());
-        }
+    for operation in iterate_operations(&mut document) {
+        operation
+            .parameters
+            .get_or_insert_default()
+            .extend(TimeoutQuery::into_params(|| None).into_iter().map(Into::into));
+        operation.responses.responses.insert("default".to_owned(), error_response.clone().into());
     }
     document
+}
+
+/// Returns the names of the query parameters of all routes.
+pub(crate) fn list_query_parameters() -> BTreeSet<String> {
+    iterate_operations(&mut generate_openapi())
+        .flat_map(|operation| operation.parameters.take().unwrap_or_default())
+        .filter_map(|parameter| match parameter {
+            RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name),
+            _ => None,
+        })
+        .collect()
+}
+
+fn iterate_operations(document: &mut OpenApi) -> impl Iterator<Item = &mut Operation> {
+    let items = document.paths.paths.values_mut();
+    items
+        .flat_map(|item| {
+            [&mut item.get, &mut item.head, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete]
+        })
+        .flatten()
 }

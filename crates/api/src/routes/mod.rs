@@ -4,12 +4,14 @@ mod administration;
 mod directories;
 mod events;
 mod leases;
+mod parameter_names;
 mod pins;
 mod reads;
 mod writes;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::map_request;
 use meshdrive_drive::DriveError;
 use utoipa_axum::router::UtoipaMethodRouter;
 use utoipa_axum::routes;
@@ -60,7 +62,11 @@ pub fn create_router(backend: Backend) -> Router {
             router = router.route(&pattern, handlers.clone());
         }
     }
-    router.fallback(reject_route).method_not_allowed_fallback(reject_method).with_state(backend)
+    router
+        .route_layer(map_request(parameter_names::check_parameter_names))
+        .fallback(reject_route)
+        .method_not_allowed_fallback(reject_method)
+        .with_state(backend)
 }
 
 /// `{path}` spans any number of segments, and none for the root directory. OpenAPI has no syntax for that.
