@@ -72,7 +72,15 @@ impl CopyQueue {
     fn register_request(&self, request: &CopyRequest) -> Result<Arc<OnceCell<CopyOutcome>>, String> {
         let key = encode(&(request.file_key, request.root, request.stripes, request.idle_duration.is_some()));
         let (mut outcomes, now) = (self.outcomes.lock(), self.environment.get_time());
-        outcomes.retain(|_, cell| cell.get().map_or(Arc::strong_count(cell) > 1, |outcome| now < outcome.expiry_time));
+        let is_live = |cell: &Arc<OnceCell<CopyOutcome>>| {
+            cell.get().map_or(Arc::strong_count(cell) > 1, |outcome| now < outcome.expiry_time)
+        };
+        if outcomes.get(&key).is_some_and(|cell| !is_live(cell)) {
+            outcomes.remove(&key);
+        }
+        if outcomes.len() >= MAX_COPY_COUNT {
+            outcomes.retain(|_, cell| is_live(cell));
+        }
         if outcomes.len() >= MAX_COPY_COUNT && !outcomes.contains_key(&key) {
             return Err(format!("this server is at its limit of {MAX_COPY_COUNT} queued copies"));
         }

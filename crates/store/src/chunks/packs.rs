@@ -77,7 +77,10 @@ impl Packs {
             }
             let mut index = self.index.lock();
             if let Some(location) = index.get_location(id).filter(|location| location.extent == extent) {
-                tracing::warn!(%id, pack = extent.pack, offset = extent.offset, "dropped a corrupt object");
+                // Cache entries are not synced, so a power loss damages thousands of them.
+                if location.is_retained() {
+                    tracing::warn!(%id, pack = extent.pack, offset = extent.offset, "dropped a corrupt object");
+                }
                 self.corrupt_count.fetch_add(1, Ordering::SeqCst);
                 self.memory_cache.lock().remove(&id);
                 index.replace_location(id, Some(location), None);
