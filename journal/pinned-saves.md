@@ -25,3 +25,13 @@ Own saves and the follower now share `Pins::update_file`. It also downloads the 
 exclude all retentions with a lock, which saves would now have waited for; it marks the recent trees instead.
 
 The three new tests in `tests/drive/pinned_versions.rs` fail at 7cba5ca.
+
+## Cost
+
+`cluster up` on a busy machine, saving into a pinned directory; 7cba5ca and 4b829cd alternated 3 times. Unpinned saves are unchanged.
+
+| | Before | After |
+| --- | --- | --- |
+| One append, median of 200 | 12, 14, 16 ms | 18, 19, 20 ms |
+| `put -r` of 3,000 files of 4 KiB | 3.5, 3.6, 4.3 s | 3.8, 4.4, 4.9 s |
+| From then until the pin is complete | 2.5, 2.5, 3.7 s | 0 s |
