@@ -148,27 +148,13 @@ fn a_kind_of_call_that_never_succeeds_fails_the_run() {
 }
 
 #[test]
-fn only_its_own_edit_excuses_an_unreadable_pin_until_it_is_complete_again() {
-    let (append, put, violation) = ((build_append(3), 3), (build_put(3, Some(2)), 1), &[Rule::OfflineReads][..]);
-    for (writer, (write, cell_count), complete, expected) in [
-        ("laptop", append.clone(), false, &[][..]),
-        ("laptop", append.clone(), true, violation),
-        ("laptop", put, false, violation),
-        ("writer", append, false, violation),
-    ] {
+fn an_own_write_excuses_no_unreadable_pin() {
+    for (write, cell_count) in [(build_append(3), 3), (build_put(3, Some(2)), 1)] {
         let mut record = build_pinned_record(true);
-        record.add_call(writer, Request::Write(write), Reply::Versions(vec![build_version(3, cell_count)]));
-        record.add_call("laptop", Request::AddPin { directory: "d".to_owned() }, Reply::Pin { complete });
-        record.add_read("laptop", ReadMode::Pinned, build_problem(503, "unavailable")).assert_violations(expected);
+        record.add_call("laptop", Request::Write(write), Reply::Versions(vec![build_version(3, cell_count)]));
+        record.add_call("laptop", Request::AddPin { directory: "d".to_owned() }, Reply::Pin { complete: false });
+        record
+            .add_read("laptop", ReadMode::Pinned, build_problem(503, "unavailable"))
+            .assert_violations(&[Rule::OfflineReads]);
     }
-}
-
-#[test]
-fn an_own_edit_that_was_read_excuses_no_unreadable_pin() {
-    let mut record = build_pinned_record(true);
-    record.add_call("laptop", Request::Write(build_append(3)), Reply::Versions(vec![build_version(3, 3)]));
-    record.add_read("laptop", ReadMode::Pinned, build_file(3, &[1, 2, 3]));
-    record
-        .add_read("laptop", ReadMode::Pinned, build_problem(503, "unavailable"))
-        .assert_violations(&[Rule::OfflineReads]);
 }
