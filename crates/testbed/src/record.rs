@@ -63,12 +63,29 @@ pub enum Entry {
     Call(Call),
     /// An injected fault.
     Fault(Fault),
+    /// A subscription that has ended. Its events are the `ReceiveEvent` calls of its peer during that time.
+    EventStream(EventStream),
     /// The load has stopped and all faults are healed. Later calls belong to the final audit.
     AuditStart(Timestamp),
     /// The drive's retention period, if versions can expire during the run.
     Retention(Duration),
     /// The record's load moves directories, so a path does not identify a file.
     DirectoryWorkload,
+}
+
+/// One response to `GET /v1/events`. A peer has at most one at a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EventStream {
+    /// Taken after the response's headers were received.
+    pub start: Timestamp,
+    /// Taken after its last event.
+    pub end: Timestamp,
+    /// The name of the peer that was called.
+    pub peer: String,
+    /// The `prefix` parameter.
+    pub prefix: String,
+    /// Why it ended. `None` if the test closed it after waiting for the last write's event.
+    pub error: Option<String>,
 }
 
 /// A fault, from its injection until the affected peers were ready again.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::client::Version;
 use crate::content::{Content, WriteId};
-use crate::record::{Call, Entry, Fault, ReadPart, Reply, Request, Timestamp, Write, WritePart};
+use crate::record::{Call, Entry, EventStream, Fault, ReadPart, Reply, Request, Timestamp, Write, WritePart};
 
 /// A write with all of its attempts.
 pub(super) struct WriteLog<'a> {
@@ -40,11 +40,21 @@ pub(super) struct Observation<'a> {
     pub is_deleted: Option<bool>,
     pub lease_epoch: Option<u64>,
     pub key_version: Option<u64>,
+    pub replicas: Option<&'a [String]>,
 }
 
 impl<'a> Observation<'a> {
     pub fn new(call: &'a Call, version: u64) -> Self {
-        Self { call, version, etag: None, size: None, is_deleted: None, lease_epoch: None, key_version: None }
+        Self {
+            call,
+            version,
+            etag: None,
+            size: None,
+            is_deleted: None,
+            lease_epoch: None,
+            key_version: None,
+            replicas: None,
+        }
     }
 
     fn from_version(call: &'a Call, version: &'a Version) -> Self {
@@ -56,6 +66,7 @@ impl<'a> Observation<'a> {
             is_deleted: Some(version.deleted),
             lease_epoch: Some(version.lease_epoch),
             key_version: Some(version.key_version),
+            replicas: Some(&version.replicas[..]).filter(|replicas| !replicas.is_empty()),
         }
     }
 
@@ -130,6 +141,7 @@ impl<'a> FileLog<'a> {
 pub(super) struct Index<'a> {
     pub calls: Vec<&'a Call>,
     pub faults: Vec<&'a Fault>,
+    pub event_streams: Vec<&'a EventStream>,
     pub writes: &'a BTreeMap<WriteId, WriteLog<'a>>,
     pub files: BTreeMap<String, FileLog<'a>>,
     pub audit_start: Option<Timestamp>,
@@ -154,6 +166,7 @@ impl<'a> Index<'a> {
         let mut index = Self {
             calls: Vec::new(),
             faults: Vec::new(),
+            event_streams: Vec::new(),
             writes,
             files: BTreeMap::new(),
             audit_start: None,
@@ -163,6 +176,7 @@ impl<'a> Index<'a> {
             match entry {
                 Entry::Call(call) => index.add_call(call),
                 Entry::Fault(fault) => index.faults.push(fault),
+                Entry::EventStream(stream) => index.event_streams.push(stream),
                 Entry::AuditStart(time) => index.audit_start = Some(*time),
                 Entry::Retention(retention) => index.retention = Some(*retention),
                 Entry::DirectoryWorkload => {}

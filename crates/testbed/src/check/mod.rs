@@ -6,6 +6,7 @@
 mod attribution;
 mod directories;
 mod durability;
+mod events;
 mod freshness;
 mod index;
 mod integrity;
@@ -25,6 +26,7 @@ use serde::Serialize;
 
 use crate::record::{Call, Entry};
 use crate::statistics::Percentiles;
+pub use events::EventCounts;
 use index::Index;
 pub(crate) use retention::list_expired_versions;
 
@@ -70,6 +72,10 @@ pub enum Rule {
     Visibility,
     /// P4: after healing, every peer lists the newest versions.
     Convergence,
+    /// P4: the versions of one file rise within an event stream.
+    EventOrder,
+    /// P4: an event stream leaves out only versions whose content was unavailable.
+    EventCompleteness,
     /// P5: after a removal, versions use the new key, and the removed member neither reads nor writes them.
     Revocation,
     /// Enough calls succeed for the other rules to mean something, and every file is writable after healing.
@@ -107,6 +113,8 @@ pub struct CheckReport {
     pub version_count: usize,
     /// Milliseconds from a success until another connected peer showed that version.
     pub visibility_ms: Percentiles,
+    /// The event streams.
+    pub event_counts: EventCounts,
     /// Empty if the record passes.
     pub violations: Violations,
 }
@@ -140,6 +148,7 @@ pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckRepor
         progress::check_progress(&index, &mut violations);
     }
     let visibility_ms = progress::check_visibility(&index, &mut violations);
+    let event_counts = events::check_events(&index, &mut violations);
 
     let mut fault_counts = BTreeMap::new();
     for fault in &index.faults {
@@ -151,6 +160,7 @@ pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckRepor
         file_count: index.files.len(),
         version_count: index.files.values().map(|file| file.versions.len()).sum(),
         visibility_ms,
+        event_counts,
         violations,
     }
 }
@@ -165,6 +175,12 @@ impl fmt::Display for CheckReport {
         }
         for (kind, counts) in &self.reply_counts {
             writeln!(formatter, "{kind} replies: {counts:?}")?;
+        }
+        if let EventCounts { streams: streams @ 1.., open_streams, justified_omissions } = self.event_counts {
+            writeln!(
+                formatter,
+                "event streams: {streams}, {open_streams} open; {justified_omissions} justified omissions"
+            )?;
         }
         writeln!(formatter, "faults: {:?}", self.fault_counts)?;
         writeln!(formatter, "visibility on connected peers, ms: {}", self.visibility_ms)?;

@@ -12,7 +12,7 @@ use crate::statistics::Percentiles;
 /// calls to stopped peers and restarts of the whole fleet.
 const MIN_SUCCESS_RATIO: f64 = 0.5;
 /// P4's bound on the 99th percentile. A peer also gets this long after a fault before it counts as connected.
-const VISIBILITY_BOUND: Duration = Duration::from_secs(5);
+pub(super) const VISIBILITY_BOUND: Duration = Duration::from_secs(5);
 /// A request sent later than this after the success says little about when the version became visible.
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// A smaller sample has no 99th percentile.

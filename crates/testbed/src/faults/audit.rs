@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::additional::{AdditionalWorkloads, WorkloadKind};
+use super::events::Watchers;
 use super::injector::Injector;
 use super::workload::{RETRY_INTERVAL, Workload};
 use super::{FaultOptions, large_files, pins};
@@ -40,6 +41,7 @@ struct Auditor<'a> {
 pub(super) async fn run_audit(
     workload: &Workload,
     additional: &AdditionalWorkloads,
+    watchers: Watchers,
     injector: &mut Injector<'_>,
     options: &FaultOptions,
 ) -> Result<()> {
@@ -59,7 +61,7 @@ pub(super) async fn run_audit(
     }
     auditor.append_to_every_file().await;
     let collection_end = Timestamp::now() + options.retention.map_or(Duration::ZERO, get_collection_delay);
-    auditor.list_until_converged().await;
+    tokio::join!(auditor.list_until_converged(), watchers.drain_streams());
     tokio::time::sleep(collection_end - Timestamp::now()).await;
     let destroyed = injector.destroy_servers().await?;
     eprintln!("{} reading every version, without {destroyed:?}", Timestamp::now());

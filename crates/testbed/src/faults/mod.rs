@@ -3,6 +3,7 @@
 mod additional;
 mod audit;
 mod directories;
+mod events;
 mod injector;
 mod large_files;
 mod membership;
@@ -12,6 +13,7 @@ mod restores;
 mod webdav;
 mod workload;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -25,6 +27,7 @@ use crate::deployment::{Deployment, DeploymentOptions};
 use crate::load::run_open_loop;
 use crate::record::{Entry, Timestamp};
 use additional::{AdditionalWorkloads, WorkloadKind};
+use events::Watchers;
 use injector::Injector;
 use plan::FaultKind;
 use workload::Workload;
@@ -58,6 +61,9 @@ pub struct FaultOptions {
     /// --inventory it must be the drive's setting.
     #[arg(long, value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
+    /// One peer in this many subscribes to events.
+    #[arg(long, default_value = "11")]
+    watcher_stride: NonZeroUsize,
     /// With --inventory: how many peers may stay down for good without failing the run.
     #[arg(long, default_value_t = 0, requires = "inventory")]
     max_lost_peers: usize,
@@ -90,7 +96,7 @@ async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) ->
         workload.recorder.append_entry(&Entry::Retention(Duration::from_secs(retention.as_secs())));
     }
     let additional = AdditionalWorkloads::prepare(workload.clone(), &options.workloads).await?;
-    let mut watchers = workload.spawn_watchers();
+    let watchers = Watchers::spawn(&workload, options.watcher_stride.get());
     let has_failed = Arc::new(AtomicBool::new(false));
     let load = run_open_loop(options.rate, options.duration, options.deployment.seed, {
         let workload = workload.clone();
@@ -105,12 +111,14 @@ async fn test_deployment(options: &FaultOptions, deployment: Arc<Deployment>) ->
     let additional_load = additional.run_load(options.duration, options.deployment.seed, &has_failed);
     let (load_result, additional_result, injection_result) = tokio::join!(load, additional_load, inject_faults);
     load_result.and(additional_result)?;
-    watchers.shutdown().await;
 
     // The record is checked even if the fleet did not recover, since its violations often show why.
     let audit_result = match injection_result {
-        Ok(()) => audit::run_audit(&workload, &additional, &mut injector, options).await,
-        Err(error) => Err(error),
+        Ok(()) => audit::run_audit(&workload, &additional, watchers, &mut injector, options).await,
+        Err(error) => {
+            watchers.drain_streams().await;
+            Err(error)
+        }
     };
     let mut is_clean = true;
     for recorder in additional.directories.iter().map(|load| &load.recorder).chain([&workload.recorder]) {

@@ -5,19 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::StreamExt;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::deployment::{Deployment, Endpoint};
 use crate::load::{Recorder, WriteKind, sample_size, sample_weighted, sample_zipf_index};
-use crate::record::{
-    Base, Call, Change, Entry, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart, split_path,
-};
+use crate::record::{Base, Change, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart, split_path};
 
 /// Sizes are small so that half an hour of history, with its replicas and caches, fits on one disk.
 const MEDIAN_SIZE: f64 = 2e3;
@@ -36,8 +32,6 @@ pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(40);
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A write that is unsettled after this long stays indeterminate in the record.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Every so many peers, one subscribes to events.
-const WATCHER_STRIDE: usize = 11;
 
 #[derive(Clone, Copy)]
 enum Operation {
@@ -315,34 +309,5 @@ impl Workload {
             paths.into_iter().map(|path| self.recorder.build_write(path, WriteKind::Overwrite, MEAN_SIZE as u64));
         let parts = writes.flat_map(|write| write.parts).collect();
         self.run_write(rng, writer, Write { id: self.recorder.allocate_write_id(), parts, lease_epoch: None }).await;
-    }
-
-    /// Records the events of some peers, resubscribing after each failure, until the set is shut down.
-    pub fn spawn_watchers(self: &Arc<Self>) -> JoinSet<()> {
-        let indexes = (0..self.deployment.endpoints.len()).step_by(WATCHER_STRIDE);
-        indexes.map(|index| self.clone().record_events(index)).collect()
-    }
-
-    async fn record_events(self: Arc<Self>, endpoint_index: usize) {
-        let endpoint = &self.deployment.endpoints[endpoint_index];
-        loop {
-            if let Ok(mut events) = endpoint.client.watch_events(&self.recorder.run_name).await {
-                while let Some(Ok(version)) = events.next().await {
-                    if version.kind == "directory" {
-                        continue;
-                    }
-                    let (now, reply) = (Timestamp::now(), Reply::Versions(vec![version]));
-                    let call = Call {
-                        start: now,
-                        end: now,
-                        peer: endpoint.name.clone(),
-                        request: Request::ReceiveEvent,
-                        reply,
-                    };
-                    self.recorder.append_entry(&Entry::Call(call));
-                }
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
     }
 }

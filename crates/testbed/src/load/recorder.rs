@@ -186,9 +186,10 @@ impl Recorder {
         Ok(check_record(&self.read_entries()?, requirements))
     }
 
-    /// Reads the record back. No call may be in progress.
+    /// Reads the record back. The lock keeps event subscribers from appending meanwhile.
     pub fn read_entries(&self) -> Result<Vec<Entry>> {
-        if let Err(error) = &*self.record_file.lock() {
+        let record_file = self.record_file.lock();
+        if let Err(error) = &*record_file {
             anyhow::bail!("cannot write {}: {error}", self.record_path.display());
         }
         read_record(&self.record_path)

@@ -3,6 +3,7 @@
 mod additional;
 mod builder;
 mod directories;
+mod events;
 
 use std::time::Duration;
 
