@@ -45,7 +45,7 @@ pub(super) fn check_freshness(index: &Index<'_>, violations: &mut Violations) {
 }
 
 /// Returns, by path, the versions that were exposed together with an observed part of the same move or file set.
-fn infer_atomic_observations<'a>(index: &Index<'a>) -> HashMap<&'a str, Vec<Observation<'a>>> {
+pub(super) fn infer_atomic_observations<'a>(index: &Index<'a>) -> HashMap<&'a str, Vec<Observation<'a>>> {
     let mut parts_by_write: HashMap<WriteId, Vec<_>> = HashMap::new();
     for (&number, version) in index.files.values().flat_map(|file| &file.versions) {
         if let Some((log, part)) = version.get_write().filter(|(log, _)| log.write.parts.len() > 1) {

@@ -40,6 +40,8 @@ pub(super) struct Observation<'a> {
     pub is_deleted: Option<bool>,
     pub lease_epoch: Option<u64>,
     pub key_version: Option<u64>,
+    pub member: Option<&'a str>,
+    pub file_id: Option<&'a str>,
     pub replicas: Option<&'a [String]>,
 }
 
@@ -53,6 +55,8 @@ impl<'a> Observation<'a> {
             is_deleted: None,
             lease_epoch: None,
             key_version: None,
+            member: None,
+            file_id: None,
             replicas: None,
         }
     }
@@ -66,6 +70,8 @@ impl<'a> Observation<'a> {
             is_deleted: Some(version.deleted),
             lease_epoch: Some(version.lease_epoch),
             key_version: Some(version.key_version),
+            member: Some(&version.member),
+            file_id: Some(&version.file_id),
             replicas: Some(&version.replicas[..]).filter(|replicas| !replicas.is_empty()),
         }
     }

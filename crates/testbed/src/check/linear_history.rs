@@ -29,6 +29,8 @@ fn check_agreement(path: &str, file: &FileLog<'_>, violations: &mut Violations) 
             ("size", find_disagreement(version, |seen| seen.size)),
             ("lease_epoch", find_disagreement(version, |seen| seen.lease_epoch)),
             ("key_version", find_disagreement(version, |seen| seen.key_version)),
+            ("member", find_disagreement(version, |seen| seen.member)),
+            ("file_id", find_disagreement(version, |seen| seen.file_id)),
         ];
         for (field, disagreement) in disagreements {
             if let Some((values, calls)) = disagreement {

@@ -29,6 +29,8 @@ pub(super) enum WorkloadKind {
     Restores,
     /// WebDAV clients that save without etags: in place, by rename and under a lock.
     Webdav,
+    /// Offline reads of pinned files that the pinning peers change too, also by file sets and moves.
+    PinnedWrites,
 }
 
 impl WorkloadKind {
@@ -38,7 +40,7 @@ impl WorkloadKind {
             Self::Directories | Self::Pins => 6.0,
             // A tenth of these writes stays within half of an LTE uplink.
             Self::LargeFiles => 0.3,
-            Self::Restores | Self::Webdav => 3.0,
+            Self::Restores | Self::Webdav | Self::PinnedWrites => 3.0,
         }
     }
 }
@@ -53,9 +55,8 @@ impl AdditionalWorkloads {
     /// Creates the files that `kinds` expect to exist.
     pub async fn prepare(workload: Arc<Workload>, kinds: &[WorkloadKind]) -> Result<Arc<Self>> {
         let paths = kinds.iter().flat_map(|kind| match kind {
-            WorkloadKind::Pins => pins::list_paths(&workload),
             WorkloadKind::Webdav => webdav::list_paths(&workload),
-            _ => Vec::new(),
+            _ => pins::list_paths(&workload, *kind),
         });
         try_join_all(paths.map(|path| create_file(&workload, path))).await?;
         let directories = kinds.contains(&WorkloadKind::Directories).then(|| DirectoryWorkload::new(workload.clone()));
@@ -81,6 +82,7 @@ impl AdditionalWorkloads {
             }
             WorkloadKind::LargeFiles => large_files::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::Pins => pins::run_operation(&self.workload, &mut rng).await,
+            WorkloadKind::PinnedWrites => pins::run_write_operation(&self.workload, &mut rng).await,
             WorkloadKind::Restores => restores::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::Webdav => webdav::run_operation(&self.workload, &mut rng).await,
         }

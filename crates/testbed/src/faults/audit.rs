@@ -10,7 +10,7 @@ use meshdrive_wan::LinkClass;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::additional::{AdditionalWorkloads, WorkloadKind};
+use super::additional::AdditionalWorkloads;
 use super::events::Watchers;
 use super::injector::Injector;
 use super::workload::{RETRY_INTERVAL, Workload};
@@ -70,8 +70,9 @@ pub(super) async fn run_audit(
     if let Some(directories) = &additional.directories {
         directories.run_audit(&auditor.list_fastest_endpoints()).await?;
     }
-    if options.workloads.contains(&WorkloadKind::Pins) {
-        pins::run_audit(workload, &auditor.endpoints).await?;
+    let pinned_paths: Vec<_> = options.workloads.iter().flat_map(|&kind| pins::list_paths(workload, kind)).collect();
+    if !pinned_paths.is_empty() {
+        pins::run_audit(workload, &auditor.endpoints, &pinned_paths).await?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
-//! Laptops that pin a directory and read it offline, while other peers change its files.
+//! Laptops that pin a directory and read it offline, while its files change.
 //!
-//! These laptops use the files in no other way: an ordinary read may show a version that is not local yet.
+//! These laptops read the files in no other way: an ordinary read may show a version that is not local yet.
 
 use std::time::Duration;
 
@@ -8,12 +8,13 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::workload::Workload;
+use super::additional::WorkloadKind;
+use super::workload::{FILE_SET_SIZE, Workload};
 use crate::deployment::Endpoint;
 use crate::load::{WriteKind, sample_size, sample_weighted};
-use crate::record::{ReadMode, ReadPart, Reply, Request};
+use crate::record::{Change, ReadMode, ReadPart, Reply, Request, Write, split_path};
 use crate::{PeerKind, retry_until_ok};
 
 const FILE_COUNT: usize = 8;
@@ -27,14 +28,15 @@ const MAX_SIZE: u64 = 2 << 20;
 /// Covers the detection of the two servers that the audit has destroyed.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// It is outside the tree that watchers subscribe to, since an event also shows a version.
-fn get_directory(workload: &Workload) -> String {
-    format!("pinned-{}", workload.recorder.run_name)
-}
-
-/// Returns the pinned files, which are never deleted.
-pub(super) fn list_paths(workload: &Workload) -> Vec<String> {
-    (0..FILE_COUNT).map(|index| format!("{}/file-{index}", get_directory(workload))).collect()
+/// Returns the files that the workload `kind` pins. They are never deleted, and are outside the tree that watchers
+/// subscribe to, since an event also shows a version.
+pub(super) fn list_paths(workload: &Workload, kind: WorkloadKind) -> Vec<String> {
+    let prefix = match kind {
+        WorkloadKind::Pins => "pinned",
+        WorkloadKind::PinnedWrites => "pinned-writes",
+        _ => return Vec::new(),
+    };
+    (0..FILE_COUNT).map(|index| format!("{prefix}-{}/file-{index}", workload.recorder.run_name)).collect()
 }
 
 fn has_pin(workload: &Workload, endpoint: &Endpoint) -> bool {
@@ -44,25 +46,78 @@ fn has_pin(workload: &Workload, endpoint: &Endpoint) -> bool {
 
 /// Writes a file through a peer without the pin, or reads it on one with the pin.
 pub(super) async fn run_operation(workload: &Workload, rng: &mut SmallRng) {
-    let path = list_paths(workload).swap_remove(rng.random_range(0..FILE_COUNT));
+    let path = list_paths(workload, WorkloadKind::Pins).swap_remove(rng.random_range(0..FILE_COUNT));
     let is_write = rng.random_bool(WRITE_PROBABILITY);
-    let endpoints = workload.list_active_endpoints().into_iter();
-    let Some(endpoint) = endpoints.filter(|endpoint| has_pin(workload, endpoint) != is_write).choose(rng) else {
-        return;
-    };
+    let Some(endpoint) = sample_endpoint(workload, rng, !is_write) else { return };
     if is_write {
-        let mix = [(WriteKind::Overwrite, 2.0), (WriteKind::Append, 1.0), (WriteKind::Patch(rng.random()), 1.0)];
-        let size = sample_size(rng, MEDIAN_SIZE, MEAN_SIZE).min(MAX_SIZE);
-        let write = workload.recorder.build_write(path, sample_weighted(rng, &mix), size);
+        let write = sample_write(workload, rng, path);
         workload.settle_write(&workload.recorder, rng, endpoint, write).await;
     } else {
         read_pinned_file(workload, endpoint, &path).await;
     }
 }
 
+/// Reads some files on a peer with the pin, after a write to them in half of the calls. That peer is the writer of
+/// half of those writes.
+pub(super) async fn run_write_operation(workload: &Workload, rng: &mut SmallRng) {
+    let mut paths = list_paths(workload, WorkloadKind::PinnedWrites);
+    paths.shuffle(rng);
+    paths.truncate(FILE_SET_SIZE);
+    let Some(laptop) = sample_endpoint(workload, rng, true) else { return };
+    let write = match rng.random_range(0..8) {
+        0 | 1 => Some(sample_write(workload, rng, paths[0].clone())),
+        2 => {
+            let parts = paths.iter().flat_map(|path| build_overwrite(workload, rng, path.clone()).parts).collect();
+            Some(Write { id: workload.recorder.allocate_write_id(), parts, lease_epoch: None })
+        }
+        3 => prepare_save_by_rename(workload, rng, paths[0].clone()).await,
+        _ => None,
+    };
+    if let Some(write) = write {
+        let writer = if rng.random() { laptop } else { workload.sample_endpoint(rng) };
+        workload.settle_write(&workload.recorder, rng, writer, write).await;
+    }
+    for path in &paths {
+        read_pinned_file(workload, laptop, path).await;
+    }
+}
+
+fn sample_endpoint<'a>(workload: &'a Workload, rng: &mut SmallRng, is_pinning: bool) -> Option<&'a Endpoint> {
+    workload
+        .list_active_endpoints()
+        .into_iter()
+        .filter(|endpoint| has_pin(workload, endpoint) == is_pinning)
+        .choose(rng)
+}
+
+fn sample_write_size(rng: &mut SmallRng) -> u64 {
+    sample_size(rng, MEDIAN_SIZE, MEAN_SIZE).min(MAX_SIZE)
+}
+
+fn sample_write(workload: &Workload, rng: &mut SmallRng, path: String) -> Write {
+    let mix = [(WriteKind::Overwrite, 2.0), (WriteKind::Append, 1.0), (WriteKind::Patch(rng.random()), 1.0)];
+    let size = sample_write_size(rng);
+    workload.recorder.build_write(path, sample_weighted(rng, &mix), size)
+}
+
+fn build_overwrite(workload: &Workload, rng: &mut SmallRng, path: String) -> Write {
+    workload.recorder.build_write(path, WriteKind::Overwrite, sample_write_size(rng))
+}
+
+/// Creates a file outside the pin through any peer, and returns its move to `target`.
+async fn prepare_save_by_rename(workload: &Workload, rng: &mut SmallRng, target: String) -> Option<Write> {
+    let recorder = &workload.recorder;
+    let source = format!("temporary-{}/file-{}", recorder.run_name, recorder.allocate_write_id());
+    let create = build_overwrite(workload, rng, source.clone());
+    let Change::Put(content) = create.parts[0].change.clone() else { unreachable!("an overwrite is a Put") };
+    recorder.send_call(workload.sample_endpoint(rng), Request::Write(create)).await;
+    let base = recorder.get_known_file(&source).to_base()?;
+    Some(recorder.build_move(source, base, content, target))
+}
+
 /// Adds the pin, which an empty disk has lost, and reads `path`. Returns its version if the pin was complete.
 async fn read_pinned_file(workload: &Workload, endpoint: &Endpoint, path: &str) -> Option<u64> {
-    let pin = workload.recorder.send_call(endpoint, Request::AddPin { directory: get_directory(workload) }).await;
+    let pin = workload.recorder.send_call(endpoint, Request::AddPin { directory: split_path(path).0.to_owned() }).await;
     match (pin, workload.read_file(endpoint, path, ReadMode::Pinned, ReadPart::Whole).await) {
         (Reply::Pin { complete: true }, Reply::File { version, .. }) => Some(version),
         _ => None,
@@ -71,9 +126,8 @@ async fn read_pinned_file(workload: &Workload, endpoint: &Endpoint, path: &str) 
 
 /// Waits until each pin has the newest versions. Then it restarts each of those laptops while every other peer is
 /// paused, and reads its files.
-pub(super) async fn run_audit(workload: &Workload, endpoints: &[&Endpoint]) -> Result<()> {
+pub(super) async fn run_audit(workload: &Workload, endpoints: &[&Endpoint], paths: &[String]) -> Result<()> {
     let laptops: Vec<_> = endpoints.iter().filter(|endpoint| has_pin(workload, endpoint)).collect();
-    let paths = list_paths(workload);
     let waits = laptops.iter().flat_map(|laptop| paths.iter().map(move |path| (laptop, path))).map(|(laptop, path)| {
         retry_until_ok(CONVERGENCE_TIMEOUT, move || async move {
             let version = read_pinned_file(workload, laptop, path).await;

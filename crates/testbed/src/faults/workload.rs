@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::deployment::{Deployment, Endpoint};
 use crate::load::{Recorder, WriteKind, sample_size, sample_weighted, sample_zipf_index};
-use crate::record::{Base, Change, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart, split_path};
+use crate::record::{Base, ReadMode, ReadPart, Reply, Request, Timestamp, Write, split_path};
 
 /// Sizes are small so that half an hour of history, with its replicas and caches, fits on one disk.
 const MEDIAN_SIZE: f64 = 2e3;
@@ -25,7 +25,7 @@ const DIRECTORIES_PER_GENERATION: usize = 24;
 const FILES_PER_GENERATION: usize = 192;
 /// Leases avoid the files below this rank, so that the hottest files stay contended.
 const FIRST_LEASED_RANK: usize = 16;
-const FILE_SET_SIZE: usize = 3;
+pub(super) const FILE_SET_SIZE: usize = 3;
 const LEASE_TTL: Duration = Duration::from_secs(4);
 /// Longer than a pause and the peer's timeout together.
 pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -293,12 +293,7 @@ impl Workload {
         if let Reply::File { version, etag, content, .. } = source_file
             && source != target
         {
-            let target_base = self.recorder.get_known_file(&target).to_base();
-            let parts = vec![
-                WritePart { path: source, base: Some(Base { version, etag }), change: Change::Delete },
-                WritePart { path: target, base: target_base, change: Change::Move(content) },
-            ];
-            self.run_write(rng, writer, Write { id: self.recorder.allocate_write_id(), parts, lease_epoch: None })
+            self.run_write(rng, writer, self.recorder.build_move(source, Base { version, etag }, content, target))
                 .await;
         }
     }

@@ -181,6 +181,16 @@ impl Recorder {
         Write { id, parts: vec![WritePart { path, base, change }], lease_epoch: None }
     }
 
+    /// Builds a move of the version `base` of `source`, which has `content`, onto the known version of `target`.
+    pub fn build_move(&self, source: String, base: Base, content: Content, target: String) -> Write {
+        let target_base = self.get_known_file(&target).to_base();
+        let parts = vec![
+            WritePart { path: source, base: Some(base), change: Change::Delete },
+            WritePart { path: target, base: target_base, change: Change::Move(content) },
+        ];
+        Write { id: self.allocate_write_id(), parts, lease_epoch: None }
+    }
+
     /// Reads the record back and checks it.
     pub fn check_record(&self, requirements: Requirements) -> Result<CheckReport> {
         Ok(check_record(&self.read_entries()?, requirements))

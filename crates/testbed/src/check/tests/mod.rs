@@ -109,6 +109,14 @@ fn a_write_ordered_before_a_completed_one_is_detected() {
 }
 
 #[test]
+fn a_changing_author_or_file_id_is_detected() {
+    let (original, other) = (build_version(2, 2), "other".to_owned());
+    for changed in [Version { member: other.clone(), ..original.clone() }, Version { file_id: other, ..original }] {
+        RecordBuilder::new().add_save(build_append(2), changed).assert_violations(&[Rule::Agreement]);
+    }
+}
+
+#[test]
 fn a_reused_or_changing_etag_is_detected() {
     let reused = Version { etag: "etag-1".to_owned(), ..build_version(3, 3) };
     RecordBuilder::new().add_save(build_append(3), reused).assert_violations(&[Rule::Agreement]);
@@ -182,6 +190,22 @@ fn a_half_applied_move_is_detected() {
     record
         .add_call("reader", Request::ReceiveEvent, Reply::Versions(vec![target]))
         .assert_violations(&[Rule::Atomicity]);
+}
+
+#[test]
+fn a_pin_that_shows_half_a_move_is_detected() {
+    let (write, target) = build_move();
+    let read_target = Request::Read { path: target.path.clone(), mode: ReadMode::Pinned, part: ReadPart::Whole };
+    let mut record = RecordBuilder::new();
+    record.add_save(write, target).add_call("laptop", read_target, build_file(1, &[1, 2])).assert_violations(&[]);
+    record.add_read("laptop", ReadMode::Pinned, build_file(2, &[1, 2])).assert_violations(&[Rule::MonotonicReads]);
+}
+
+#[test]
+fn a_pin_that_lacks_an_own_write_is_detected() {
+    RecordBuilder::new()
+        .add_read("writer", ReadMode::Pinned, build_file(1, &[1]))
+        .assert_violations(&[Rule::MonotonicReads]);
 }
 
 #[test]
