@@ -13,3 +13,5 @@ because of a failed run. None changed a limit, a timing, a seed or the mix of op
 | b235c0b | OfflineReads, on a laptop that had acknowledged retries of overwrites. | That was the product's fault. But the record showed that retries reach the pinning laptops, against the load's premise. After a forwarded append such a laptop lacks the base, and P4 forbids its older version. | A peer's own append or patch suspends the rule for that file until the pin is complete again or it has read that version. That is weaker by this case. All 31 violations of that record remain; a first form without the read hid 7. |
 | 76b87ab | Nothing: a gap in a run that failed otherwise. | After a read had hung for 40 s, the audit's progress timeout had passed, and it silently skipped its appends. | The timeout restarts before the appends. That is stricter. |
 | 7cba5ca | The mount's UnsavedEdit, after `fsync` failed with `EIO`. | The edit had been kept. The `close` that followed, whose result the program ignored, lasted until the partition ended and logged no failure. A save removes the kept copy. The program then deleted its temporary file. | After such an `fsync`, a successful `close` counts as a confirmed save, which Durability checks. Otherwise the edit must be kept, as before. The 5-minute run was not repeated. |
+| Seed 53 | OfflineReads: a complete pin answered 404. | The setup had created the file 27 ms earlier, at a site 32 ms away. P4 allows that. | The setup waits until every server has the file. The rule is unchanged, and laptops get no extra request. |
+| Seed 53 | Visibility: 5 of 106 probes failed, on `field` with 4 sites. | All 5 fell in a one-way partition of the only site that accepts inbound connections. The readers were behind NAT, so they had no route to any other site. | If that site is the only one, the sites that it cannot reach count as disconnected too. With 2 or more such sites, as in every run of docs/testing.md, nothing changes. |

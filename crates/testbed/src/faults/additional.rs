@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rand::rngs::SmallRng;
 
@@ -13,7 +13,7 @@ use super::workload::Workload;
 use super::{large_files, pins, restores, webdav};
 use crate::load::{WriteKind, run_open_loop};
 use crate::record::Request;
-use crate::retry_until_ok;
+use crate::{PeerKind, retry_until_ok};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -89,6 +89,7 @@ impl AdditionalWorkloads {
     }
 }
 
+/// Creates `path` and waits until every server has it, so that a pin cannot be complete without it.
 async fn create_file(workload: &Workload, path: String) -> Result<()> {
     let request = Request::Write(workload.recorder.build_write(path.clone(), WriteKind::Create, 0));
     retry_until_ok(SETUP_TIMEOUT, async || {
@@ -96,5 +97,10 @@ async fn create_file(workload: &Workload, path: String) -> Result<()> {
         ensure!(reply.is_success(), "cannot create {path}: {reply:?}");
         Ok(())
     })
-    .await
+    .await?;
+    let servers = workload.list_active_endpoints().into_iter().filter(|endpoint| endpoint.kind == PeerKind::Server);
+    let reads =
+        servers.map(|server| server.client.read_metadata(&path).with_min_version(1).with_timeout(SETUP_TIMEOUT));
+    try_join_all(reads.map(IntoFuture::into_future)).await.with_context(|| format!("a server cannot read {path}"))?;
+    Ok(())
 }

@@ -14,7 +14,7 @@ use super::FaultOptions;
 use super::membership::{drain_temporarily, remove_two_members, replace_server};
 use super::plan::{FaultKind, PlannedFault, Planner};
 use super::workload::Workload;
-use crate::fleet::{Fleet, Peer, PeerKind};
+use crate::fleet::{Fleet, Peer, PeerKind, SiteSpec};
 use crate::record::{Entry, Fault, Timestamp};
 use crate::retry_until_ok;
 
@@ -105,7 +105,10 @@ impl<'a> Injector<'a> {
         let affected: Vec<_> = match fault.kind {
             kind if kind.affects_all_peers() => active_peers.collect(),
             FaultKind::RemoveMembers | FaultKind::Drain => Vec::new(),
-            kind if kind.needs_wan() => active_peers.filter(|peer| peer.spec.site == target.spec.site).collect(),
+            kind if kind.needs_wan() => {
+                let sites = list_disconnected_sites(&fleet.sites, &target.spec.site, fault);
+                active_peers.filter(|peer| sites.contains(&peer.spec.site.as_str())).collect()
+            }
             _ => vec![target],
         };
         let peers: Vec<_> = affected.iter().map(|peer| peer.spec.name.clone()).collect();
@@ -166,7 +169,9 @@ impl<'a> Injector<'a> {
                 if fault.kind == FaultKind::IsolateSite {
                     wan.isolate_site(site);
                 } else {
-                    (0..wan.get_site_count()).for_each(|destination| wan.set_blocked(site, destination, rng.random()));
+                    fault
+                        .list_blocked_sites(wan.get_site_count())
+                        .for_each(|destination| wan.set_blocked(site, destination, true));
                 }
                 sleep(fault.duration).await;
                 wan.heal_partitions();
@@ -177,6 +182,14 @@ impl<'a> Injector<'a> {
             FaultKind::RemoveMembers => remove_two_members(self.workload, &mut rng).await,
         }
     }
+}
+
+/// Returns `target_site`, and the sites that `fault` cuts off from it if no other site accepts inbound connections.
+fn list_disconnected_sites<'a>(sites: &'a [SiteSpec], target_site: &'a str, fault: &PlannedFault) -> Vec<&'a str> {
+    if sites.iter().any(|site| site.inbound && site.name != target_site) {
+        return vec![target_site];
+    }
+    fault.list_blocked_sites(sites.len()).map(|index| sites[index].name.as_str()).chain([target_site]).collect()
 }
 
 fn throttle_peers(peers: &[&Peer], duration: Duration) -> Result<()> {

@@ -71,6 +71,14 @@ pub(super) struct PlannedFault {
     pub seed: u64,
 }
 
+impl PlannedFault {
+    /// Returns the indexes of the sites that the target's packets do not reach during this network fault.
+    pub fn list_blocked_sites(&self, site_count: usize) -> impl Iterator<Item = usize> {
+        let mut rng = SmallRng::seed_from_u64(self.seed);
+        (0..site_count).filter(move |_| self.kind == FaultKind::IsolateSite || rng.random())
+    }
+}
+
 pub(super) struct Planner {
     rng: SmallRng,
     kinds: Vec<FaultKind>,
