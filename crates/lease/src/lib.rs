@@ -32,3 +32,4 @@ pub use interface::{
     BuildContext, CommitError, CommitRequest, Committed, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease,
     MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, ProposalObserver, RecordBuilder,
 };
+pub use recovery::ReadinessSuspension;

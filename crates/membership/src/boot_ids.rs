@@ -27,6 +27,11 @@ impl Request for BootIdRequest {
     type Reply = BootId;
 }
 
+/// Returns whether `plan` names no boot ID for one of its acceptors.
+pub(crate) fn lacks_boot_id(plan: &[(ShardId, AcceptorSet)]) -> bool {
+    plan.iter().any(|(_, set)| set.boot_ids.len() < set.acceptors.len())
+}
+
 impl Membership {
     pub(crate) fn serve_boot_id(self: &Arc<Self>) {
         self.environment.serve(self, async |this: Arc<Self>, _, BootIdRequest| this.environment.boot_id);

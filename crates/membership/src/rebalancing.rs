@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use meshdrive_core::ids::Slot;
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_drive::{DriveError, DriveResult};
-use meshdrive_lease::{BuildContext, Draft, RecordBuilder};
+use meshdrive_lease::{BuildContext, Draft, ReadinessSuspension, RecordBuilder};
 use meshdrive_roster::{RosterChange, find_peer};
 
+use crate::boot_ids::lacks_boot_id;
 use crate::planning::{HealthTracker, ServerHealth};
 use crate::service::{BACKGROUND_TIMEOUT, Membership, Refusal, describe_unknown_name};
 
@@ -40,7 +43,7 @@ impl Membership {
         }
     }
 
-    async fn rebalance_while_acceptor(&self) {
+    async fn rebalance_while_acceptor(self: &Arc<Self>) {
         let environment = &self.environment;
         let mut tracker = HealthTracker::default();
         // Planning costs milliseconds in a large drive, so it is repeated only when its inputs change.
@@ -75,11 +78,24 @@ impl Membership {
         acceptors.filter(|&&server| server < self.environment.peer_id && health.is_live(server)).count() as u32
     }
 
-    async fn begin_generations(&self, tracker: &mut HealthTracker) {
-        let mut builder = GenerationsBuilder { membership: self, tracker };
+    async fn begin_generations(self: &Arc<Self>, tracker: &mut HealthTracker) {
+        let mut builder = GenerationsBuilder { membership: self, tracker, unsettled_slot: None };
         match self.convert_outcome(self.consensus.commit(self.build_request(BACKGROUND_TIMEOUT), &mut builder).await) {
             Ok(roster) => tracing::info!(roster_version = roster.version, "shards are moving to new acceptors"),
             Err(error) => tracing::warn!(%error, "cannot move shards to new acceptors"),
+        }
+        if let Some((slot, suspension)) = builder.unsettled_slot {
+            self.environment.spawn(self.clone().settle_slot(slot, suspension));
+        }
+    }
+
+    /// Holds `_suspension` until this peer has the roster of `slot`. After an unknown outcome it decides that slot.
+    async fn settle_slot(self: Arc<Self>, slot: Slot, _suspension: ReadinessSuspension) {
+        while self.roster.get_head().slot < slot {
+            if let Err(cause) = self.consensus.fill_slot(LogId::Roster, slot, BACKGROUND_TIMEOUT).await {
+                tracing::debug!(slot, %cause, "cannot decide the slot of a replacement");
+            }
+            _ = self.environment.run_with_timeout(OBSERVATION_INTERVAL, self.roster.wait_for_version(slot)).await;
         }
     }
 }
@@ -88,6 +104,8 @@ impl Membership {
 struct GenerationsBuilder<'a> {
     membership: &'a Membership,
     tracker: &'a mut HealthTracker,
+    /// The last slot for which a draft lacked an acceptor's boot ID. Its decision may send that acceptor into a catch-up.
+    unsettled_slot: Option<(Slot, ReadinessSuspension)>,
 }
 
 #[async_trait]
@@ -100,9 +118,14 @@ impl RecordBuilder for GenerationsBuilder<'_> {
         if plan.is_empty() {
             return Err(None);
         }
+        // It precedes the requests, because an acceptor may become reachable just after its request was lost.
+        let suspension = lacks_boot_id(&plan).then(|| self.membership.consensus.suspend_readiness());
         self.membership.refresh_boot_ids(&mut plan).await;
         if plan.is_empty() {
             return Err(Some(DriveError::Unavailable("a live acceptor has not reported its boot ID".to_owned())));
+        }
+        if let Some(suspension) = suspension.filter(|_| lacks_boot_id(&plan)) {
+            self.unsettled_slot = Some((context.head.as_ref().map_or(0, |head| head.slot) + 1, suspension));
         }
         self.membership.build_draft(context, &RosterChange::BeginGenerations(plan))
     }

@@ -22,7 +22,6 @@ use crate::workload::{Client, Target, Write};
 /// and several handovers in a row on the slowest links.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-pub const UNNAMED_ACCEPTOR_STALLS: &str = "stalls behind an acceptor without a boot ID (known limit)";
 
 /// Checks that `operations` return, and that the drive then converges, saves, and survives further crashes.
 pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) -> CheckResult {
@@ -47,7 +46,7 @@ pub async fn verify_recovery(cluster: &Arc<Cluster>, operations: impl Future) ->
 
 /// Crashes `victims`, and checks that `client` can save.
 pub async fn verify_save_after_crashes(client: &Client, victims: &[PeerId]) -> CheckResult {
-    let (cluster, roster) = (&*client.cluster, client.cluster.find_newest_roster());
+    let cluster = &*client.cluster;
     tracing::info!(?victims, "final crash");
     cluster.checker.add_count("final crashes", victims.len() as u64);
     victims.iter().for_each(|&server| cluster.stop_peer(server, World::crash_peer));
@@ -55,29 +54,7 @@ pub async fn verify_save_after_crashes(client: &Client, victims: &[PeerId]) -> C
         let result = client.submit_write(Write::Append(Target::new("a"))).await;
         result.map_err(|error| format!("peer {} cannot save: {error}", client.peer))
     };
-    let result = wait_until(cluster, &save_file).await;
-    if result.is_ok() || !is_stalled_by_unnamed_acceptor(cluster, &roster) {
-        return result;
-    }
-    cluster.checker.add_count(UNNAMED_ACCEPTOR_STALLS, 1);
-    victims.iter().for_each(|&server| cluster.start_peer(server));
-    wait_until(cluster, &save_file).await
-}
-
-/// Detects the limit in docs/protocol.md: a replacement after `previous_roster` has a running quorum only with an acceptor
-/// that its proposer could not reach. The record has no boot ID for it, and its catch-up lacks sources.
-fn is_stalled_by_unnamed_acceptor(cluster: &Cluster, previous_roster: &Roster) -> bool {
-    let (roster, is_running) = (cluster.find_newest_roster(), |server| cluster.world.is_running(server));
-    previous_roster.iterate_shards().zip(roster.iterate_shards()).any(|((_, old_row), (_, row))| {
-        let set = row.get_acceptor_set();
-        let is_named = |server| set.boot_ids.iter().any(|&(named_server, _)| named_server == server);
-        row.get_generation() == old_row.get_generation() + 1
-            && row.complete_generation < row.get_generation()
-            && set.has_quorum(is_running)
-            && !set.has_quorum(|server| is_running(server) && is_named(server))
-            // Its proposer reached a crashed server, so it was proposed before the crashes.
-            && set.has_quorum(is_named)
-    })
+    wait_until(cluster, save_file).await
 }
 
 /// Polls `condition`, whose error says what is still missing.

@@ -11,7 +11,7 @@ mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use event_listener::Event;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector};
@@ -37,6 +37,8 @@ pub struct Acceptor {
     pub lease_timers: LeaseTimers,
     /// Whether [`Consensus::settle_roster`] has finished.
     pub is_roster_settled: AtomicBool,
+    /// Has one more reference for each [`crate::ReadinessSuspension`].
+    pub suspension_marker: Arc<()>,
 }
 
 pub struct AcceptorShard {
@@ -79,7 +81,8 @@ impl Acceptor {
             (shard, AcceptorShard { state, generation_changes: Event::new(), head_changes: Event::new() })
         };
         let shards = roster.iterate_shards().map(create_shard).collect();
-        Self { shards, promise_bounds, lease_timers: LeaseTimers::default(), is_roster_settled: false.into() }
+        let (lease_timers, is_roster_settled, suspension_marker) = Default::default();
+        Self { shards, promise_bounds, lease_timers, is_roster_settled, suspension_marker }
     }
 
     /// Returns the state of `shard`, which must be in the roster.
@@ -131,8 +134,7 @@ impl Consensus {
 
     /// Returns the shards for which [`Self::is_catching_up`] holds, and the roster's until a server has settled it.
     pub fn list_catching_up_shards(&self) -> Vec<ShardId> {
-        let is_settled =
-            self.acceptor.is_roster_settled.load(Ordering::Acquire) || !self.is_server(&self.roster.get_roster());
+        let is_settled = self.is_roster_settled() || !self.is_server(&self.roster.get_roster());
         let is_pending = |&shard: &ShardId| self.is_catching_up(shard) || (shard == ShardId::ROSTER && !is_settled);
         self.acceptor.shards.keys().copied().filter(is_pending).collect()
     }

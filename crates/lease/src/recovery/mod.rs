@@ -15,6 +15,7 @@ use futures::future::select;
 use meshdrive_core::ids::{Generation, ShardId};
 use meshdrive_core::roster::{PeerKind, Roster};
 
+pub use self::roster_settlement::ReadinessSuspension;
 pub use self::sync::MAX_CONCURRENT_COMPLETIONS;
 use crate::Consensus;
 use crate::acceptor::is_acceptor;

@@ -1,7 +1,7 @@
-//! Settles the roster changes that were prepared before a server's start.
+//! Delays readiness while an undecided replacement of acceptors may lack a server's current boot ID.
 //!
-//! Such a replacement of acceptors cannot name the server's current boot ID, so the server needs a catch-up in the new
-//! generation. It must not report ready while that catch-up may still be ahead of it.
+//! That server needs a catch-up in the new generation. A starting server settles the roster changes that were prepared
+//! before its start. A server that was only unreachable cannot know of the replacement, so its proposer is not ready.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +14,23 @@ use crate::consensus::STEP_TIMEOUT;
 use crate::messages::{LogView, ReadLog, Rejection};
 use crate::{Consensus, ConsensusError};
 
+/// Keeps the roster's shard in [`Consensus::list_catching_up_shards`] until it is dropped.
+#[must_use]
+pub struct ReadinessSuspension {
+    _marker: Arc<()>,
+}
+
 impl Consensus {
+    /// Makes this server report that it is not ready. It still votes, reads and saves.
+    pub fn suspend_readiness(&self) -> ReadinessSuspension {
+        ReadinessSuspension { _marker: self.acceptor.suspension_marker.clone() }
+    }
+
+    pub(crate) fn is_roster_settled(&self) -> bool {
+        self.acceptor.is_roster_settled.load(Ordering::Acquire)
+            && Arc::strong_count(&self.acceptor.suspension_marker) == 1
+    }
+
     /// Returns when every roster record that this peer lacks is built, if at all, after this peer's start.
     pub(super) async fn settle_roster(self: Arc<Self>) {
         while let Err(cause) = self.attempt_settlement().await {
