@@ -19,6 +19,11 @@ const FAST_REBUILD_VARIABLES: [(&str, &str); 3] = [
     ("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "256"),
 ];
 
+/// A file and its patched source.
+type Patch<'a> = (&'a Path, &'a str);
+/// The failure that a patch caused, if any, and a summary of what ran.
+type Detection = (Option<String>, String);
+
 #[derive(clap::Args)]
 pub struct MutationOptions {
     /// The mutations to run [default: all].
@@ -47,11 +52,13 @@ struct Mutation {
     /// Occurs exactly once in `file`.
     find: String,
     replace: String,
+    /// A test in `crates/sim/src/scenarios` that runs instead of the seeds, which fail too rarely.
+    scenario: Option<String>,
 }
 
 impl Mutation {
     fn read_patched_source(&self) -> anyhow::Result<String> {
-        let Self { name, file, find, replace } = self;
+        let Self { name, file, find, replace, .. } = self;
         let source = fs::read_to_string(file).with_context(|| format!("cannot read {file:?} for mutation {name}"))?;
         let count = source.matches(find).count();
         ensure!(count == 1, "{file:?} has {find:?} {count} times, not once: update {name} in {MUTATIONS_FILE}");
@@ -76,22 +83,60 @@ pub fn run_mutations(options: &MutationOptions) -> anyhow::Result<bool> {
     copy_tracked_files(&tree)?;
     let mut undetected_count = 0;
     for (mutation, patched_source) in mutations.iter().zip(sources) {
-        let path = tree.join(&mutation.file);
-        let original_source = fs::read(&path)?;
-        fs::write(&path, patched_source)?;
-        let output =
-            run_mutant(&tree, &options.run_arguments).with_context(|| format!("mutation {}", mutation.name))?;
-        fs::write(&path, original_source)?;
-        let failure = parse_failure(&output);
-        if let Some((seed, _)) = failure {
-            ensure!(run_schedule(seed).violation.is_none(), "seed {seed} fails without any mutation: fix that first");
-        }
-        let verdict = failure.map_or("NOT DETECTED".to_owned(), |(seed, rule)| format!("seed {seed} {rule}"));
-        println!("{:<36} {verdict:<40} {}", mutation.name, output.lines().last().unwrap_or_default());
+        let detection = match &mutation.scenario {
+            Some(scenario) => detect_with_scenario(&tree, (&mutation.file, &patched_source), scenario),
+            None => detect_with_seeds(&tree, (&mutation.file, &patched_source), &options.run_arguments),
+        };
+        let (failure, summary) = detection.with_context(|| format!("mutation {}", mutation.name))?;
+        println!("{:<36} {:<40} {summary}", mutation.name, failure.as_deref().unwrap_or("NOT DETECTED"));
         undetected_count += u32::from(failure.is_none());
     }
     println!("{} mutations, {undetected_count} not detected", mutations.len());
     Ok(undetected_count == 0)
+}
+
+/// Calls `run` while `file` in `tree` has `patched_source`.
+fn run_with_patch(
+    tree: &Path,
+    (file, patched_source): Patch,
+    run: impl FnOnce() -> anyhow::Result<String>,
+) -> anyhow::Result<String> {
+    let path = tree.join(file);
+    let original_source = fs::read(&path)?;
+    fs::write(&path, patched_source)?;
+    let output = run();
+    fs::write(&path, original_source)?;
+    output
+}
+
+fn detect_with_seeds(tree: &Path, patch: Patch, run_arguments: &[String]) -> anyhow::Result<Detection> {
+    let output = run_with_patch(tree, patch, || run_mutant(tree, run_arguments))?;
+    let failure = parse_failure(&output);
+    if let Some((seed, _)) = failure {
+        ensure!(run_schedule(seed).violation.is_none(), "seed {seed} fails without any mutation: fix that first");
+    }
+    Ok((
+        failure.map(|(seed, rule)| format!("seed {seed} {rule}")),
+        output.lines().last().unwrap_or_default().to_owned(),
+    ))
+}
+
+/// Only a violation from the checker counts, not another failed assertion of `scenario`.
+fn detect_with_scenario(tree: &Path, patch: Patch, scenario: &str) -> anyhow::Result<Detection> {
+    let output = run_scenario(tree, scenario)?;
+    ensure!(output.contains("ok. 1 passed"), "{scenario} is missing or fails without any mutation:\n{output}");
+    let output = run_with_patch(tree, patch, || run_scenario(tree, scenario))?;
+    let rule = output.split_once("Violation { rule: ").and_then(|(_, fields)| fields.split(',').next());
+    Ok((rule.map(|rule| format!("scenario {rule}")), scenario.to_owned()))
+}
+
+/// Runs the test `scenario` in `tree` and returns its output.
+fn run_scenario(tree: &Path, scenario: &str) -> anyhow::Result<String> {
+    let mut cargo = Command::new("cargo");
+    cargo.args(["test", "--quiet", "--package=meshdrive-sim", "--lib", "--target-dir=target", scenario]);
+    let test = cargo.current_dir(tree).output()?;
+    ensure!(!test.stdout.is_empty(), "the tests do not compile:\n{}", String::from_utf8_lossy(&test.stderr));
+    Ok(String::from_utf8(test.stdout)?)
 }
 
 /// Returns the seed and the rule of the first failure in the `output` of `run`.

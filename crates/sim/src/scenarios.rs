@@ -1,5 +1,7 @@
 //! Scripted schedules for races that random schedules meet too rarely.
 
+mod cold_start;
+
 use std::sync::Arc;
 use std::time::Duration;
 

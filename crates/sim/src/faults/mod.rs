@@ -15,7 +15,7 @@ use meshdrive_roster::ACCEPTOR_COUNT;
 use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
 use parking_lot::Mutex;
 
-use self::disks::DiskLosses;
+pub use self::disks::DiskLosses;
 use self::messages::FlowFaults;
 use crate::cluster::Cluster;
 use crate::observer::{ACCEPT, PREPARE};
