@@ -17,7 +17,8 @@ use meshdrive_drive::{DriveError, DriveResult, VersionInfo};
 use meshdrive_lease::{BuildContext, CommitRequest, Draft, LeaseClaim, RecordBuilder};
 
 use crate::versions::NewVersion;
-use crate::{FileVersion, Namespace, PendingWrite, PreparedContent};
+use crate::writes::{Change, ChangeBuilder};
+use crate::{ContentBuilder, FileVersion, Namespace, PendingWrite, PreparedContent};
 
 /// Identifies one append of a batch.
 #[derive(Clone, Copy, Debug)]
@@ -174,9 +175,17 @@ impl PendingWrite<'_> {
 
     /// Asks a quorum whether the file is free of leases. Afterwards this peer's roster has every removal that
     /// returned before the call, so the body cannot be handed to a removed server.
-    pub async fn prepare_forwarding(&self) -> DriveResult<bool> {
-        let lease = self.namespace.consensus.peek_lease(LogId::File(self.get_file_key()), self.options.timeout).await;
+    pub async fn prepare_forwarding(&self, timeout: Duration) -> DriveResult<bool> {
+        let lease = self.namespace.consensus.peek_lease(LogId::File(self.get_file_key()), timeout).await;
         lease.map(|lease| lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
+    }
+
+    /// Commits this append from this peer in `timeout`, the time that forwarding has left. Only `builder` extends it.
+    pub async fn commit_append(&self, builder: &mut dyn ContentBuilder, timeout: Duration) -> DriveResult<VersionInfo> {
+        let mut builder = ChangeBuilder { write: self, change: Change::File(builder) };
+        let request = CommitRequest { timeout, ..self.build_request() };
+        let committed = self.namespace.consensus.commit_within_timeout(request, &mut builder).await;
+        self.acknowledge_commit(&committed.map_err(|error| self.namespace.convert_commit_error(error))?).await
     }
 
     /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.

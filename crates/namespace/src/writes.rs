@@ -291,9 +291,9 @@ impl PendingWrite<'_> {
     }
 }
 
-struct ChangeBuilder<'a, 'b> {
-    write: &'a PendingWrite<'a>,
-    change: Change<'b>,
+pub(crate) struct ChangeBuilder<'a, 'b> {
+    pub write: &'a PendingWrite<'a>,
+    pub change: Change<'b>,
 }
 
 #[async_trait]

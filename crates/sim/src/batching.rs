@@ -73,14 +73,20 @@ impl Batcher {
     }
 }
 
-/// Has `server` commit the append `write`, and commits it directly if that gives no result.
+/// Has `server` commit the append `write`, and commits it directly if that gives no result. As in a peer, both routes share
+/// one deadline. A peer stops waiting when `server` ceases to be live; here that happens after half of the timeout.
 pub async fn forward_append(services: &Services, write: &PendingWrite<'_>, server: PeerId) -> DriveResult<VersionInfo> {
     let (file_key, request_id) = (write.get_file_key(), write.get_request_id());
-    let reply = services.environment.call(server, &ForwardedAppend { file_key, request_id }, write.get_timeout());
+    let deadline = services.environment.get_time() + write.get_timeout();
+    let reply = services.environment.call(server, &ForwardedAppend { file_key, request_id }, write.get_timeout() / 2);
     if let Ok(Some((entry, head))) = reply.await
         && let Some(info) = write.acknowledge_batch(entry, head, server).await
     {
         return Ok(info);
     }
-    write.commit_file(&mut Upload { model: &services.content, file_key }).await.or(Err(DriveError::OutcomeUnknown))
+    let timeout = services.environment.get_remaining_time(deadline);
+    write
+        .commit_append(&mut Upload { model: &services.content, file_key }, timeout)
+        .await
+        .or(Err(DriveError::OutcomeUnknown))
 }

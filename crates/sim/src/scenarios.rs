@@ -16,6 +16,7 @@ use meshdrive_lease::messages::{Accept, Envelope};
 use meshdrive_namespace::BaseRule;
 use meshdrive_simenv::{Simulation, Verdict, World};
 
+use crate::batching::forward_append;
 use crate::cluster::Cluster;
 use crate::content::Upload;
 use crate::healing::{check_readiness, create_client, verify_save_after_crashes};
@@ -98,6 +99,24 @@ fn writes_into_one_missing_directory_time_out_together() {
     );
     // One timeout passes in the wait for another write, and one in this write's own attempt.
     assert!(simulation.get_time() - start_time < DEFAULT_TIMEOUT * 3);
+}
+
+#[test]
+fn forwarding_queue_and_commit_of_an_append_share_one_timeout() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (writer, batcher, path) = (cluster.get_services(SERVER).unwrap(), PeerId(1), parse_path("a"));
+    simulation.pause_peer(batcher);
+    let start_time = simulation.get_time();
+    // The writer cannot commit this many appends itself within the timeout, although its queue makes progress.
+    let results = simulation.block_on(join_all((0..1000).map(async |_| {
+        let write = writer.namespace.begin_write(&path, BaseRule::Optional, WriteOptions::default()).await?;
+        forward_append(&writer, &write, batcher).await
+    })));
+    let duration = simulation.get_time() - start_time;
+    assert!(duration < DEFAULT_TIMEOUT + Duration::from_millis(500), "{duration:?}");
+    assert!(results.iter().any(Result::is_ok) && results.contains(&Err(DriveError::OutcomeUnknown)));
+    assert_eq!(cluster.checker.take_results().0, None);
 }
 
 /// Appends to `path` on `peer`, always with the same idempotency key.

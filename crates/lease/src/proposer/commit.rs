@@ -11,7 +11,7 @@ use meshdrive_core::record::SignedRecord;
 
 use super::Retry;
 use super::accept::{Decision, Durability};
-use super::locks::LogLock;
+use super::locks::{LogLock, QueueWait};
 use super::prepare::{Prepared, Purpose};
 use super::replication::get_required_replica_count;
 use super::retry::MAX_TIMEOUT;
@@ -63,8 +63,26 @@ impl Consensus {
         request: CommitRequest,
         builder: &mut B,
     ) -> Result<Committed, CommitError<B::Error>> {
+        self.commit_in_order(request, QueueWait::WhileProgressing, builder).await
+    }
+
+    /// Like [`Self::commit`], but this peer's earlier commits never extend the timeout. Only `builder`'s time does.
+    pub async fn commit_within_timeout<B: RecordBuilder>(
+        &self,
+        request: CommitRequest,
+        builder: &mut B,
+    ) -> Result<Committed, CommitError<B::Error>> {
+        self.commit_in_order(request, QueueWait::WithinTimeout, builder).await
+    }
+
+    async fn commit_in_order<B: RecordBuilder>(
+        &self,
+        request: CommitRequest,
+        queue_wait: QueueWait,
+        builder: &mut B,
+    ) -> Result<Committed, CommitError<B::Error>> {
         let lock = self.commit_locks.get_lock(request.log);
-        let guard = lock.acquire_guard(&self.environment, request.timeout.min(MAX_TIMEOUT)).await;
+        let guard = lock.acquire_guard(&self.environment, request.timeout.min(MAX_TIMEOUT), queue_wait).await;
         let (_guard, timeout) = guard.map_err(|error| {
             ConsensusError::Unavailable(format!("earlier commits of this peer occupy the log: {error}"))
         })?;

@@ -14,6 +14,15 @@ use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
 /// The time that builders take does not count, so a long upload fails no commit behind it.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(15);
 
+/// How long a commit waits for this peer's earlier commits to its log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QueueWait {
+    /// Until none has made progress for the timeout, or the queue proves too long.
+    WhileProgressing,
+    /// For the timeout, of which the commit then has only the rest.
+    WithinTimeout,
+}
+
 #[derive(Default)]
 struct LogQueue {
     mutex: AsyncMutex<()>,
@@ -50,15 +59,18 @@ impl LogLocks {
 }
 
 impl LogLock<'_> {
-    /// Waits for the earlier commits, until none has made progress for `timeout` or the queue proves too long.
-    /// Returns the rest of `timeout` too.
+    /// Waits for the earlier commits as `queue_wait` says. Returns the rest of `timeout` too.
     pub async fn acquire_guard(
         &self,
         environment: &Environment,
         timeout: Duration,
+        queue_wait: QueueWait,
     ) -> Result<(MutexGuard<'_, ()>, Duration), TimeoutError> {
         let (start_time, initial_build_duration) = (environment.get_time(), *self.queue.build_duration.lock());
         let get_remaining_time = |margin: Duration| {
+            if queue_wait == QueueWait::WithinTimeout {
+                return environment.get_remaining_time(start_time + timeout);
+            }
             if Arc::strong_count(&self.queue.build_marker) > 1 {
                 return timeout;
             }

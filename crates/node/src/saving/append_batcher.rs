@@ -187,6 +187,8 @@ impl AppendBuilder for BatchContents<'_> {
 }
 
 #[cfg(test)]
+mod deadline_tests;
+#[cfg(test)]
 mod fuzz_tests;
 
 #[cfg(test)]

@@ -38,29 +38,32 @@ enum Forwarding {
 
 impl FileSaver {
     /// Appends `body`, for which the client has named no base, lease or attributes.
+    ///
+    /// All routes share one deadline. Only this append's own transfers may last beyond it.
     pub(super) async fn append_unconditionally(
         &self,
         write: &PendingWrite<'_>,
         body: Bytes,
     ) -> DriveResult<VersionInfo> {
         let start_time = Instant::now();
+        let get_remaining_time = || {
+            let remaining_time = write.get_timeout().checked_sub(start_time.elapsed());
+            remaining_time
+                .ok_or_else(|| DriveError::Unavailable("no quorum admitted the append within the timeout".to_owned()))
+        };
         let mut is_forwarded = false;
         let attempts = async {
             let head = write.predict_head().await;
             if !self.is_hot(write.get_file_key(), &head)
-                && let Some(info) = self.append_directly(write, head, &body, true).await?
+                && let Some(info) = self.append_directly(write, head, &body, true, get_remaining_time()?).await?
             {
                 return Ok(info);
             }
             loop {
-                let timeout = write.get_timeout().saturating_sub(start_time.elapsed());
-                if timeout.is_zero() {
-                    return Err(DriveError::Unavailable("no quorum admitted the append within the timeout".to_owned()));
-                }
-                let is_unleased = write.prepare_forwarding().await?;
+                let is_unleased = write.prepare_forwarding(get_remaining_time()?).await?;
                 let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
                 if let Some(batcher) = batcher {
-                    let request = self.seal_append(write, &body)?;
+                    let (request, timeout) = (self.seal_append(write, &body)?, get_remaining_time()?);
                     is_forwarded = true;
                     match self.forward_append(write, batcher, &request, timeout).await {
                         Forwarding::Saved(info) => return Ok(*info),
@@ -68,8 +71,9 @@ impl FileSaver {
                         Forwarding::Declined => {}
                     }
                 }
-                if let Some(info) =
-                    self.append_directly(write, write.predict_head().await, &body, batcher.is_some()).await?
+                if let Ok(head) = tokio::time::timeout(get_remaining_time()?, write.predict_head()).await
+                    && let Some(info) =
+                        self.append_directly(write, head, &body, batcher.is_some(), get_remaining_time()?).await?
                 {
                     return Ok(info);
                 }
@@ -92,11 +96,12 @@ impl FileSaver {
         head: PredictedHead,
         body: &Bytes,
         leaves_queue: bool,
+        timeout: Duration,
     ) -> DriveResult<Option<VersionInfo>> {
         let chunker = self.uploader.open_body(body.clone().into(), &WriteMode::Append, write.get_timeout()).await?;
         let mut content = self.stage_content(write, head, WriteMode::Append, chunker).await?;
         let has_had_turn = content.watch_first_attempt();
-        let mut commit = pin!(write.commit_file(&mut content));
+        let mut commit = pin!(write.commit_append(&mut content, timeout));
         match tokio::time::timeout(self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS, &mut commit)
             .await
         {

@@ -20,11 +20,12 @@ const SERVER_COUNT: usize = 4;
 const MUTATION_COUNT: usize = 600;
 const TIMEOUT: Duration = Duration::from_secs(90);
 
-async fn start_servers(directory: &Path) -> anyhow::Result<Vec<Arc<Node>>> {
+/// Each test passes its own `first_host`, the last byte of the first server's address.
+pub(super) async fn start_servers(directory: &Path, first_host: usize) -> anyhow::Result<Vec<Arc<Node>>> {
     let mut fleet = "name = 'test'\n".to_owned();
     for index in 0..SERVER_COUNT {
         // No other test binds these addresses, so the port stays free.
-        let address = UdpSocket::bind(format!("127.0.255.{}:0", index + 1))?.local_addr()?;
+        let address = UdpSocket::bind(format!("127.0.255.{}:0", first_host + index))?.local_addr()?;
         fleet +=
             &format!("[[peer]]\nname = '{index}'\nmember = 'ops'\nsite = 'a'\nkind = 'server'\nlisten = '{address}'\n");
     }
@@ -37,7 +38,7 @@ async fn start_servers(directory: &Path) -> anyhow::Result<Vec<Arc<Node>>> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn mutated_appends_cause_no_panic_and_apply_at_most_once() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
-    let servers = start_servers(directory.path()).await?;
+    let servers = start_servers(directory.path(), 1).await?;
     let (author, path) = (&servers[0], "log".parse()?);
     let options = WriteOptions { timeout: TIMEOUT, ..WriteOptions::default() };
     author.write_file(&path, WriteMode::Append, Bytes::from("[").into(), options.clone()).await?;
