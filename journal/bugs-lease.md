@@ -13,3 +13,5 @@ Regression tests are in `crates/lease/src/tests`.
 | Simulator, 1 in 623,000 schedules, once it checked renewals | A lease expired and a takeover got one vote. A handover then made the lease look live, its renewal succeeded, and the takeover was completed 7 ms later. Fencing held, but the renewal's reply was wrong. | An acceptor renews without a ballot only if its timer has run without a gap. Otherwise the holder first decides a no-op; a ballot alone left the vote alive. | `renewal_after_a_restart_excludes_a_takeover_that_has_one_vote` |
 | Simulator, 12 in 623,000 schedules | Since queued commits timed out only without progress, a call with a 13 s timeout could wait over 2 minutes behind its peer's other writes to one file. | The whole wait is bounded too, without the time of uploads. A first bound began after 4 outcomes, and missed queues whose commits all ended unknown. | `commits_leave_a_long_queue_of_their_peer_and_are_never_applied` |
 | Simulator, 2 in 623,000 schedules | A replacement named the old boot ID of a server that had since restarted and reported ready. It took effect after 2 crashes, and the server's catch-up in the new generation stalled the shard. | A starting server settles the roster's next slot, and the proposer asks for boot IDs after its promises. See [simulation.md](simulation.md#replacements-that-name-old-boot-ids). | `replacement_with_old_boot_ids_does_not_stall_ready_servers`, `restarted_server_is_not_ready_before_it_has_the_replacement_that_names_it` |
+| Simulator, scripted | A replacement without the boot ID of an unreachable acceptor was still undecided when all servers reported ready. After further crashes that acceptor could not catch up. | Its proposer is not ready until the slot is decided. See [simulation.md](simulation.md#replacements-that-name-no-boot-id). | `replacement_that_was_proposed_during_a_partition_causes_no_stall` |
+| Simulator, seed 34136242 | Each route of an append to a hot file had a whole timeout. | They share one deadline. See [simulation.md](simulation.md#one-deadline-for-an-append). | `append_that_is_declined_late_ends_at_its_deadline`, `forwarding_queue_and_commit_of_an_append_share_one_timeout` |

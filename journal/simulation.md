@@ -94,11 +94,40 @@ The stall itself appeared in 2 of 622,962 schedules, so the simulator now checks
 | The proposer asks for boot IDs | 29 |
 | None | 0 |
 
-**What remains.** A proposer cannot learn the boot ID of an acceptor that it cannot reach, and the rule then demands a catch-up.
-Optional moves wait for that acceptor. A drain, removal or repair does not, because one dead server would block it for
-`repair_delay`. So a stall now needs a third faulty acceptor: one that was unreachable when the replacement was proposed. It
-may have become reachable since, and then reports ready until the record is decided. A scripted schedule shows this, and
-`Recovery` counts exactly this case.
+## Replacements that name no boot ID
+
+A proposer cannot learn the boot ID of an acceptor that it cannot reach, and the rule then demands a catch-up. Optional moves
+wait for that acceptor. A drain, removal or repair does not, because one dead server would block it for `repair_delay`. If the
+acceptor became reachable before the record was decided, every server reported ready with the same roster, and further crashes
+left its catch-up too few sources. At most 2 servers were faulty at once, so this was within the promise. No random schedule
+met it, a scripted one did, and `Recovery` exempted it at first.
+
+| Option | Result |
+| --- | --- |
+| Name the last known boot ID | Not built. It is safe, since a random ID that the proposer knows belongs to a process older than the record. But it is stale if the acceptor restarted meanwhile, which brings back the bug above and violates `BootIdsAreCurrent`. |
+| Leave the unreachable acceptor out of the new set | Not built. Without a spare server the set shrinks, and the same crashes then take its quorum. |
+| Acceptors refuse such a record once the server is reachable | Not built. One earlier vote still forces its completion. |
+| The unreachable acceptor reports that it is not ready | It cannot know: only its link to the proposer may have failed. Each status call would need a quorum round. |
+| The proposer reports that it is not ready, from before it asks for boot IDs until the slot is decided | Chosen. A proposer that restarts settles the slot anyway. No safety rule changes, and the exemption is deleted. |
+
+So when all servers are ready with one roster version, no such record is undecided and every catch-up has ended. The catch-up
+itself remains, as the boot ID rule requires. Crashes before that state can still stall the shard until those servers return,
+and the unreachable acceptor's own status does not show the risk. That includes a proposer that stays down while its Accept is
+delayed. `replacement_that_was_proposed_during_a_partition_causes_no_stall` fails `Recovery` without the change. It waits 20 s
+for readiness instead of 10 s, because its held Accept makes the proposer's commit run into its timeout of 15 s.
+
+## A schedule for the second round of a cold start
+
+858,000 random schedules missed `single-round-cold-start`. My first guess was that the final confirmation of the sources makes the
+second round redundant. It does not, because a catch-up changes a source's state and not its incarnation:
+
+1. A, B and C vote for a record, and nobody gets the certificate. A and B lose their disks.
+2. B, D and E answer A's round without the record. The request to C is lost.
+3. B catches up from C, D and E. Only then C loses its disk, so at most 2 have lost state at once.
+4. C restarts and answers A's resend. A has 4 answers, none with the record, and no source has restarted since its answer.
+
+`scenarios/cold_start.rs` scripts this under the simulator's own fault bound, and the patch violates `CatchUpIsComplete`. A first
+script dropped B's early requests, and B then did not always catch up in time. They are held instead.
 
 ## Long runs
 
@@ -119,9 +148,26 @@ The runs of the two rarest mutations at d091ef0 each ended at an unrelated bug i
 | 95949, with `single-round-cold-start` | A laptop learned of a transaction from the primary file's history, and had the other file's intent as its head because it was the writer. `await_intents` assumed that the streams had every version before that intent, but no server's change for version 4 had reached them. They got version 5 without it. | Fixed: the laptop first has a session deliver a quorum sync, so the server's own change supplies the base. Its streams end if that takes over 60 s. `intent_that_only_the_laptop_has_does_not_skip_the_version_before_it` |
 
 Longer runs at 76b87ab detected `no-source-confirmation` (seed 34212648, `CatchUpIsComplete`), but not `single-round-cold-start` in 763,323
-schedules. They also met seed 34136242, which fails without a patch and is **open**. A forwarded append with a timeout of 15.75 s
-takes about 45 s to report an unknown outcome, probably one timeout each for the forwarding, the peer's queue and its own commit. Three such
-calls exceed the 120 s. Untried idea: let these steps share one timeout. The check was not changed.
+schedules. They also met seed 34136242, which failed without a patch (next section).
+
+## One deadline for an append
+
+In seed 34136242 (one hot file, round trips of 744 ms), a forwarded append with a timeout of 15.75 s took 41 to 46 s to report an
+unknown outcome, and three such calls exceeded the 120 s of `Recovery`. Both the product and its stand-in overran:
+
+| Code | Cause | Before | Test |
+| --- | --- | --- | --- |
+| Peer | Its loop checked the deadline, but gave the lease check and the direct commit a whole timeout each. | 14.2 s with a timeout of 8 s | `append_that_is_declined_late_ends_at_its_deadline` |
+| Stand-in | It forwarded for a whole timeout and then began a commit, whose queue wait restarts with each earlier commit and excludes their uploads. | 26.9 s with 10 s | `forwarding_queue_and_commit_of_an_append_share_one_timeout` |
+
+| Option | Result |
+| --- | --- |
+| Cancel the whole call at the deadline | Not built. It would also cancel the re-encryption after a key rotation and a pin's download, which are progress. |
+| Pass the remaining time to `commit` | Not enough: a queue that makes progress keeps a commit for 15 s, however short its timeout. |
+| Pass it to `commit_within_timeout`, whose queue wait never restarts | Chosen, for the peer and the stand-in alike. |
+
+The check is unchanged. The stand-in has no failure detector, so it waits for the server for half of the timeout. With the whole
+timeout, a direct commit would never race an unanswered batch.
 
 ## A retry across a directory move
 
