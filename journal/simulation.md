@@ -169,6 +169,11 @@ unknown outcome, and three such calls exceeded the 120 s of `Recovery`. Both the
 The check is unchanged. The stand-in has no failure detector, so it waits for the server for half of the timeout. With the whole
 timeout, a direct commit would never race an unanswered batch.
 
+The seed passes now, but it is overloaded either way. It saved 5 writes in its first 55 s and 75 in 136 s; now its clients have
+used up their calls by about then, with 1 saved. Over seeds 0 to 19,999, saved writes fell from 233,101 to 225,965 and unknown
+outcomes rose from 244,134 to 265,473. A commit leaves the queue after three quarters of its timeout, so that none begins with
+almost no time. That took the seed from 8 decided records to 12, and did not help the 20,000 (226,804 saved without it).
+
 ## A retry across a directory move
 
 Request IDs are stored in each file's log, and the checker compared them within one log. So it could not see a write that

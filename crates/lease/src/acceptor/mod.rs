@@ -81,8 +81,8 @@ impl Acceptor {
             (shard, AcceptorShard { state, generation_changes: Event::new(), head_changes: Event::new() })
         };
         let shards = roster.iterate_shards().map(create_shard).collect();
-        let (lease_timers, is_roster_settled, suspension_marker) = Default::default();
-        Self { shards, promise_bounds, lease_timers, is_roster_settled, suspension_marker }
+        let (lease_timers, suspension_marker) = Default::default();
+        Self { shards, promise_bounds, lease_timers, is_roster_settled: false.into(), suspension_marker }
     }
 
     /// Returns the state of `shard`, which must be in the roster.

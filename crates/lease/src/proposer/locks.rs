@@ -19,7 +19,7 @@ const MAX_QUEUE_DURATION: Duration = Duration::from_secs(15);
 pub enum QueueWait {
     /// Until none has made progress for the timeout, or the queue proves too long.
     WhileProgressing,
-    /// For the timeout, of which the commit then has only the rest.
+    /// For three quarters of the timeout, of which the commit then has only the rest.
     WithinTimeout,
 }
 
@@ -67,9 +67,11 @@ impl LogLock<'_> {
         queue_wait: QueueWait,
     ) -> Result<(MutexGuard<'_, ()>, Duration), TimeoutError> {
         let (start_time, initial_build_duration) = (environment.get_time(), *self.queue.build_duration.lock());
+        // It leaves the last commit of a long queue time to finish.
+        let commit_margin = timeout / 4;
         let get_remaining_time = |margin: Duration| {
             if queue_wait == QueueWait::WithinTimeout {
-                return environment.get_remaining_time(start_time + timeout);
+                return environment.get_remaining_time(start_time + timeout - commit_margin + margin);
             }
             if Arc::strong_count(&self.queue.build_marker) > 1 {
                 return timeout;
@@ -82,8 +84,7 @@ impl LogLock<'_> {
         let mut acquisition = pin!(self.queue.mutex.lock());
         loop {
             match environment.run_with_timeout(get_remaining_time(Duration::ZERO), &mut acquisition).await {
-                // The margin leaves the last commit of a long queue time to finish.
-                Ok(guard) => return Ok((guard, get_remaining_time(timeout / 4))),
+                Ok(guard) => return Ok((guard, get_remaining_time(commit_margin))),
                 Err(_) if get_remaining_time(Duration::ZERO).is_zero() => return Err(TimeoutError(timeout)),
                 Err(_) => {}
             }
