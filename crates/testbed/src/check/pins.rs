@@ -1,9 +1,14 @@
 //! A pinned file stays readable on its peer, and does not go backward, for as long as that peer keeps its disk.
 
+use std::time::Duration;
+
 use super::freshness::infer_atomic_observations;
 use super::index::Index;
 use super::{Rule, Violations};
 use crate::record::{Call, ReadMode, Reply, Request, split_path};
+
+/// A shorter call may have used a connection that an earlier restart had closed.
+const MIN_HANG_DURATION: Duration = Duration::from_secs(10);
 
 pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
     let completions: Vec<_> =
@@ -17,7 +22,7 @@ pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
                 && !index.faults.iter().any(|fault| fault.resets_peer(peer, earlier.start, call.end))
         };
         match call.reply {
-            Reply::Problem { .. } => {
+            _ if is_failed_read(index, call) => {
                 let completion = completions.iter().rfind(|pin| {
                     matches!(&pin.request, Request::AddPin { directory } if directory == split_path(path).0)
                         && is_earlier_on_same_disk(pin)
@@ -40,5 +45,20 @@ pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
             }
             _ => {}
         }
+    }
+}
+
+/// Returns whether `call` got an error, or hung although its peer's process was running.
+fn is_failed_read(index: &Index<'_>, call: &Call) -> bool {
+    match call.reply {
+        Reply::Problem { .. } => true,
+        Reply::Interrupted(_) if call.end - call.start >= MIN_HANG_DURATION => {
+            let mut faults = index
+                .faults
+                .iter()
+                .filter(|fault| fault.start < call.end && call.start < fault.end && fault.peers.contains(&call.peer));
+            faults.all(|fault| matches!(fault.kind.as_str(), "IsolateSite" | "OneWayPartition"))
+        }
+        _ => false,
     }
 }

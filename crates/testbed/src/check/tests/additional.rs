@@ -93,6 +93,24 @@ fn only_a_lost_disk_excuses_an_unreadable_or_older_pinned_file() {
     }
 }
 
+#[test]
+fn a_pinned_read_may_hang_during_a_pause_but_not_during_a_partition() {
+    for (kind, expected) in [("IsolateSite", &[Rule::OfflineReads][..]), ("Pause", &[])] {
+        let mut record = build_pinned_record(true);
+        let (start, end) = (record.now, record.now + Duration::from_secs(40));
+        record.add_read("laptop", ReadMode::Pinned, Reply::Interrupted(String::new()));
+        let Some(Entry::Call(read)) = record.entries.last_mut() else { unreachable!() };
+        read.end = end;
+        record.entries.push(Entry::Fault(Fault {
+            start,
+            end,
+            kind: kind.to_owned(),
+            peers: vec!["laptop".to_owned()],
+        }));
+        record.assert_violations(expected);
+    }
+}
+
 fn build_webdav_save(id: WriteId, base_version: u64, lock_token: Option<&str>) -> Write {
     let save = WebDavSave { client_id: id, temporary_path: None, lock_token: lock_token.map(str::to_owned) };
     build_write(id, Some(base_version), Change::WebDavSave(save, build_content(&[id])))
