@@ -6,6 +6,7 @@
 pub mod certificate;
 pub mod codec;
 pub mod content;
+pub mod decaying_peak;
 pub mod encryption;
 pub mod entry;
 pub mod environment;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
+use meshdrive_core::decaying_peak::DecayingPeak;
 use meshdrive_core::environment::{MonotonicTime, Request};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::liveness::Liveness;
@@ -24,7 +25,6 @@ const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(40);
 const MAX_REPLY_TIME: Duration = Duration::from_secs(2);
 /// The reply timeout is this multiple of the slowest recent reply, so that a busy site reports nobody.
 const REPLY_TIME_FACTOR: u32 = 3;
-const REPLY_TIMEOUT_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A server ends its laptops' polls for a report at most this often on average. Other reports wait for the next reply.
 const WAKE_UP_INTERVAL: Duration = Duration::from_secs(3);
 /// Covers 2 failures and 2 false reports at once.
@@ -36,15 +36,12 @@ struct State {
     revision: u64,
     /// When the budget of wake-ups is full again.
     refill_time: MonotonicTime,
-    /// The reply timeout after its last increase, and the time of that increase.
-    peak_timeout: (Duration, MonotonicTime),
+    peak_timeout: DecayingPeak,
 }
 
 impl State {
     fn get_reply_timeout(&self, now: MonotonicTime) -> Duration {
-        let (timeout, peak_time) = self.peak_timeout;
-        let half_lives = now.saturating_sub(peak_time).div_duration_f64(REPLY_TIMEOUT_HALF_LIFE);
-        timeout.mul_f64((-half_lives).exp2()).max(MIN_REPLY_TIMEOUT)
+        self.peak_timeout.get_peak(now).max(MIN_REPLY_TIMEOUT)
     }
 }
 
@@ -90,10 +87,7 @@ impl Suspicions {
     }
 
     fn record_reply_time(&self, reply_time: Duration, now: MonotonicTime) {
-        let (mut state, timeout) = (self.state.lock(), reply_time.min(MAX_REPLY_TIME) * REPLY_TIME_FACTOR);
-        if timeout > state.get_reply_timeout(now) {
-            state.peak_timeout = (timeout, now);
-        }
+        self.state.lock().peak_timeout.record_sample(reply_time.min(MAX_REPLY_TIME) * REPLY_TIME_FACTOR, now);
     }
 }
 
@@ -162,7 +156,7 @@ mod tests {
             suspicions.record_reply_time(reply_time, START);
         }
         let get_timeout =
-            |half_lives| suspicions.state.lock().get_reply_timeout(START + REPLY_TIMEOUT_HALF_LIFE * half_lives);
+            |half_lives| suspicions.state.lock().get_reply_timeout(START + DecayingPeak::HALF_LIFE * half_lives);
         assert_eq!([0, 1, 10].map(get_timeout), [300, 150, 40].map(Duration::from_millis));
     }
 }

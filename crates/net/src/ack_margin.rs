@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::decaying_peak::DecayingPeak;
+use crate::shared_peak::SharedPeak;
 
 /// Allows for timer granularity and scheduling at both ends.
 const MIN_MARGIN: Duration = Duration::from_millis(5);
@@ -14,7 +14,7 @@ const MAX_MARGIN: Duration = Duration::from_secs(2);
 const OVERLOAD_MARGIN: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
-pub(crate) struct AckMargin(DecayingPeak);
+pub(crate) struct AckMargin(SharedPeak);
 
 impl AckMargin {
     pub(crate) fn get_margin(&self) -> Duration {
@@ -39,8 +39,9 @@ impl AckMargin {
 
 #[cfg(test)]
 mod tests {
+    use meshdrive_core::decaying_peak::DecayingPeak;
+
     use super::*;
-    use crate::decaying_peak::HALF_LIFE;
 
     #[tokio::test(start_paused = true)]
     async fn margin_doubles_with_successive_false_alarms_and_decays() {
@@ -49,9 +50,9 @@ mod tests {
         assert_eq!(margin.get_margin(), 2 * MIN_MARGIN);
         (0..100).for_each(|_| margin.record_false_alarm(margin.get_margin()));
         assert_eq!(margin.get_margin(), MAX_MARGIN);
-        tokio::time::advance(HALF_LIFE).await;
+        tokio::time::advance(DecayingPeak::HALF_LIFE).await;
         assert_eq!(margin.get_margin(), MAX_MARGIN / 2);
-        tokio::time::advance(10 * HALF_LIFE).await;
+        tokio::time::advance(10 * DecayingPeak::HALF_LIFE).await;
         assert_eq!(margin.get_margin(), MIN_MARGIN);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-use crate::decaying_peak::DecayingPeak;
+use crate::shared_peak::SharedPeak;
 
 const WINDOW_SIZE: usize = 16;
 /// An unanswered dial leaves the window after this time, so that dead servers do not block dials to live ones.
@@ -21,12 +21,12 @@ pub(crate) const MAX_DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct DialWindow {
     slots: Semaphore,
     /// The round trips of handshakes, which include the queueing at both ends.
-    pub(crate) round_trips: DecayingPeak,
+    pub(crate) round_trips: SharedPeak,
 }
 
 impl Default for DialWindow {
     fn default() -> Self {
-        Self { slots: Semaphore::new(WINDOW_SIZE), round_trips: DecayingPeak::default() }
+        Self { slots: Semaphore::new(WINDOW_SIZE), round_trips: SharedPeak::default() }
     }
 }
 

@@ -12,7 +12,6 @@ mod ack_margin;
 mod batching;
 mod congestion;
 mod connections;
-mod decaying_peak;
 mod dial_window;
 mod endpoint;
 mod guest;
@@ -25,6 +24,7 @@ mod outbound;
 mod payload;
 mod rate_limit;
 mod routing;
+mod shared_peak;
 #[cfg(test)]
 mod testing;
 mod tls;
