@@ -9,7 +9,7 @@ use meshdrive_gossip::Exposure;
 
 use crate::cluster::*;
 use crate::transactions::prepare_pair;
-use crate::writer::{WRITER, create_key, create_root_key};
+use crate::writer::{FilePair, WRITER, create_key, create_root_key};
 
 pub struct Watcher(Fuse<BoxStream<'static, (FileKey, Entry)>>);
 
@@ -27,6 +27,25 @@ impl Watcher {
             .map(|(file_key, entry)| (file_key, entry.version))
             .collect()
     }
+}
+
+/// Starts a stream on `reader` after the intent of a transaction and before its commit.
+fn watch_after_intent(reader: PeerId) -> (Cluster, FilePair, Watcher) {
+    let (cluster, pair) = prepare_pair(reader);
+    cluster.commit_intent(&pair);
+    cluster.run_for(SECOND);
+    let watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+    (cluster, pair, watcher)
+}
+
+/// Starts a stream on `reader`, and commits a transaction whose secondary's content is unavailable.
+fn watch_blocked_transaction(reader: PeerId) -> (Cluster, FilePair, Watcher) {
+    let (cluster, pair) = prepare_pair(reader);
+    let watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+    cluster.set_available(pair.secondary.0, 2, false);
+    cluster.commit_intent(&pair);
+    cluster.commit_primary(&pair);
+    (cluster, pair, watcher)
 }
 
 #[test]
@@ -65,11 +84,7 @@ fn versions_missed_during_a_partition_arrive_in_order() {
 #[test]
 fn blocked_transaction_delays_only_its_own_parts() {
     for reader in list_readers() {
-        let ((cluster, pair), other_key) = (prepare_pair(reader), create_root_key("other"));
-        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
-        cluster.set_available(pair.secondary.0, 2, false);
-        cluster.commit_intent(&pair);
-        cluster.commit_primary(&pair);
+        let ((cluster, pair, mut watcher), other_key) = (watch_blocked_transaction(reader), create_root_key("other"));
         cluster.write_file(other_key);
         assert_eq!(watcher.collect_events(&cluster), [(other_key, 1)]);
         cluster.set_available(pair.secondary.0, 2, true);
@@ -151,10 +166,7 @@ fn reopened_stream_reaches_a_server_that_had_dropped_its_tree() {
 #[test]
 fn intent_from_before_the_stream_gets_its_event_although_the_primary_head_was_skipped() {
     for reader in list_readers() {
-        let (cluster, pair) = prepare_pair(reader);
-        cluster.commit_intent(&pair);
-        cluster.run_for(SECOND);
-        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        let (cluster, pair, mut watcher) = watch_after_intent(reader);
         cluster.isolate_site(SLOW_SITE);
         cluster.commit_primary(&pair);
         cluster.write_file(pair.primary.0);
@@ -186,11 +198,7 @@ fn intent_that_only_the_laptop_has_does_not_skip_the_version_before_it() {
 #[test]
 fn later_version_does_not_skip_the_event_of_a_blocked_transaction() {
     for reader in list_readers() {
-        let (cluster, pair) = prepare_pair(reader);
-        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
-        cluster.set_available(pair.secondary.0, 2, false);
-        cluster.commit_intent(&pair);
-        cluster.commit_primary(&pair);
+        let (cluster, pair, mut watcher) = watch_blocked_transaction(reader);
         cluster.write_file(pair.primary.0);
         assert_eq!(watcher.collect_events(&cluster), [pair.primary, (pair.primary.0, 3)]);
         cluster.set_available(pair.secondary.0, 2, true);
@@ -214,10 +222,7 @@ fn stream_ends_when_skipped_versions_cannot_be_fetched() {
 #[test]
 fn stream_that_begins_between_an_intent_and_its_commit_has_both_parts() {
     for reader in list_readers() {
-        let (cluster, pair) = prepare_pair(reader);
-        cluster.commit_intent(&pair);
-        cluster.run_for(SECOND);
-        let mut watcher = Watcher::start(&cluster, reader, DirectoryId::ROOT);
+        let (cluster, pair, mut watcher) = watch_after_intent(reader);
         cluster.commit_primary(&pair);
         let events = watcher.collect_events(&cluster);
         assert!(events == [pair.primary, pair.secondary] || events == [pair.secondary, pair.primary], "{events:?}");
