@@ -163,7 +163,14 @@ impl Network {
     fn send_batch(self: &Arc<Self>, destination: PeerId, priority: Priority, batch: Batch) {
         self.metrics.batched_messages.inc_by(batch.items.len() as u64);
         let payload = encode(&batch).into();
-        let request = LocalRequest { destination, method: BATCH_METHOD, priority, expects_reply: false, payload };
+        let request = LocalRequest {
+            destination,
+            method: BATCH_METHOD,
+            priority,
+            successor_count: None,
+            expects_reply: false,
+            payload,
+        };
         self.send_notification(request, move |network, failure| {
             for item in batch.items {
                 if let Item::Request { id, .. } = item {

@@ -85,7 +85,14 @@ pub async fn call_as_guest(
 
 async fn send_guest_request(link: &Link, method: Method, payload: Bytes) -> Result<Bytes, Failure> {
     let (priority, length) = (Priority::Interactive, payload.len());
-    let header = encode_header(&RequestHeader { method, priority, length, expects_reply: true, envelope: None });
+    let header = encode_header(&RequestHeader {
+        method,
+        priority,
+        successor_count: None,
+        length,
+        expects_reply: true,
+        envelope: None,
+    });
     let payload_io = PayloadIo::new(None, None, Metrics::default());
     let reply = async {
         let (mut request_stream, mut stream) = link.connection.open_bi().await.map_err(Failure::from_route_error)?;

@@ -104,7 +104,7 @@ impl Network {
         request_stream: &mut RecvStream,
         response_stream: Option<&SendStream>,
     ) -> Result<Response, Failure> {
-        let RequestHeader { method, priority, length, expects_reply, envelope } = *header;
+        let RequestHeader { method, priority, successor_count, length, expects_reply, envelope } = *header;
         check_length(length, MAX_MESSAGE_BYTES)?;
         let sender = self.authorize_request(link, envelope).await?;
         let _reservation = link.reserve_inbound(length)?;
@@ -122,7 +122,8 @@ impl Network {
 
         self.metrics.relayed_requests.inc();
         let (payload, reader) = self.payload_io.stream_payload(request_stream, priority, length);
-        let message = Message { envelope, previous_hop: Some(sender), method, priority, expects_reply, payload };
+        let message =
+            Message { envelope, previous_hop: Some(sender), method, priority, successor_count, expects_reply, payload };
         let cancellation = async {
             match response_stream.filter(|_| expects_reply) {
                 Some(stream) => _ = stream.stopped().await,
@@ -240,7 +241,14 @@ mod tests {
 
     fn encode_request(declared_length: usize, payload: &[u8]) -> Vec<u8> {
         let (method, priority) = (ECHO, Priority::Control);
-        let header = RequestHeader { method, priority, length: declared_length, expects_reply: true, envelope: None };
+        let header = RequestHeader {
+            method,
+            priority,
+            successor_count: None,
+            length: declared_length,
+            expects_reply: true,
+            envelope: None,
+        };
         [&encode_header(&header), payload].concat()
     }
 

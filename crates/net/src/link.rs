@@ -12,7 +12,7 @@ use bytes::Bytes;
 use event_listener::Event;
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use meshdrive_core::environment::Priority;
+use meshdrive_core::environment::{MAX_CHAIN_LENGTH, Priority};
 use meshdrive_core::ids::PublicKey;
 use quinn::Connection;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
@@ -22,7 +22,7 @@ use crate::ack_counter::AckCounter;
 use crate::ack_margin::AckMargin;
 use crate::congestion::{ControllerInputs, PathProfile};
 use crate::tls::get_remote_key;
-use crate::wire::{CloseCode, Failure};
+use crate::wire::{CloseCode, Failure, MAX_MESSAGE_BYTES, RequestHeader};
 
 /// Requests wait this long for a link after a start, a stall or a lost connection. Later requests fail at once.
 pub(crate) const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,8 +38,13 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 const MAX_URGENT_BYTES: usize = 1 << 20;
 /// Bytes of unanswered requests of each priority. Separate budgets keep bulk requests from blocking control requests.
 const OUTBOUND_BUDGET_BYTES: usize = 32 << 20;
+/// Bytes of unanswered chain requests with each successor count. Such a request waits only for requests with a lower
+/// count, so chains cannot deadlock, even where many senders share a relay's link.
+const CHAIN_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES;
+const TOTAL_OUTBOUND_BYTES: usize = 3 * OUTBOUND_BUDGET_BYTES + MAX_CHAIN_LENGTH * CHAIN_BUDGET_BYTES;
 /// Bytes of received requests in progress and of their unacknowledged replies.
 const INBOUND_BUDGET_BYTES: usize = 256 << 20;
+const _: () = assert!(TOTAL_OUTBOUND_BYTES < INBOUND_BUDGET_BYTES);
 /// A message counts as at least this long, so a budget also bounds the number of messages.
 const MIN_MESSAGE_COST: usize = 32 << 10;
 /// Connection-level flow control ignores priorities, so a member's window exceeds the budgets and never binds.
@@ -48,8 +53,10 @@ pub(crate) const MEMBER_WINDOW: u32 = 2 * INBOUND_BUDGET_BYTES as u32;
 pub(crate) const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
 /// quinn allocates state for every permitted stream, so only a busy connection gets `MAX_STREAM_LIMIT`.
 pub(crate) const INITIAL_STREAM_LIMIT: u32 = 100;
-/// More streams than the three outbound budgets admit.
-const MAX_STREAM_LIMIT: u32 = (4 * OUTBOUND_BUDGET_BYTES / MIN_MESSAGE_COST) as u32;
+/// A cancelled request returns its budget at once, but keeps its stream until the remote handler ends.
+const SPARE_STREAM_COUNT: u32 = 1024;
+/// More streams than all outbound budgets admit.
+const MAX_STREAM_LIMIT: u32 = (TOTAL_OUTBOUND_BYTES / MIN_MESSAGE_COST) as u32 + SPARE_STREAM_COUNT;
 
 /// For how long a request checks that its link responds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +86,8 @@ pub(crate) struct Link {
     ack_margin: Arc<AckMargin>,
     /// Indexed by [`Priority`].
     outbound_budgets: [Arc<Semaphore>; 3],
+    /// Indexed by the successor count.
+    chain_budgets: [Arc<Semaphore>; MAX_CHAIN_LENGTH],
     inbound_budget: Semaphore,
     stalled_since: watch::Sender<Option<Instant>>,
 }
@@ -94,6 +103,7 @@ impl Link {
             controller,
             ack_margin,
             outbound_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(OUTBOUND_BUDGET_BYTES))),
+            chain_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(CHAIN_BUDGET_BYTES))),
             inbound_budget: Semaphore::new(INBOUND_BUDGET_BYTES),
             stalled_since: watch::Sender::new(None),
         }
@@ -114,9 +124,15 @@ impl Link {
         self.connection.close(code.into(), code.get_reason());
     }
 
-    pub(crate) async fn reserve_outbound(&self, priority: Priority, length: usize) -> OwnedSemaphorePermit {
-        let budget = self.outbound_budgets[priority as usize].clone();
-        budget.acquire_many_owned(length.max(MIN_MESSAGE_COST) as u32).await.expect("a budget is never closed")
+    pub(crate) async fn reserve_outbound(&self, header: &RequestHeader) -> Result<OwnedSemaphorePermit, Failure> {
+        let budget = match header.successor_count {
+            None => &self.outbound_budgets[header.priority as usize],
+            Some(count) => self.chain_budgets.get(usize::from(count)).ok_or_else(|| {
+                Failure::Refused(format!("{count} successors exceed the limit of {MAX_CHAIN_LENGTH} peers in a chain"))
+            })?,
+        };
+        let cost = header.length.max(MIN_MESSAGE_COST) as u32;
+        Ok(budget.clone().acquire_many_owned(cost).await.expect("a budget is never closed"))
     }
 
     pub(crate) fn reserve_inbound(&self, length: usize) -> Result<SemaphorePermit<'_>, Failure> {
@@ -129,6 +145,7 @@ impl Link {
     pub(crate) fn is_in_use(&self) -> bool {
         self.inbound_budget.available_permits() < INBOUND_BUDGET_BYTES
             || self.outbound_budgets.iter().any(|budget| budget.available_permits() < OUTBOUND_BUDGET_BYTES)
+            || self.chain_budgets.iter().any(|budget| budget.available_permits() < CHAIN_BUDGET_BYTES)
     }
 
     pub(crate) fn get_stall_start(&self) -> Option<Instant> {

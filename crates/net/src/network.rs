@@ -243,14 +243,15 @@ impl Network {
 
     /// Sends a message that originates here. Dropping the future cancels it.
     async fn send_request(self: Arc<Self>, request: LocalRequest) -> Result<Bytes, Failure> {
-        let LocalRequest { destination, method, priority, expects_reply, payload } = request;
+        let LocalRequest { destination, method, priority, successor_count, expects_reply, payload } = request;
         check_length(payload.len(), MAX_MESSAGE_BYTES)?;
         if destination == self.local_id {
             return self.run_handler(destination, method, payload).await;
         }
         let envelope = Envelope { origin: self.local_id, destination, relay_limit: MAX_RELAY_COUNT };
         let payload = Payload::Complete(payload);
-        let message = Message { envelope, previous_hop: None, method, priority, expects_reply, payload };
+        let message =
+            Message { envelope, previous_hop: None, method, priority, successor_count, expects_reply, payload };
         let payload_io = &self.payload_io;
         let read_reply = |mut reply: Reply| async move {
             let Reply { stream: Some(stream), header, .. } = &mut reply else { return Ok(Bytes::new()) };
@@ -273,6 +274,20 @@ impl Network {
             }
         });
         receiver.await.unwrap_or_else(|_| Err(Failure::from_refusal("the local peer is shutting down")))
+    }
+
+    fn call_peer(
+        &self,
+        peer: PeerId,
+        method: Method,
+        priority: Priority,
+        successor_count: Option<u8>,
+        payload: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, TransportError>> {
+        let request =
+            LocalRequest { destination: peer, method, priority, successor_count, expects_reply: true, payload };
+        let convert_failure = move |failure: Failure| TransportError::Unreachable { peer, reason: failure.to_string() };
+        self.clone_arc().send_call(request).map_err(convert_failure).boxed()
     }
 
     /// Sends `request` on a stream of its own, and returns the reply.
@@ -317,6 +332,7 @@ pub(crate) struct LocalRequest {
     pub(crate) destination: PeerId,
     pub(crate) method: Method,
     pub(crate) priority: Priority,
+    pub(crate) successor_count: Option<u8>,
     pub(crate) expects_reply: bool,
     pub(crate) payload: Bytes,
 }
@@ -329,13 +345,23 @@ impl Transport for Network {
         priority: Priority,
         payload: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, TransportError>> {
-        let request = LocalRequest { destination: peer, method, priority, expects_reply: true, payload };
-        let convert_failure = move |failure: Failure| TransportError::Unreachable { peer, reason: failure.to_string() };
-        self.clone_arc().send_call(request).map_err(convert_failure).boxed()
+        self.call_peer(peer, method, priority, None, payload)
+    }
+
+    fn call_chain(
+        &self,
+        peer: PeerId,
+        method: Method,
+        priority: Priority,
+        successor_count: u8,
+        payload: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, TransportError>> {
+        self.call_peer(peer, method, priority, Some(successor_count), payload)
     }
 
     fn notify(&self, peer: PeerId, method: Method, priority: Priority, payload: Bytes) {
-        let request = LocalRequest { destination: peer, method, priority, expects_reply: false, payload };
+        let request =
+            LocalRequest { destination: peer, method, priority, successor_count: None, expects_reply: false, payload };
         if !self.clone_arc().try_batch_notification(&request) {
             self.send_notification(request, |_, _| ());
         }

@@ -24,6 +24,7 @@ pub(crate) struct Message {
     pub(crate) previous_hop: Option<PeerId>,
     pub(crate) method: Method,
     pub(crate) priority: Priority,
+    pub(crate) successor_count: Option<u8>,
     pub(crate) expects_reply: bool,
     pub(crate) payload: Payload,
 }
@@ -108,14 +109,15 @@ impl Network {
     }
 
     async fn send_on_route(&self, message: &Message, route: &Route) -> Result<Reply, Failure> {
-        let Message { envelope, method, priority, expects_reply, .. } = *message;
+        let Message { envelope, method, priority, successor_count, expects_reply, .. } = *message;
         let (length, connection) = (message.payload.get_length(), &route.link.connection);
         let is_last_hop = route.next_hop == envelope.destination;
         let is_relayed = !is_last_hop || message.previous_hop.is_some();
         let envelope = is_relayed.then_some(Envelope { relay_limit: route.relay_limit, ..envelope });
-        let request_header = encode_header(&RequestHeader { method, priority, length, expects_reply, envelope });
+        let request_header = RequestHeader { method, priority, successor_count, length, expects_reply, envelope };
 
-        let reservation = route.link.reserve_outbound(priority, length).await;
+        let reservation = route.link.reserve_outbound(&request_header).await?;
+        let request_header = encode_header(&request_header);
         let _urgency = route.link.track_urgency(priority, length);
         self.metrics.sent_requests.inc();
         // A relay reports whether it could deliver a notification. From the destination, QUIC's acknowledgement suffices.

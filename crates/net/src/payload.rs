@@ -15,6 +15,10 @@ use crate::metrics::Metrics;
 use crate::rate_limit::{Rank, RateLimiter};
 use crate::wire::Failure;
 
+/// The download limit treats a payload of up to this length as a control message. Such a reply acknowledges an upload,
+/// which would otherwise wait behind every chunk that this peer has requested.
+const MAX_ACKNOWLEDGEMENT_BYTES: usize = 32;
+
 /// The payload of an outgoing message.
 #[derive(Clone)]
 pub(crate) enum Payload {
@@ -140,7 +144,7 @@ impl PayloadIo {
         length: usize,
         mut on_slice: impl FnMut(&mut BytesMut),
     ) -> Result<Bytes, Failure> {
-        let rank = Rank::new(priority, length);
+        let rank = Rank::new(if length <= MAX_ACKNOWLEDGEMENT_BYTES { Priority::Control } else { priority }, length);
         let mut buffer = BytesMut::with_capacity(length);
         let mut remaining_length = length;
         while remaining_length > 0 {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// Negotiated in the TLS handshake, so peers with different formats never exchange a message.
-pub(crate) const PROTOCOL_VERSION: u32 = 3;
+pub(crate) const PROTOCOL_VERSION: u32 = 4;
 /// The largest payload of a request or a reply.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const MAX_HEADER_BYTES: usize = 512;
@@ -24,6 +24,8 @@ const MAX_REASON_BYTES: usize = MAX_HEADER_BYTES - 8;
 pub(crate) struct RequestHeader {
     pub(crate) method: Method,
     pub(crate) priority: Priority,
+    /// `Some` for a request along a chain. It selects the budget on every link of the route.
+    pub(crate) successor_count: Option<u8>,
     pub(crate) length: usize,
     pub(crate) expects_reply: bool,
     /// `None` if the two ends of the connection are the origin and the destination.
@@ -168,7 +170,7 @@ mod tests {
             };
             let envelope = Some(Envelope { origin: PeerId(u32::MAX), destination: PeerId(300), relay_limit: 2 });
             let (method, priority) = (Method(600), Priority::Bulk);
-            let request = RequestHeader { method, priority, length: usize::MAX, expects_reply: true, envelope };
+            let request = RequestHeader { method, priority, successor_count: Some(2), length: usize::MAX, expects_reply: true, envelope };
             match block_on(read_header::<RequestHeader>(&mut &mutate_bytes(encode_header(&request))[..])) {
                 Ok(header) => prop_assert_eq!(block_on(read_header(&mut &encode_header(&header)[..])), Ok(header)),
                 Err(_) => prop_assert!(!mutations.is_empty()),

@@ -34,7 +34,6 @@ macro_rules! define_request {
 }
 
 define_request!(PingRequest, 600, (), |_| Priority::Control);
-define_request!(StoreRequest, 601, Vec<StoreFailure>, |_| Priority::Bulk);
 define_request!(ReceiptRequest, 602, ReceiptReply, |_| Priority::Interactive);
 define_request!(FetchRequest, 603, Vec<Bytes>, |request| request.priority);
 define_request!(LocateRequest, 604, LocateReply, |_| Priority::Control);
@@ -56,6 +55,19 @@ pub struct StoreRequest {
     /// The holders after the receiver.
     pub chain: Vec<PeerId>,
     pub object: Bytes,
+}
+
+impl Request for StoreRequest {
+    const METHOD: Method = Method(601);
+    type Reply = Vec<StoreFailure>;
+
+    fn get_priority(&self) -> Priority {
+        Priority::Bulk
+    }
+
+    fn get_successor_count(&self) -> Option<u8> {
+        Some(self.chain.len() as u8)
+    }
 }
 
 /// A server of a replication chain that did not store the object.

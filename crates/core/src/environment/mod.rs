@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub use database::{Database, Row, StorageError, Table, WriteBatch, get_prefix_end};
 pub use runtime::{MonotonicTime, Runtime, TimeoutError, wait_until};
-pub use transport::{Handler, Method, Priority, Request, Transport, TransportError, wait_for_reply};
+pub use transport::{Handler, MAX_CHAIN_LENGTH, Method, Priority, Request, Transport, TransportError, wait_for_reply};
 
 use crate::ids::{BootId, PeerId};
 use crate::signing::Signer;

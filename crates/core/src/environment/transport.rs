@@ -16,6 +16,8 @@ use crate::liveness::Liveness;
 
 /// How often a call checks that its server is still live.
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The most receivers of a request that is passed along a chain. See [`Transport::call_chain`].
+pub const MAX_CHAIN_LENGTH: usize = 5;
 
 /// Selects the handler of a request. Each crate owns one range of 100 numbers, listed in docs/architecture.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +71,22 @@ pub trait Transport: Send + Sync {
         payload: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, TransportError>>;
 
+    /// Like [`Self::call`], for a request that `peer` passes along a chain of `successor_count` further peers before
+    /// it replies. `successor_count` is below [`MAX_CHAIN_LENGTH`].
+    ///
+    /// A transport that limits unanswered requests must limit those of each `successor_count` separately. Otherwise
+    /// chains in different orders deadlock. The default is for a transport without such a limit.
+    fn call_chain(
+        &self,
+        peer: PeerId,
+        method: Method,
+        priority: Priority,
+        _successor_count: u8,
+        payload: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, TransportError>> {
+        self.call(peer, method, priority, payload)
+    }
+
     /// Sends `payload` and expects no reply. The message is dropped if the queue to `peer` is full.
     fn notify(&self, peer: PeerId, method: Method, priority: Priority, payload: Bytes);
 
@@ -93,6 +111,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     fn get_priority(&self) -> Priority {
         Priority::Control
     }
+
+    /// Returns the `successor_count` for [`Transport::call_chain`], if this request is passed along a chain.
+    fn get_successor_count(&self) -> Option<u8> {
+        None
+    }
 }
 
 impl Environment {
@@ -103,7 +126,11 @@ impl Environment {
         request: &R,
         timeout: Duration,
     ) -> BoxFuture<'static, Result<R::Reply, TransportError>> {
-        let reply = self.transport.call(peer, R::METHOD, request.get_priority(), encode(request).into());
+        let (priority, payload) = (request.get_priority(), encode(request).into());
+        let reply = match request.get_successor_count() {
+            Some(successor_count) => self.transport.call_chain(peer, R::METHOD, priority, successor_count, payload),
+            None => self.transport.call(peer, R::METHOD, priority, payload),
+        };
         let environment = self.clone();
         async move { Ok(decode(&environment.run_with_timeout(timeout, reply).await??)?) }.boxed()
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use meshdrive_core::codec::decode;
-use meshdrive_core::environment::{Method, Priority, Transport};
+use meshdrive_core::environment::{MAX_CHAIN_LENGTH, Method, Priority, Transport};
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::roster::PeerKind::{Laptop, Server};
 use meshdrive_net::MAX_MESSAGE_BYTES;
@@ -77,16 +77,43 @@ async fn refusal_names_its_cause() {
     }
 }
 
-#[tokio::test]
-async fn unanswered_bulk_requests_do_not_block_control_requests() {
-    let cluster = Cluster::new(&[(0, Laptop), (0, Server)]).start_peers().await;
+/// Makes `peer` never answer `METHOD`. The result gets a permit for each request.
+fn register_blocked_handler(cluster: &Cluster, peer: usize) -> Arc<Semaphore> {
     let started_handlers = Arc::new(Semaphore::new(0));
     let counter = started_handlers.clone();
     let never_reply = move |_, _| {
         counter.add_permits(1);
         pending().boxed()
     };
-    cluster.get_network(1).register_handler(METHOD, Arc::new(never_reply));
+    cluster.get_network(peer).register_handler(METHOD, Arc::new(never_reply));
+    started_handlers
+}
+
+#[tokio::test]
+async fn last_request_of_a_chain_passes_a_relay_whose_other_budgets_are_full() {
+    let cluster = start_nat_cluster().await;
+    let (network, started_handlers) = (cluster.get_network(1), register_blocked_handler(&cluster, 2));
+    let call_chain = |method, count| network.call_chain(PeerId(2), method, Priority::Bulk, count, Bytes::new());
+    for _ in 0..1100 {
+        for priority in [Priority::Bulk, Priority::Interactive, Priority::Control] {
+            // Too long for a batch.
+            tokio::spawn(network.call(PeerId(2), METHOD, priority, vec![0; 9000].into()));
+        }
+        for successor_count in 1..MAX_CHAIN_LENGTH as u8 {
+            tokio::spawn(call_chain(METHOD, successor_count));
+        }
+    }
+    timeout(TEST_TIMEOUT, started_handlers.acquire_many(3 * 1024 + 4 * 512)).await.unwrap().unwrap().forget();
+    timeout(TEST_TIMEOUT, call_chain(ECHO, 0)).await.unwrap().unwrap();
+    assert_eq!(started_handlers.available_permits(), 0);
+    let error = call_chain(ECHO, MAX_CHAIN_LENGTH as u8).await.unwrap_err();
+    assert!(error.to_string().contains("5 successors exceed the limit"), "{error}");
+}
+
+#[tokio::test]
+async fn unanswered_bulk_requests_do_not_block_control_requests() {
+    let cluster = Cluster::new(&[(0, Laptop), (0, Server)]).start_peers().await;
+    let started_handlers = register_blocked_handler(&cluster, 1);
     for _ in 0..5000 {
         tokio::spawn(cluster.get_network(0).call(PeerId(1), METHOD, Priority::Bulk, Bytes::new()));
     }

@@ -6,35 +6,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use meshdrive_core::environment::{MonotonicTime, TransportError, wait_for_reply};
+use meshdrive_core::environment::{MAX_CHAIN_LENGTH, MonotonicTime, TransportError, wait_for_reply};
 use meshdrive_core::ids::PeerId;
 use meshdrive_store::Protection;
-use tokio::sync::Semaphore;
 
 use crate::messages::{StoreFailure, StoreRequest, UploadId};
-use crate::monitor::Tolerance;
 use crate::service::Swarm;
 
 /// The objects of an upload that sends nothing for this long become evictable.
 const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Uploads whose objects are protected at once. Objects of further ones may be evicted, and are then fetched again.
 const MAX_INCOMING_UPLOADS: usize = 4096;
-/// The longest replication chain that a holder continues.
-const MAX_CHAIN_LENGTH: usize = 8;
 /// Bounds the wait for a stuck holder. Chunks leave in order, so it counts from the reply for the previous one.
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the wait of one object behind all earlier ones.
 const MAX_STORE_TIME: Duration = Duration::from_secs(3600);
-/// Bytes of unanswered requests to one peer that have the same number of further holders, 1 or 2.
-///
-/// Their replies wait for requests on other connections. If they could use up the transport's 32 MiB for a connection,
-/// chains in different orders would deadlock. This leaves 8 MiB for last hops, which wait for nothing.
-const CHAIN_BUDGET_BYTES: usize = 12 << 20;
-/// The transport counts a message as at least this long.
-const MIN_REQUEST_COST: usize = 32 << 10;
-
-/// The budget for each receiver and number of further holders.
-pub type ChainBudgets = HashMap<(PeerId, usize), Arc<Semaphore>>;
 
 /// When a full chunk was queued, and when its holders had stored it.
 #[derive(Clone, Copy, Default)]
@@ -48,8 +34,7 @@ pub type IncomingUploads = HashMap<UploadId, (Arc<Protection>, MonotonicTime)>;
 
 impl Swarm {
     pub(crate) async fn handle_store(self: Arc<Self>, sender: PeerId, request: StoreRequest) -> Vec<StoreFailure> {
-        let StoreRequest { upload_id, mut chain, object } = request;
-        chain.truncate(MAX_CHAIN_LENGTH);
+        let StoreRequest { upload_id, chain, object } = request;
         let protection = self.protect_upload(upload_id);
         let forwarding = self.send_along_chain(upload_id, &chain, object.clone());
         let (mut failures, result) =
@@ -59,12 +44,15 @@ impl Swarm {
     }
 
     /// Sends `object` to the first server of `chain` that answers, which continues. Returns the servers that failed.
+    ///
+    /// Servers after the first `MAX_CHAIN_LENGTH` are skipped. They fetch the object before they give a receipt.
     pub(crate) async fn send_along_chain(
         &self,
         upload_id: UploadId,
         chain: &[PeerId],
         object: Bytes,
     ) -> Vec<StoreFailure> {
+        let chain = &chain[..chain.len().min(MAX_CHAIN_LENGTH)];
         let mut failures = Vec::new();
         for (index, &peer) in chain.iter().enumerate() {
             self.record_sent(peer, std::slice::from_ref(&object));
@@ -100,27 +88,12 @@ impl Swarm {
                     .map_or(Duration::ZERO, |chunk| environment.get_remaining_time(chunk.stored_at + STORE_TIMEOUT));
             }
         };
-        let failure = self.wait_until_unresponsive(peer, Tolerance::High);
-        let reply = wait_for_reply(peer, self.call_within_budget(peer, request), failure);
+        let reply = self.call_while_responsive(peer, request, MAX_STORE_TIME);
         let failures = wait_for_reply(peer, reply, stall).await?;
         if is_full {
             *last_chunk.lock() = SentChunk { sent_at, stored_at: environment.get_time() };
         }
         Ok(failures)
-    }
-
-    async fn call_within_budget(
-        &self,
-        peer: PeerId,
-        request: StoreRequest,
-    ) -> Result<Vec<StoreFailure>, TransportError> {
-        let create_budget = || Arc::new(Semaphore::new(CHAIN_BUDGET_BYTES));
-        let budget =
-            self.holder.chain_budgets.lock().entry((peer, request.chain.len())).or_insert_with(create_budget).clone();
-        let cost =
-            if request.chain.is_empty() { 0 } else { request.object.len().clamp(MIN_REQUEST_COST, CHAIN_BUDGET_BYTES) };
-        let _permit = budget.acquire_many(cost as u32).await.expect("a budget is never closed");
-        self.call_peer(peer, request, MAX_STORE_TIME).await
     }
 
     fn protect_upload(self: &Arc<Self>, upload_id: UploadId) -> Option<Arc<Protection>> {

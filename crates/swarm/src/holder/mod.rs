@@ -16,7 +16,6 @@ pub struct HolderState {
     /// Held by a sweep, and by the release of a hold.
     sweep_lock: tokio::sync::Mutex<()>,
     last_sent_chunk: Mutex<chain::SentChunk>,
-    chain_budgets: Mutex<chain::ChainBudgets>,
     uploads: Mutex<chain::IncomingUploads>,
     pending_receipts: Mutex<receipts::PendingReceipts>,
 }
