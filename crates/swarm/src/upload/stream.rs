@@ -7,7 +7,7 @@ use bytes::Bytes;
 use event_listener::Event;
 use meshdrive_content::ContentError;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
-use meshdrive_core::environment::wait_until;
+use meshdrive_core::environment::{MonotonicTime, wait_until};
 use meshdrive_core::ids::{ObjectId, PeerId};
 use parking_lot::Mutex;
 
@@ -30,6 +30,8 @@ pub struct StreamState {
     pub is_closed: bool,
     failed_servers: BTreeSet<PeerId>,
     window: Window,
+    /// When an object last reached its holders.
+    last_success_time: MonotonicTime,
     error: Option<ContentError>,
 }
 
@@ -60,6 +62,7 @@ impl UploadStream {
             is_closed: false,
             failed_servers: BTreeSet::new(),
             window: Window::new(&topology, MAX_WINDOW_BYTES),
+            last_success_time: MonotonicTime::ZERO,
             error: None,
         };
         let stream = Arc::new(Self {
@@ -82,8 +85,11 @@ impl UploadStream {
         self.state.lock().window.record_start(length);
         self.swarm.environment.spawn(async move {
             let result = stream.replicate_object(object.id, bytes).await;
-            let mut state = stream.state.lock();
-            state.window.record_completion(length, stream.swarm.environment.get_time());
+            let (mut state, now) = (stream.state.lock(), stream.swarm.environment.get_time());
+            state.window.record_completion(length, now);
+            if result.is_ok() {
+                state.last_success_time = now;
+            }
             match (result, &mut state.unannounced_ids) {
                 (Err(error), _) => state.error = Some(error),
                 (Ok(()), Some(ids)) if object.height == 0 => ids.push(object.id),
@@ -120,7 +126,7 @@ impl UploadStream {
     /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
     async fn replicate_object(&self, id: ObjectId, bytes: Bytes) -> Result<(), ContentError> {
         let environment = &self.swarm.environment;
-        let deadline = environment.get_time() + self.options.timeout;
+        let mut first_failure_time = None;
         loop {
             let mut chain: Vec<_> =
                 self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
@@ -131,6 +137,9 @@ impl UploadStream {
             if failures.is_empty() || self.state.lock().is_closed {
                 return Ok(());
             }
+            // An attempt may spend longer than the timeout behind other objects, so that time does not count.
+            let failure_time = *first_failure_time.get_or_insert(environment.get_time());
+            let deadline = failure_time.max(self.state.lock().last_success_time) + self.options.timeout;
             match self.replace_servers(&failures) {
                 Ok(()) if failures.len() < chain.len() => return Ok(()),
                 Ok(()) if environment.get_time() < deadline => {}

@@ -124,6 +124,31 @@ fn upload_whose_window_takes_minutes_leaves_the_writer_once() {
     assert_copies(cluster.get_peer(writer).count_sent_bytes(), LARGE_LENGTH, 1.02);
 }
 
+/// Saves on a drive without a spare server. A holder pauses for half the timeout at each of `pause_times`.
+fn save_with_pausing_holder(pause_times: &[Duration], get_chunk_delay: fn(u32) -> Duration) {
+    let (cluster, writer, holder) = (Cluster::start(2, 2, 0), PeerId(0), PeerId(3));
+    let mut chunk_delays = (0..).map(get_chunk_delay);
+    cluster.simulation.set_message_filter(move |message| {
+        let is_chunk = message.source == writer && message.payload.len() >= crate::cluster::CHUNK_SIZE;
+        if is_chunk { Verdict::Delay(chunk_delays.next().unwrap()) } else { Verdict::Deliver }
+    });
+    for &time in pause_times {
+        cluster.simulation.schedule_action(time, move |world| world.pause_peer(holder));
+        cluster.simulation.schedule_action(time + TIMEOUT / 2, move |world| world.resume_peer(holder));
+    }
+    cluster.save_file(writer, None, LARGE_LENGTH);
+}
+
+#[test]
+fn chunk_that_was_queued_for_longer_than_the_timeout_is_retried() {
+    save_with_pausing_holder(&[TIMEOUT * 2], |_| TIMEOUT * 2);
+}
+
+#[test]
+fn chunk_is_retried_repeatedly_while_its_upload_progresses() {
+    save_with_pausing_holder(&[TIMEOUT / 2, TIMEOUT * 3], |index| Duration::from_millis(300) * (index * 37 % 128));
+}
+
 #[test]
 fn save_at_a_slow_site_that_is_cut_off_fails_within_its_timeout() {
     let cluster = Cluster::start_with(4, 2, 1, make_first_site_slow);
