@@ -139,6 +139,7 @@ script dropped B's early requests, and B then did not always catch up in time. T
 | 0fde2bf, before its rebase | 259,681, from seed 22,000,000 | 0, and no counted stall |
 | d091ef0 | 147,194, from seed 23,000,000 | 0, and no counted stall |
 | 76b87ab | 1,471,538, from seed 20,000,000 | 0, and no counted stall |
+| 1bb21e4, before its rebase | 300,000, from seed 40,000,000 | 0, without any exemption |
 
 The runs of the two rarest mutations at d091ef0 each ended at an unrelated bug instead, so neither counts as detected:
 
