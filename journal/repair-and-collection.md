@@ -48,3 +48,20 @@ long as it was watched. The versions were being copied off a draining server whi
 | A superseded tree with a stripe that no server holds counted as a deficit that nothing could repair. | It is not counted. Copies are still requested. |
 
 `failed_copy_does_not_restart_the_retention_period` is the regression test.
+
+## Status reported a finished repair too early
+
+`servers_that_stay_away_are_replaced_as_holders` failed on a busy machine: 1 of 12 and 4 of 30 concurrent runs. A file had one live
+replica although no server showed `under_replicated` or `checking_replicas`. The first guesses, a lost hold and a wrong review, were
+refuted by the stored tables. Printing each status showed the cause: the surviving holder had not yet noticed that the other two
+had stopped, 7 s after they did, while all other servers had noticed and had repaired their own trees. Liveness is partly second
+hand, so servers differ by seconds. The test followed the documented procedure, so the procedure was unsafe.
+
+| Option | Verdict |
+| --- | --- |
+| Make the test wait until each server names the stopped ones | Rejected: an operator would still be misled. |
+| Ask all servers in each `status` call | Not built. Clients poll `status`, and a geostationary round trip would delay it. |
+| After a pass, poll the other servers until each has made a pass with the same live servers | Chosen. It costs about one request for each pair of servers and change. |
+
+With it, 90 of 90 concurrent runs of the unchanged test passed. Regression test:
+`status_shows_a_problem_until_every_server_has_counted_after_a_failure`.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Method, MonotonicTime, Request};
 use meshdrive_core::ids::PeerId;
@@ -14,13 +15,16 @@ use meshdrive_drive::Problem;
 use meshdrive_membership::ReplicaCensus;
 use serde::{Deserialize, Serialize};
 
-use crate::Repair;
-use crate::server_view::ServerView;
+use crate::server_view::{LiveServersDigest, ServerView};
+use crate::{Repair, STEP_TIMEOUT};
 
 /// How long a laptop's status waits for a server on its LAN.
 const SUMMARY_TIMEOUT: Duration = Duration::from_millis(250);
 /// A server repeats a deficit after each pass. An announcement expires, in case the one that withdraws it is lost.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(60);
+/// How often a server asks those that have not counted their replicas since the last start or stop of a server.
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CONCURRENT_REPORT_REQUESTS: usize = 8;
 
 /// What one pass of one server left undone. Each count is of that server's holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,6 +39,8 @@ pub(crate) struct PassReport {
     pub unreviewed_count: u64,
     /// The servers that were draining during this pass and the one before it.
     pub draining: BTreeSet<PeerId>,
+    /// The live servers when the pass began.
+    pub live_servers: LiveServersDigest,
 }
 
 impl PassReport {
@@ -48,9 +54,17 @@ pub(crate) struct CensusState {
     last_pass: Option<(ServerView, PassReport)>,
     /// The last announcement of each server, with the time of its arrival.
     announcements: BTreeMap<PeerId, (MonotonicTime, u64)>,
+    /// The last set of live servers of which each has reported a pass under that same set.
+    counted_servers: LiveServersDigest,
 }
 
 impl CensusState {
+    fn is_counted(&self, view: &ServerView) -> bool {
+        self.last_pass.as_ref().is_some_and(|(last_view, report)| {
+            last_view == view && report.unreviewed_count == 0 && report.live_servers == self.counted_servers
+        })
+    }
+
     pub fn has_damaged_local_copies(&self) -> bool {
         self.last_pass.as_ref().is_some_and(|(_, report)| report.damaged_count > 0)
     }
@@ -58,7 +72,7 @@ impl CensusState {
 
 /// Asks a server for the report of its last pass.
 #[derive(Serialize, Deserialize)]
-struct ReportRequest;
+pub(crate) struct ReportRequest;
 
 impl Request for ReportRequest {
     const METHOD: Method = Method(901);
@@ -109,6 +123,33 @@ impl Repair {
         }
     }
 
+    /// Servers notice a failure seconds apart, and only a tree's holders count it. So one server's pass proves nothing
+    /// about the drive until all others have made theirs.
+    pub(crate) async fn collect_reports(self: Arc<Self>) {
+        let (mut live_servers, mut pending_servers) = (LiveServersDigest::default(), BTreeSet::new());
+        loop {
+            self.environment.sleep(REPORT_POLL_INTERVAL).await;
+            if let Some((view, report)) = &self.census.lock().last_pass
+                && report.live_servers != live_servers
+            {
+                (live_servers, pending_servers) = (report.live_servers, view.iterate_live_servers().collect());
+            }
+            let request_report =
+                |server| self.environment.call(server, &ReportRequest, STEP_TIMEOUT).map(move |reply| (server, reply));
+            let mut replies =
+                stream::iter(pending_servers.clone()).map(request_report).buffer_unordered(CONCURRENT_REPORT_REQUESTS);
+            // Stopping at the first difference keeps the traffic low while many servers start.
+            while let Some((server, Ok(Some(report)))) = replies.next().await
+                && report.live_servers == live_servers
+            {
+                pending_servers.remove(&server);
+            }
+            if pending_servers.is_empty() {
+                self.census.lock().counted_servers = live_servers;
+            }
+        }
+    }
+
     /// Several servers count the same tree, so the highest count is a lower bound of the drive's.
     fn get_highest_deficit(&self) -> u64 {
         let census = self.census.lock();
@@ -123,6 +164,8 @@ impl Repair {
     pub async fn list_problems(&self) -> Vec<Problem> {
         let view = self.build_view();
         let mut problems = Vec::new();
+        // Read before the deficit, which a pass that ends meanwhile may raise.
+        let is_counting = self.has_holds() && !self.census.lock().is_counted(&view);
         let deficit =
             if self.is_server() { self.get_highest_deficit() } else { self.fetch_deficit(&view).await.unwrap_or(0) };
         if deficit > 0 {
@@ -136,19 +179,19 @@ impl Repair {
                 ),
             });
         }
-        let is_checked =
-            |(last_view, report): &(ServerView, PassReport)| *last_view == view && report.unreviewed_count == 0;
-        if self.is_server()
-            && !self.swarm.list_holds(None, 1).is_empty()
-            && !self.census.lock().last_pass.as_ref().is_some_and(is_checked)
-        {
+        if is_counting {
             problems.push(Problem {
                 code: "checking_replicas".to_owned(),
-                detail: "a server has started or stopped, and this one has not counted its replicas since".to_owned(),
+                detail: "a server has started or stopped, and not all servers have counted their replicas since"
+                    .to_owned(),
                 remedy: "Wait before you take another server out of service.".to_owned(),
             });
         }
         problems
+    }
+
+    fn has_holds(&self) -> bool {
+        self.is_server() && !self.swarm.list_holds(None, 1).is_empty()
     }
 
     async fn fetch_deficit(&self, view: &ServerView) -> Option<u64> {

@@ -77,6 +77,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_copy_request);
             repair.serve_census();
             repair.environment.spawn(repair.clone().run_passes());
+            repair.environment.spawn(repair.clone().collect_reports());
             repair.environment.spawn(repair.clone().run_scrubs());
         }
         repair

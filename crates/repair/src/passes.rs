@@ -47,6 +47,7 @@ impl Repair {
             let checks_local_copies = last_view.as_ref().is_none_or(|last| last.corrupt_count != view.corrupt_count)
                 || self.census.lock().has_damaged_local_copies();
             let mut report = self.run_pass(checks_local_copies).await;
+            report.live_servers = view.hash_live_servers();
             report.draining =
                 last_view.iter().flat_map(|last| last.draining.intersection(&view.draining)).copied().collect();
             let mut delay = (self.get_retention() / PASSES_PER_RETENTION_PERIOD).min(MAX_PASS_INTERVAL);

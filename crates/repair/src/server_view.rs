@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::content::{Holder, REPLICA_COUNT};
 use meshdrive_core::ids::{BootId, PeerId};
 
 use crate::Repair;
+
+/// A hash of the live servers and their boot IDs.
+pub(crate) type LiveServersDigest = [u8; 16];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -31,6 +35,11 @@ pub(crate) struct ServerView {
 impl ServerView {
     pub fn iterate_live_servers(&self) -> impl Iterator<Item = PeerId> {
         self.servers.keys().copied().filter(|&server| self.get_boot_id(server).is_some())
+    }
+
+    pub fn hash_live_servers(&self) -> LiveServersDigest {
+        let servers: Vec<_> = self.iterate_live_servers().map(|server| (server, self.get_boot_id(server))).collect();
+        truncate_hash(hash_value("counted servers", &servers))
     }
 
     pub fn get_boot_id(&self, server: PeerId) -> Option<BootId> {

@@ -27,6 +27,7 @@ use meshdrive_swarm::{Swarm, UploadOptions};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use crate::census::ReportRequest;
 use crate::replication::CopyRequest;
 use crate::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
 
@@ -174,6 +175,31 @@ fn version_that_only_an_unsettled_intent_names_is_repaired() {
     assert_eq!(cluster.list_running_holders(file_key).len(), REPLICA_COUNT - 1);
     cluster.simulation.run_for(Duration::from_secs(60));
     assert!(cluster.list_running_holders(file_key).len() >= REPLICA_COUNT);
+}
+
+#[test]
+fn status_shows_a_problem_until_every_server_has_counted_after_a_failure() {
+    let cluster = Cluster::start();
+    let (simulation, file_key) = (&cluster.simulation, cluster.save_unsettled_file_set());
+    simulation.run_for(Duration::from_secs(60));
+    let [observer, late_server, victim, ..] = cluster.list_running_holders(file_key)[..] else { panic!("no holders") };
+    let list_codes = || {
+        let problems = simulation.block_on(cluster.peers[observer.0 as usize].0.list_problems());
+        problems.into_iter().map(|problem| problem.code).collect::<Vec<_>>()
+    };
+    simulation.set_message_filter(move |message| {
+        if message.is_request::<ReportRequest>() && message.destination == late_server {
+            Verdict::Drop
+        } else {
+            Verdict::Deliver
+        }
+    });
+    simulation.crash_peer(victim);
+    simulation.run_for(Duration::from_secs(120));
+    assert_eq!(list_codes(), ["checking_replicas"]);
+    simulation.clear_message_filter();
+    simulation.run_for(Duration::from_secs(30));
+    assert!(list_codes().is_empty());
 }
 
 #[test]
