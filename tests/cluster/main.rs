@@ -6,6 +6,7 @@ mod api_files;
 mod api_leases;
 mod api_limits;
 mod api_reads;
+mod availability;
 mod bad_environment;
 mod scenarios;
 mod slow_site;
