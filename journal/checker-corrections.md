@@ -15,3 +15,4 @@ because of a failed run. None changed a limit, a timing, a seed or the mix of op
 | 7cba5ca | The mount's UnsavedEdit, after `fsync` failed with `EIO`. | The edit had been kept. The `close` that followed, whose result the program ignored, lasted until the partition ended and logged no failure. A save removes the kept copy. The program then deleted its temporary file. | After such an `fsync`, a successful `close` counts as a confirmed save, which Durability checks. Otherwise the edit must be kept, as before. The 5-minute run was not repeated. |
 | Seed 53 | OfflineReads: a complete pin answered 404. | The setup had created the file 27 ms earlier, at a site 32 ms away. P4 allows that. | The setup waits until every server has the file. The rule is unchanged, and laptops get no extra request. |
 | Seed 53 | Visibility: 5 of 106 probes failed, on `field` with 4 sites. | All 5 fell in a one-way partition of the only site that accepts inbound connections. The readers were behind NAT, so they had no route to any other site. | If that site is the only one, the sites that it cannot reach count as disconnected too. With 2 or more such sites, as in every run of docs/testing.md, nothing changes. |
+| Seed 4, overloaded | ExactlyOnce: 8 appends were applied twice. The 8 late versions also caused 193 of Convergence and EventCompleteness. | All 8 were appends of the final audit. After `outcome_unknown` it had retried each through a peer of another member, where the key does not hold. | The audit retries through peers of the first member. No rule changed, and that member must now succeed by itself. |

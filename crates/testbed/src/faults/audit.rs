@@ -136,7 +136,11 @@ impl Auditor<'_> {
             // After a removal each append uploads its whole file, and slow links cannot carry all large files at once.
             let endpoints = if large_files::is_large_file(&path) { &fastest_endpoints } else { &self.endpoints };
             let write = self.recorder.build_write(path, WriteKind::Append, 0);
-            self.send_until(endpoints, Request::Write(write), Reply::is_success)
+            // An idempotency key holds within one member.
+            let member = endpoints.choose(&mut rand::rng()).map(|endpoint| &endpoint.member);
+            let siblings: Vec<_> =
+                endpoints.iter().copied().filter(|endpoint| Some(&endpoint.member) == member).collect();
+            async move { self.send_until(&siblings, Request::Write(write), Reply::is_success).await }
         });
         run_concurrently(appends).await;
     }
