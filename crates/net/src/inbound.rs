@@ -13,7 +13,7 @@ use scopeguard::ScopeGuard;
 use tokio::time::{Instant, timeout};
 
 use crate::batching::BATCH_METHOD;
-use crate::link::{BUSY_STREAM_LIMIT, INITIAL_STREAM_LIMIT, Link, MAX_STREAM_LIMIT, Probing};
+use crate::link::{INITIAL_STREAM_LIMIT, Link, Probing};
 use crate::network::Network;
 use crate::outbound::{Message, Reply, reset_on_drop};
 use crate::payload::Payload;
@@ -39,7 +39,7 @@ impl Network {
     pub(crate) async fn serve_streams(self: &Arc<Self>, link: &Arc<Link>, is_guest_call: bool) -> ConnectionError {
         // Each stream's task holds a clone, so the reference count is the number of streams in progress.
         let stream_tracker = Arc::new(());
-        let (mut period_start, mut period_stream_count, mut stream_limit) = (Instant::now(), 0, INITIAL_STREAM_LIMIT);
+        let (mut period_start, mut period_stream_count, mut has_raised_limits) = (Instant::now(), 0, false);
         loop {
             let streams = tokio::select! {
                 streams = link.connection.accept_bi() => streams.map(|(response, request)| (request, Some(response))),
@@ -55,16 +55,10 @@ impl Network {
                 (period_start, period_stream_count) = (Instant::now(), Arc::strong_count(&stream_tracker));
             }
             period_stream_count += 1;
-            let required_limit = if Arc::strong_count(&stream_tracker) > BUSY_STREAM_LIMIT as usize / 2 {
-                MAX_STREAM_LIMIT
-            } else if period_stream_count > INITIAL_STREAM_LIMIT as usize / 2 {
-                BUSY_STREAM_LIMIT
-            } else {
-                INITIAL_STREAM_LIMIT
-            };
-            if required_limit > stream_limit && self.get_topology().find_peer(&link.remote_key).is_some() {
-                stream_limit = required_limit;
-                link.set_stream_limit(stream_limit);
+            let is_busy = period_stream_count > INITIAL_STREAM_LIMIT as usize / 2;
+            if is_busy && !has_raised_limits && self.get_topology().find_peer(&link.remote_key).is_some() {
+                link.raise_stream_limits();
+                has_raised_limits = true;
             }
             let (network, link, stream_tracker) = (self.clone(), link.clone(), stream_tracker.clone());
             self.spawn_task(async move {

@@ -51,13 +51,12 @@ const MIN_MESSAGE_COST: usize = 32 << 10;
 pub(crate) const MEMBER_WINDOW: u32 = 2 * INBOUND_BUDGET_BYTES as u32;
 /// What a key that is not in the roster can make this peer buffer.
 pub(crate) const INITIAL_RECEIVE_WINDOW: u32 = 256 << 10;
-/// quinn allocates state for every permitted stream, so the limit rises in steps, each when half of it is in use.
+/// quinn allocates state for every permitted stream, so only a busy connection gets `MAX_STREAM_LIMIT`.
 pub(crate) const INITIAL_STREAM_LIMIT: u32 = 100;
-pub(crate) const BUSY_STREAM_LIMIT: u32 = 4096;
 /// A cancelled request returns its budget at once, but keeps its stream until the remote handler ends.
 const SPARE_STREAM_COUNT: u32 = 1024;
 /// More streams than all outbound budgets admit.
-pub(crate) const MAX_STREAM_LIMIT: u32 = (TOTAL_OUTBOUND_BYTES / MIN_MESSAGE_COST) as u32 + SPARE_STREAM_COUNT;
+const MAX_STREAM_LIMIT: u32 = (TOTAL_OUTBOUND_BYTES / MIN_MESSAGE_COST) as u32 + SPARE_STREAM_COUNT;
 
 /// For how long a request checks that its link responds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,9 +115,9 @@ impl Link {
         self.connection.set_receive_window(MEMBER_WINDOW.into());
     }
 
-    pub(crate) fn set_stream_limit(&self, limit: u32) {
-        self.connection.set_max_concurrent_bi_streams(limit.into());
-        self.connection.set_max_concurrent_uni_streams(limit.into());
+    pub(crate) fn raise_stream_limits(&self) {
+        self.connection.set_max_concurrent_bi_streams(MAX_STREAM_LIMIT.into());
+        self.connection.set_max_concurrent_uni_streams(MAX_STREAM_LIMIT.into());
     }
 
     pub(crate) fn close(&self, code: CloseCode) {
