@@ -42,7 +42,7 @@ Release builds on one 32-core machine with other load, at load averages of 50 to
 The run of 66.1 s overlapped a simulation on all cores, which is why the last row was measured.
 
 A wrong guess: laptops of the new fan-out had 4.7 MB more RSS, and ea2b83e and its message blame the higher stream limit. That
-commit raises the limit above 4,096 only when needed, and did not change the RSS. The difference was in mapped code: one file
+commit raised the limit above 4,096 only when needed, did not change the RSS, and is reverted. The difference was in mapped code: one file
 of the old binary gave 9.7 MB, a fresh copy of that file 15.0 MB, and the new binary 14.9 to 15.2 MB. Why the copies differ is unknown.
 
 ## A save beside pins under a download limit

@@ -22,7 +22,7 @@ use meshdrive_namespace::{BaseRule, ContentBuilder, ContentCopier, FileVersion, 
 use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
 use meshdrive_roster::{DriveSpec, Genesis, RosterStore};
 use meshdrive_simenv::{FakeSigner, Message, Simulation, Verdict};
-use meshdrive_store::{ChunkStore, ChunkStoreOptions};
+use meshdrive_store::{ChunkStore, ChunkStoreOptions, Retention};
 use meshdrive_swarm::{Swarm, UploadOptions};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -241,6 +241,28 @@ fn sweep_releases_nothing_while_an_index_page_is_unreadable() {
     repair.request_sweep();
     cluster.simulation.block_on(repair.sweep_objects());
     assert_eq!(repair.store.get_usage(), expected_usage);
+}
+
+#[test]
+fn scrub_replaces_corrupt_replicas_that_nobody_reads() {
+    let cluster = Cluster::start();
+    let file_key = cluster.save_unsettled_file_set();
+    cluster.release_surplus_holds(file_key);
+    cluster.simulation.run_for(Duration::from_secs(60));
+    let holder = cluster.list_running_holders(file_key)[0];
+    let store = &cluster.peers[holder.0 as usize].0.store;
+    let ids: Vec<_> = store.iterate_retained_pages(Retention::Replica, None).flatten().collect();
+    for entry in std::fs::read_dir(cluster.directory.path().join(holder.to_string())).unwrap() {
+        let path = entry.unwrap().path();
+        std::fs::write(&path, vec![0xee; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+
+    // A server's first scrub begins after 10 minutes.
+    cluster.simulation.run_for(Duration::from_secs(480));
+    assert_eq!(store.get_corrupt_count(), 0);
+    cluster.simulation.run_for(Duration::from_secs(120));
+    assert!(store.get_corrupt_count() > 0);
+    assert!(ids.iter().all(|&id| cluster.simulation.block_on(store.read_from_disk(id)).is_some()));
 }
 
 #[test]
