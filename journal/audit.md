@@ -116,12 +116,50 @@ None lost a saved version. These behaviours may still surprise a user:
 - `put` of an old copy recreates a file that a colleague has changed and then deleted. The history keeps every version.
 - After a power loss a server logs a warning for each lost cache entry: up to 32,000 in these runs.
 
+Since then, unknown query parameters are refused, lost cache entries cause no warning, and docs/api.md says that bodies are not compared.
+The `put` case needs the same OS user to have run `rm`; a colleague's deletion is refused (`tests/cli/saving.rs`).
+
 ## The reviewer's own changes to fault tests
 
 A model that wrote none of these changes checked them.
 
 | Change | Was the test wrong? | Is the replacement as strict? |
 | --- | --- | --- |
-| OfflineReads exempts a file after its peer's own append or patch (2b67e57, ea4d0b1) | In part. P4 forbids the older version, and a retry can acknowledge a version that another peer saved. But a peer could fetch the base of its own append before it commits. | **Weaker.** Seed 38 at 7cba5ca had 5 such failed reads in 15 s, on one laptop. They violate the first rule, and not the new one. The product does not fetch that base yet. |
+| OfflineReads exempts a file after its peer's own append or patch (2b67e57, ea4d0b1) | In part. P4 forbids the older version, and a retry can acknowledge a version that another peer saved. But a peer could fetch the base of its own append before it commits. | **Weaker.** Seed 38 at 7cba5ca had 5 such failed reads in 15 s, on one laptop. They violate the first rule, and not the new one. The exemption was [undone](#second-review). |
 | The final audit restarts its timeout before its appends (ea4d0b1) | Yes. A hung read made it skip them. | Stricter. |
 | The mount test counts a successful `close` after `EIO` as a save (5aa96f0) | Yes. The edit was saved, so nothing was left to export. | Equal: the edit must now be in the history. |
+
+## Second review
+
+It compared README.md and the user and operator pages of docs/ with the tables of docs/testing.md.
+
+| Gap | What closed it | Evidence that it detects a fault |
+| --- | --- | --- |
+| No rule for event streams | EventOrder and EventCompleteness, written from docs/gossip.md. Subscribers now stay through the audit's appends. | Planted violations. Deleting 1,000 random events from seed 51's record gave 772 violations and 80 more justified omissions. The others were not examined; a stream's first and last events need not be required. |
+| OfflineReads was weakened | The first rule is restored, and the product [fixed](pinned-saves.md). | Seed 54 below |
+| No load made pinning laptops write | The workload `pinned-writes` | At full link rates the old product kept the rule (seeds 52 and 53), because a connected read fetches what the pin lacks. With `--rate-scale 0.004 --only isolate-site`, seed 54 gave 5 violations before the fix and none after it. |
+| A pinned read that hung until the client left counted as no failure | It is a violation unless a fault stopped that peer. | The same record then had 25. |
+| A pinned read was compared only with pinned reads of its file | Also with the peer's own writes, and with the other parts of file sets and moves | Planted violations |
+| Replies could disagree on author and file ID | Agreement compares them. | Planted violations |
+| Only the simulator saved through 2 crashes of 6 servers | `tests/cluster/availability.rs` kills each of the 15 pairs. | Not shown |
+| The scrub had no test | A test in `crates/repair` | Not shown |
+
+A rule that every call succeeds while at most 2 servers have a fault was tried on two records and not built. On `field`, queueing at
+the geostationary site fails calls with no fault at all.
+
+These remain weak:
+
+- The API does not say which content was unavailable. So a fault of the subscriber justifies any omitted version that has content and a
+  later event. Each run prints that count: at most 84, beside 92,397 events.
+- No rule checks why a stream ended, or the events of directories. In seed 51 a laptop's stream ended 3 times with "the subscriber
+  fell too far behind", each time during or just after a fault of its site's server.
+- In seed 51, whole reads of small files at the geostationary site took 7 to 15 s at the median, and `HEAD` 0.3 s
+  ([the likely cause](chain-budgets.md)).
+- The mount processes get no random faults.
+
+| Change | Was the test wrong? | Is the replacement as strict? |
+| --- | --- | --- |
+| Simulator: the last stall's exemption is removed, and its scenario waits 20 s for readiness instead of 10 s (ad40785) | No, so the system was fixed. It now withholds readiness on purpose. | Stricter: the save must succeed. |
+| Simulator: a forwarded append has one deadline (ab5689f) | No, so the system was fixed, and the simulator's copy of that path follows it. | Recovery is unchanged. The copy's wait of half a timeout is its own, so only `deadline_tests.rs` tests the product's forwarding. |
+| The setup of pins; sites behind the only reachable site (09e440c) | Yes ([corrections](checker-corrections.md)). Another model checked it. | No rule changed. Small `field` fleets have fewer Visibility probes: 77 instead of 106 in seed 53, which is below the rule's minimum of 100. |
+| The audit retries through one member (372f7dc) | Yes. Another model checked it. | Equal |

@@ -129,7 +129,7 @@ These shared one 32-core machine, except for power loss. docs/testing.md has the
 appends, which speaks against a deadlock; both the saturated CPU and the limit on replies slow such transfers.
 
 With b235c0b, 32 to 64 concurrent uploads of 25 to 40 MB all finished in five layouts, including gateways, sites without
-servers and Starlink sites. Senders that share a relay are still not bounded together; no run made that deadlock.
+servers and Starlink sites. Senders that share a relay were not bounded together until [53195d9](chain-budgets.md); no run made that deadlock.
 
 ## Wrong guesses
 
