@@ -150,7 +150,7 @@ the geostationary site fails calls with no fault at all.
 These remain weak:
 
 - The API does not say which content was unavailable. So a fault of the subscriber justifies any omitted version that has content and a
-  later event. Each run prints that count: at most 84, beside 92,397 events.
+  later event. Each run prints that count: at most 128, beside 425,357 events.
 - No rule checks why a stream ended, or the events of directories. In seed 51 a laptop's stream ended 3 times with "the subscriber
   fell too far behind", each time during or just after a fault of its site's server.
 - In seed 51, whole reads of small files at the geostationary site took 7 to 15 s at the median, and `HEAD` 0.3 s

@@ -148,3 +148,47 @@ Seeds 34 and 38 each ran alone on an 8-core machine, with the reply bound fixed,
 cause of their failures at 76b87ab (31 and 2 violations) is not isolated. Seed 38 had 5 failed offline reads after an own append
 ([audit.md](audit.md)). Seed 36 passed with the corrected mount test. At 76b87ab, seeds 31 and 32 had checked 91,541 and 85,973 versions
 under 231 and 208 faults, with no violation.
+
+The results at 7cba5ca, as faults / versions / visibility p99, were 240 / 91,135 / 206 ms (seed 31), 226 / 86,085 / 384 ms (32),
+49 / 21,814 / 287 ms (33), 39 / 18,230 / 1.0 s (34), 50 / 24,000 / 471 ms (38), 48 / 4,225 / 151 ms (35) and 41 / 2,478 / 407 ms (36). Power loss
+checked 13,736 versions under 14 losses. Seed 42's power-loss run at 76b87ab had also had 4 clock jumps of an hour; it was not repeated.
+
+## Runs with the event and pin rules
+
+[audit.md](audit.md#second-review) has the rules. "Old" is the product at 7cba5ca, and "pin fix" adds [pinned saves](pinned-saves.md).
+Other jobs held the 32-core machine's load average between 20 and 240.
+
+| Product | Run | Seed | Versions | Result |
+| --- | --- | --- | --- | --- |
+| Old | `fibre`, every peer subscribed, 2 min | 50 | 5,744 | Passed |
+| Old | Workloads, `field`, `--watcher-stride 3`, 6 min | 51 | 19,055 | Passed |
+| Old | `pinned-writes`, `fibre`, 90 s | 52 | 673 | Passed |
+| Old; pin fix | `pinned-writes`, `field` with 4 sites, 3 min | 53 | 977; 988 | **Failed**: Visibility; also 1 of OfflineReads. Both were [errors of the test](checker-corrections.md). |
+| Pin fix | The same with the corrected test | 53 | 983 | Passed, with too few probes for Visibility |
+| Old; pin fix | `pinned-writes` on slow links | 54 | 508; 495 | **Failed**: 5 of OfflineReads, or 25 with hung reads; passed |
+| Pin fix | Every workload, `fibre`, `--watcher-stride 2`, 6 min | 55 | 20,590 | Passed |
+| Pin fix | Every workload, `field`, 5 min | 56 | 1,134 | **Failed**: Progress, Visibility, and a server was not ready after 120 s, so no audit ran |
+| Pin fix | The same on cores 6 to 31 | 56 | 16,404 | Passed |
+
+The first run of seed 56 started together with the overloaded fleet below and a build, at a load average above 160. The second run
+was a diagnosis: it avoided that fleet's cores, and the build had ended. That points to CPU starvation, and does not prove it.
+
+At 032d40a, seeds 31 to 36, 38, 53, 54 and 56 each ran once and passed; docs/testing.md has the figures. A build overlapped the first
+2 minutes of seeds 33, 34 and 38. Seed 38's visibility p99 was 4.6 s there, against 471 ms alone at 7cba5ca. The load and the product
+both differ, so the cause is not isolated; the long runs' p99 did not change. The power-loss record was checked on its cluster and was too
+large to fetch, so its row repeats that run's summary.
+
+## The checker under overload
+
+The fleet is that of [overload.md](overload.md): 80 servers and 160 laptops with `MESHDRIVE_THREADS=1` under `taskset -c 0-5`, at 50 writes
+a second for 10 s. Other jobs used those cores too, except in the last run. The benchmark has no audit, so two runs used
+`faults --only pause --max-fault-duration 1s`.
+
+| Product | Command | Seed | Violations |
+| --- | --- | --- | --- |
+| Old | `bench` | 1 | Progress: 44 of 537 writes succeeded |
+| Pin fix | `bench` | 2, 3 | Progress: 32 of 588 and 42 of 556 writes; 33 of 592 and 172 of 580 reads |
+| Pin fix | `faults` | 4 | Progress: 169 of 478 writes. Visibility: 13 of 166 probes. 201 more from an [error of the audit](checker-corrections.md), first mistaken for a product bug. |
+| 032d40a | `faults` | 4 | Progress: 185 of 482 writes. Visibility: 2 of 181 probes took 5.8 and 6.1 s. |
+
+None is a wrong answer of the product. The one violation that had gone unread matches seed 1's in number; its own record was not examined.
