@@ -29,7 +29,8 @@ impl Namespace {
                 Ok(event.inspect(|_| namespace.catalog.record_shown(version.file_key, version.entry)))
             }
         });
-        let overflow = DriveError::Overloaded("the subscriber fell too far behind the events".to_owned());
+        let overflow =
+            DriveError::Overloaded("the subscriber fell too far behind, or this peer lost its servers".to_owned());
         Ok(events.chain(stream::iter([Err(overflow)])).boxed())
     }
 
