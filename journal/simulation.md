@@ -207,3 +207,12 @@ try; 8,000 random ones with a drive-wide check did not, because only 1 in 25 com
 | 427104 | Calls do not finish in 120 s | About 140 writes queued at one file with 600 ms round trips, and one returned each second. A peer's queued commits had just been changed to time out only without progress. | First each save extended the limit. That hid an unbounded wait, and was reverted. The limit is 120 s again, and the peer bounds the wait (bugs-lease.md). |
 | 12464820, 12671989 at f12711f | No save with 2 servers down | Only the extension of the final crashes to every schedule could show this. A replacement named the boot IDs that servers had before their restart, and took effect after the crashes. Those servers then need a catch-up in the new generation, for which too few were left. | First the crashes waited until all servers saw each other's current boot IDs and every proposed roster slot was decided. That was reverted, and [the system is fixed](#replacements-that-name-old-boot-ids). A stall behind an acceptor that the proposer could not reach is counted, and must end when the crashed servers restart. |
 | 13037453 at 13b00ae | The roster log has no quorum | The admin's random replacement named a server whose join had not returned, so that it never started, and the join's retry needed that quorum. The servers choose only running servers, and no command names acceptors. | Random replacements name only servers that have started at least once. |
+
+## A million schedules without an exemption
+
+At 032d40a, ranges from seeds 50, 51, 52, 53, 54 and 55 million ran 134,414, 117,740, 130,966, 142,652, 132,873 and 345,000 schedules.
+None failed. The run before it still exempted one stall:
+
+At commit 76b87ab, 1,471,538 schedules ran on 30 eight-core VMs, as `run --first-seed N --count 100000 --time-limit 170s` with
+seeds from 20,000,000. They sent 5.4 billion messages, and had 17 million saved writes, 6.2 million old or empty disks, a million
+removals and demotions, and 267,000 random replacements.
