@@ -165,7 +165,7 @@ unknown outcome, and three such calls exceeded the 120 s of `Recovery`. Both the
 | --- | --- |
 | Cancel the whole call at the deadline | Not built. It would also cancel the re-encryption after a key rotation and a pin's download, which are progress. |
 | Pass the remaining time to `commit` | Not enough: a queue that makes progress keeps a commit for 15 s, however short its timeout. |
-| Pass it to `commit_within_timeout`, whose queue wait never restarts | Chosen, for the peer and the stand-in alike. |
+| Pass it to a commit with `QueueWait::WithinTimeout`, whose queue wait never restarts | Chosen, for the peer and the stand-in alike. |
 
 The check is unchanged. The stand-in has no failure detector, so it waits for the server for half of the timeout. With the whole
 timeout, a direct commit would never race an unanswered batch.

@@ -32,4 +32,5 @@ pub use interface::{
     BuildContext, CommitError, CommitRequest, Committed, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease,
     MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, ProposalObserver, RecordBuilder,
 };
+pub use proposer::QueueWait;
 pub use recovery::ReadinessSuspension;

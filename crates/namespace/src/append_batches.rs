@@ -14,10 +14,10 @@ use meshdrive_core::ids::{FileKey, PeerId, RequestId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{DriveError, DriveResult, VersionInfo};
-use meshdrive_lease::{BuildContext, CommitRequest, Draft, LeaseClaim, RecordBuilder};
+use meshdrive_lease::{BuildContext, CommitRequest, Draft, LeaseClaim, QueueWait, RecordBuilder};
 
 use crate::versions::NewVersion;
-use crate::writes::{Change, ChangeBuilder};
+use crate::writes::Change;
 use crate::{ContentBuilder, FileVersion, Namespace, PendingWrite, PreparedContent};
 
 /// Identifies one append of a batch.
@@ -182,10 +182,7 @@ impl PendingWrite<'_> {
 
     /// Commits this append from this peer in `timeout`, the time that forwarding has left. Only `builder` extends it.
     pub async fn commit_append(&self, builder: &mut dyn ContentBuilder, timeout: Duration) -> DriveResult<VersionInfo> {
-        let mut builder = ChangeBuilder { write: self, change: Change::File(builder) };
-        let request = CommitRequest { timeout, ..self.build_request() };
-        let committed = self.namespace.consensus.commit_within_timeout(request, &mut builder).await;
-        self.acknowledge_commit(&committed.map_err(|error| self.namespace.convert_commit_error(error))?).await
+        self.commit_in_order(Change::File(builder), timeout, QueueWait::WithinTimeout).await
     }
 
     /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.

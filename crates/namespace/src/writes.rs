@@ -12,7 +12,9 @@ use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 use meshdrive_drive::{Consistency, DriveError, DrivePath, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_gossip::{Exposure, ReadPolicy};
-use meshdrive_lease::{BuildContext, CommitError, CommitRequest, Committed, Draft, LeaseClaim, RecordBuilder};
+use meshdrive_lease::{
+    BuildContext, CommitError, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, RecordBuilder,
+};
 
 use crate::errors::{build_conflict, build_not_found};
 use crate::resolution::{Location, split_path};
@@ -206,8 +208,18 @@ impl PendingWrite<'_> {
     }
 
     pub(crate) async fn commit_change(&self, change: Change<'_>) -> DriveResult<VersionInfo> {
+        self.commit_in_order(change, self.options.timeout, QueueWait::WhileProgressing).await
+    }
+
+    pub(crate) async fn commit_in_order(
+        &self,
+        change: Change<'_>,
+        timeout: Duration,
+        queue_wait: QueueWait,
+    ) -> DriveResult<VersionInfo> {
         let mut builder = ChangeBuilder { write: self, change };
-        let committed = self.namespace.consensus.commit(self.build_request(), &mut builder).await;
+        let request = CommitRequest { timeout, ..self.build_request() };
+        let committed = self.namespace.consensus.commit_in_order(request, queue_wait, &mut builder).await;
         self.acknowledge_commit(&committed.map_err(|error| self.namespace.convert_commit_error(error))?).await
     }
 
@@ -291,9 +303,9 @@ impl PendingWrite<'_> {
     }
 }
 
-pub(crate) struct ChangeBuilder<'a, 'b> {
-    pub write: &'a PendingWrite<'a>,
-    pub change: Change<'b>,
+struct ChangeBuilder<'a, 'b> {
+    write: &'a PendingWrite<'a>,
+    change: Change<'b>,
 }
 
 #[async_trait]

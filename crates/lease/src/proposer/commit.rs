@@ -66,16 +66,8 @@ impl Consensus {
         self.commit_in_order(request, QueueWait::WhileProgressing, builder).await
     }
 
-    /// Like [`Self::commit`], but this peer's earlier commits never extend the timeout. Only `builder`'s time does.
-    pub async fn commit_within_timeout<B: RecordBuilder>(
-        &self,
-        request: CommitRequest,
-        builder: &mut B,
-    ) -> Result<Committed, CommitError<B::Error>> {
-        self.commit_in_order(request, QueueWait::WithinTimeout, builder).await
-    }
-
-    async fn commit_in_order<B: RecordBuilder>(
+    /// Like [`Self::commit`], but `queue_wait` bounds the wait for this peer's earlier commits.
+    pub async fn commit_in_order<B: RecordBuilder>(
         &self,
         request: CommitRequest,
         queue_wait: QueueWait,

@@ -14,5 +14,5 @@ mod replication;
 mod retry;
 mod view;
 
-pub use locks::LogLocks;
+pub use locks::{LogLocks, QueueWait};
 pub use retry::Retry;
