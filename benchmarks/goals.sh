@@ -1,7 +1,8 @@
 #!/bin/bash
 # Measures one binary against the speed goals in docs/performance.md, and prints one line for each. It needs root and jq.
-# Usage: benchmarks/goals.sh [BINARY]
-# The load generator is always this tree's release build. The fleets of one stage run side by side, and need 32 cores.
+# Usage: benchmarks/goals.sh [BINARY [STAGE...]]    where a stage is headline, faults, kinds, loaded, events or tree
+# SEED seeds the load.
+# The load generator is always this tree's release build. The fleets run one at a time, and need 32 cores.
 set -euo pipefail
 
 release_directory=$(realpath "$(dirname "$0")/../target/release")
@@ -12,8 +13,10 @@ cd "$work_directory"
 
 # Runs the testbed's subcommand $2 with the remaining arguments, and writes its output to $1.log.
 run_testbed() {
-    timeout 90 "$release_directory/meshdrive-testbed" "$2" --binary "$binary" --output "$1" "${@:3}" &> "$1.log" ||
-        echo "$1: exit status $?. $(tail -n 1 "$1.log" | cut -c 1-120)"
+    timeout 90 "$release_directory/meshdrive-testbed" "$2" --binary "$binary" --seed "${SEED:-1}" --output "$1" \
+        "${@:3}" &> "$1.log" || echo "$1: exit status $?. $(tail -n 1 "$1.log" | cut -c 1-120)"
+    # Otherwise the writeback of this fleet's data would delay the syncs of the next.
+    rm -rf --one-file-system "$1"
 }
 
 # Prints the p50 and p99 of save-to-read in ms for the groups that match $2. A null is a failed save or read.
@@ -26,6 +29,7 @@ run_bench() {
             | "\(.name) \(.save_to_read_ms.p50 | round_ms)/\(.save_to_read_ms.p99 | round_ms)"
                 + if .name | startswith("link") then " floor \(.floor_ms.p99 | round_ms)" else "" end]
         + [$groups[] | select(.name == "any size") | "\(.failed_save_count) of \(.saved_ms.count) failed"]
+        + [.slowest_kinds | select(length > 1) | "slowest 1% \(tojson)"]
         + [.watcher_delay_ms | values | "last watcher p99 \(.p99 | round_ms)"]
         + [.resources | to_entries[] | select(.key | test("idle laptop (CPU|RSS)"))
             | "\(.key) \(.value.p50 * 100 | round / 100)"]
@@ -33,27 +37,63 @@ run_bench() {
 }
 
 export RUST_BACKTRACE=0
-fibre=(--profile fibre --sites 6 --servers 18 --laptops 42 --files 2000 --duration 30s)
-run_bench quiet 'up to' "${fibre[@]}" &
-run_bench kill during "${fibre[@]}" --fault kill --victims server-0,server-1 &
-wait
+sites=(--profile fibre --sites 6 --laptops 24)
+fleet=("${sites[@]}" --servers 18)
+small_files=("${fleet[@]}" --files 300 --size 64KiB --duration 15s)
+large_files=("${fleet[@]}" --files 20 --workload creates --duration 12s)
 
-run_bench pause during "${fibre[@]}" --fault pause --victims server-0,server-6 &
-run_bench creates '1 MiB' --profile fibre --sites 6 --servers 18 --laptops 42 --files 500 --duration 15s \
-    --workload creates --size 64KiB --watchers 60 --idle 10s &
-wait
+run_headline_stage() {
+    run_bench new-files '1 MiB' "${small_files[@]}" --workload creates
+    run_bench office 'up to' "${fleet[@]}" --files 2000 --duration 30s --workload office
+}
 
-run_bench field link --profile field --sites 30 --servers 30 --laptops 30 --files 500 --max-size 8MiB --duration 40s \
-    --watchers 60 &
-run_bench hot-file 'any size' --profile fibre --sites 20 --servers 20 --laptops 20 --files 1 --duration 20s \
-    --workload hot-append --size 1KiB &
-wait
+run_faults_stage() {
+    run_bench kill during "${small_files[@]}" --workload creates --fault kill --victims server-0
+    run_bench pause during "${small_files[@]}" --workload creates --fault pause --victims server-0,server-1
+    run_bench lost-site during "${sites[@]}" --servers 6 --files 300 --size 64KiB --duration 15s --workload creates \
+        --fault kill --victims server-0
+    run_bench removal during "${small_files[@]}" --workload creates --fault remove --victims laptop-0
+    grep 'the removal of' removal.log || true
+}
 
-run_bench rate '1 MiB' --workload creates --size 4KiB --read-percent 1 --rate 4000 --duration 5s
+run_kinds_stage() {
+    run_bench loss '1 MiB' "${small_files[@]}" --workload creates --loss-percent 0.5
+    run_bench new-directories '1 MiB' "${small_files[@]}" --workload new-directories
+    run_bench 1MiB-files 'any size' "${large_files[@]}" --size 1MiB --rate 10
+    run_bench range-edits '1 MiB' "${fleet[@]}" --workload range-edits --files 32 --file-size 16MiB --size 4KiB \
+        --rate 20 --duration 12s
+    run_bench 4096KiB-files 'any size' "${large_files[@]}" --size 4096KiB --rate 2
+    run_bench 4300KiB-files 'any size' "${large_files[@]}" --size 4300KiB --rate 2
+    run_bench hot-file 'any size' --profile fibre --sites 20 --servers 20 --laptops 20 --files 1 --duration 12s \
+        --workload hot-append --size 1KiB
+}
 
-for directory in source/{1..500}; do
-    mkdir -p "$directory"
-    head -c $((20 * 4096)) /dev/urandom | split --bytes 4096 - "$directory/"
+# Three busy loops for each core emulate a shared machine.
+run_loaded_stage() (
+    trap 'kill $(jobs -p)' EXIT
+    for _ in $(seq $((3 * $(nproc)))); do
+        timeout 100 sh -c 'while :; do :; done' &
+    done
+    run_bench loaded '1 MiB' "${small_files[@]}" --workload creates
+)
+
+run_events_stage() {
+    run_bench watchers '1 MiB' "${small_files[@]}" --workload creates --watchers 42 --idle 10s
+    run_bench field link --profile field --sites 30 --servers 30 --laptops 30 --files 500 --max-size 8MiB \
+        --duration 40s --watchers 60
+}
+
+run_tree_stage() {
+    for directory in source/{1..500}; do
+        mkdir -p "$directory"
+        head -c $((20 * 4096)) /dev/urandom | split --bytes 4096 - "$directory/"
+    done
+    run_testbed tree scenario --profile fibre --sites 6 --servers 12 --laptops 6 tree source
+    grep ' files on ' tree.log
+}
+
+stages=("${@:2}")
+[ $# -gt 1 ] || stages=(headline faults kinds loaded events tree)
+for stage in "${stages[@]}"; do
+    "run_${stage}_stage"
 done
-run_testbed tree scenario --profile fibre --sites 6 --servers 12 --laptops 6 tree source
-grep ' files on ' tree.log

@@ -45,3 +45,26 @@ the others were found by reading the code.
 | For a chunk | No whole chunk arrived for the timeout, or for 3 timeouts at a slow site: a download limit of 100 KB/s, or a dozen concurrent reads on a geostationary link. | The reader follows its open requests upstream, and arriving bytes count. |
 | For the receipts of a small save | The first copies took longer than the timeout under an upload limit. Only slow sites had an allowance. | Objects on their way to a server that answers pings count, for up to 120 s. |
 | For a streamed chunk's holders | The 24 MiB window took over 60 s, below 400 KB/s. Healthy holders were replaced, and chunks sent again. | The 60 s count from the previous chunk's reply. |
+
+## A stall of 10 s at the start of a one-way partition
+
+`requests_bypass_one_way_and_partial_partitions` timed out once in a full check, and in 5 of 20 further runs one call took 10.4 s.
+A request stopped probing its direct link at the first acknowledgement. That could be one of an earlier packet, still in transit when
+the path failed, so only the keep-alive found the stall. Now the acknowledged packet must have been sent after the request began.
+In 40 runs no call then took 2 s. The timeout of 30 s itself was not reproduced.
+
+`stall_after_many_false_alarms_causes_no_hedge_and_no_dial` then failed once in a full check, and in 10 of 120 parallel runs. Its last
+call lacked the 100 ms in which the earlier calls let a delayed acknowledgement arrive, so the stall began later, with a decayed margin.
+With that pause before every call and the same assertion, 200 of 200 runs passed.
+A review doubted that cause. Without the pause, the failing run of a further 120 found the stall after 13.5 s, and the others after 2.9 s.
+The second guess, that an earlier call's acknowledgement ended the probing, was wrong too. Printing the number of connections showed the cause:
+simultaneous dials leave two links to a peer for 10 to 20 s. Only the one with the request stalled, and the peer counted as connected through the other
+until the request was hedged onto it, which under overload takes up to 12.8 s. Each of the runs that were read had such a stall of 7.9 s before its last call.
+A probe of the best link now also probes the spare ones, and the test has no pause.
+
+## A restored founder never learned the roster
+
+`restored_founder_never_denies_a_saved_file` failed in 1 of 24 runs side by side. The other servers offer their records in a notification. While
+they were catching up, 8 or more of their calls to the founder were waiting, so the offer joined a batch, which a peer refuses from a key that
+it does not know. A batched call is sent again alone, but a notification is not. We first suspected relays and a swallowed verification error.
+Methods that are open to guests are now never batched.

@@ -32,3 +32,11 @@ before, so one number sized it. These allocations take their size from decoded o
 | An object read from a pack | None until the fix above. |
 
 So `read_extent` is the only candidate in today's code. That it caused the abort is an inference, not a reproduction.
+
+## Receipts that never arrived
+
+- A lost request to a server that still answered pings held its save for the 120 s of the transit allowance, and a batch of appends held
+  its log for as long (3 of 3,293 simulated schedules). The request is now repeated after 4 s plus its transfer time at 4 kB/s, unless
+  the uplink is busy.
+- `slow_saves_survive_the_removal_of_the_servers_that_they_began_with` failed once with "1 more server is needed". By the code, a receiver
+  of an export that began to drain left the placement but not the export, whose end the other servers' requests wait for. It now leaves both.

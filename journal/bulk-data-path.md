@@ -39,6 +39,39 @@ Decoding objects without a copy would save about 3%, and was not built.
 peaked at 390 to 430 MB, which fails `scenario large-file`. The window now shrinks while more than 32 MiB waits for the
 disk, and the peak on the same kind of machine is 145 MB.
 
+## After compression
+
+The stages of `put` and `get` were overlapped further: `put` takes its first hash on several threads, a single save encodes 10 chunks at once instead of 3, a holder syncs each full
+pack while the upload runs, `get` is one streamed request, hashes beside its writes, and syncs as it goes. Only the depth was measured alone.
+
+`benchmarks/large-file.sh` with 1 GB, in 3 alternating runs on an idle VM, in ms. The state is in memory unless noted. The variants came from environment
+variables in a build that was not kept.
+
+| Build | `put` | `get` |
+| --- | --- | --- |
+| 5faf64b, the first fleet of each run | 3,848, 1,926, 1,691 | 4,184, 1,637, 1,681 |
+| 5faf64b | 1,966, 1,539, 1,771 | 2,075, 1,709, 1,787 |
+| 5faf64b on the disk | 2,608, 2,342, 2,381 | 2,202, 1,711, 1,765 |
+| New, the first fleet of each run | 1,962, 1,973, 1,972 | 1,429, 1,380, 1,286 |
+| New | 1,969, 2,101, 1,880 | 1,338, 1,390, 1,274 |
+| New on the disk | 2,213, 2,107, 1,920 | 1,703, 1,409, 1,375 |
+| 3 chunks at once | 2,241, 2,359, 2,087 | 1,475, 1,667, 1,300 |
+| 4 workers on laptops | 2,491, 2,130, 1,961 | 1,345, 1,258, 1,198 |
+| An upload window of 48 MiB, and 8 chunks of read-ahead | 2,077, 2,013, 2,050 | 1,581, 1,311, 1,302 |
+| Both of those | 2,009, 1,988, 1,955 | 1,296, 1,092, 1,087 |
+| The same with 8 workers everywhere and 20 chunks at once | 2,415, 2,110, 2,340 | 1,455, 1,191, 1,247 |
+| New, 2 GB with caches of 100 MB | 3,786, 3,503, 3,482 | 2,604, 2,539, 2,391 |
+| 5faf64b, 300 MB on `fibre` | 6,335, 6,335, 6,328 | 3,249, 3,209, 3,454 |
+| New, 300 MB on `fibre` | 6,379, 6,375, 6,376 | 3,306, 3,133, 3,234 |
+
+`get` reaches 68% of the roofline, and about 80% with 4 workers and more read-ahead, which were not adopted because each worker costs an idle laptop memory.
+**`put` stays at 46%, and in memory its median is 11% slower than that of 5faf64b.** The guess was that the writer's encoder or its two workers were the limit, but more of
+either changes nothing, so the serial stage is elsewhere and was not found. On a loaded machine the writer spent 3.8 CPU seconds on each GB: 0.5 on three
+BLAKE3 passes, 0.2 on failed compression, 0.8 on its own copy. Each holder that forwards spent about 4.
+
+The plain `GET` of `scenario large-file` peaked at 240 and 250 MB on a loaded machine: up to 256 MiB were requested when the disk fell behind. With
+128 MiB the idle VM peaked at 128, 153 and 172 MB, against 147, 144 and 121 for 5faf64b. The effect of that window on a fan-out at real size was not measured.
+
 ## TCP against QUIC
 
 Commit 7e71a50 carries long calls over a pool of TLS connections on TCP, and ca41bb7 removes it. A microbenchmark had

@@ -45,7 +45,7 @@ the build, so median latency is the more sensitive figure.
 | Batches of messages to a busy destination | 1,500 | 100 to 83, 90 | 1,106 to 186, 394 | yes |
 | A server also batches its notifications | 1,900 | 86 to 81, 82 | 406 to 204, 189 | yes |
 | No lookup of a new file's head on a busy laptop | 1,900 | 84 to 81, 82 | 288 to 204, 189 | yes |
-| A precomputed table for each frequent signer | 1,700 | 108, 109 to 104, 104 | 997, 940 to 952, 700 | yes |
+| A precomputed table for each frequent signer | 1,700 | 108, 109 to 104, 104 | 997, 940 to 952, 700 | no: runs of one build differ by 8%, and it is a second verifier. 3667f56 has the code |
 | Encoding into a buffer of the exact size | 1,000 | 79 to 79 | | yes: caches count lengths, not capacities |
 | Fewer row cache updates, a remembered directory link | | not measured alone | | yes |
 | Batches that wait 3 times as long | 1,500 | 83 to 82 | 186 to 189 | no |

@@ -1,5 +1,7 @@
 # Spreading a large file to 1,500 peers
 
+The sections up to [Rotating trees](#rotating-trees) describe the chains that those replaced.
+
 ## Problem
 
 Every peer's uplink equals the writer's, and every laptop needs one copy. So to finish near the floor, one copy's time,
@@ -151,3 +153,89 @@ journal/bulk-data-path.md has the roofline, and compares TCP with QUIC.
 
 With 100 scaled peers at 4 sites on one machine, 7cba5ca gave 1.05 times the floor for pins, 1.10 without, and 1.12 with failures, in
 one run each. The table in docs/transfer.md is older; its fleets were not run again.
+
+## Rotating trees
+
+Chains took 2.8 times one copy among 48 sites with one server each. Their depth is never regained, the slowest uplink sets the pace
+behind it, and such a drive's unstriped file was taken for a small one, so that every root page came with 1.1 MiB.
+
+A discrete-event model of 1,500 laptops at 30 sites, without congestion control, compared the shapes. Pinned, with 600 chunks:
+
+| Shape | Equal uplinks | Uplinks ±30% | One slow laptop a site | 190 chunks | Unpinned | Unpinned, ±30% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Chains | 1.29 | 1.69 | 1.78 | 1.91 | 1.34 | 1.76 |
+| Two fixed trees for alternate chunks | 1.11 | 1.51 | 1.29 | 1.32 | 1.33 | 1.68 |
+| The same, swapping out loaded inner nodes | 1.11 | 1.43 | 1.57 | 1.34 | 1.21 | 1.48 |
+| A tree for each chunk, least loaded peers on top (chosen) | 1.15 | 1.25 | 1.37 | 1.43 | 1.18 | 1.44 |
+| The same, sending the lowest chunk first (not built) | 1.20 | 1.28 | 1.43 | 1.49 | 1.07 | 1.24 |
+| The same with measured rates too (not built) | 1.19 | 1.20 | 1.20 | 1.49 | 1.07 | 1.28 |
+
+Wrong guess: fixed trees with swaps would have both advantages. Probably a slow inner node makes its descendants look loaded too.
+
+The model plans a tree for all members at its first request. A reader of another range would then be a parent that never fetches. So the
+tracker places only peers that have asked, and waits up to 700 ms for those that kept pace so far. A lone reader never waits.
+
+The shipped code on virtual time, with FIFO uplinks and 600 chunks (`limited_uplinks.rs`; seeds 2 to 4). The first column predates all changes
+of this section, which were not measured apart:
+
+| Case | Chains: pinned; unpinned | Trees |
+| --- | --- | --- |
+| 24 sites with one server | 1.60-1.61; 4.18-4.81 | 1.19-1.20; 1.15-1.27 |
+| 4 sites with 12 laptops | 1.12-1.13; 1.08-1.14 | 1.08; 0.98-1.00 |
+| The same, uplinks ±30% | 1.48; 1.31-1.42 | 1.08-1.11; 1.05-1.16 |
+| The same, one laptop a site at a quarter | 1.37-1.38; 1.39-1.42 | 1.15-1.17; 1.33-1.39 |
+| WAN copies for 5 laptops without a server | 5.03 | at most 1.05 |
+
+- Counting a request that waits for the uplink twice took the unpinned slow case from 1.73 to 1.37 on seed 1. Weights of 4 and 12 made the equal cases worse.
+- Groups of 4 chunks report the load more often: unpinned, 1.66 to 1.38 with slow laptops, and 1.07 to 1.00 with uneven ones.
+- A second WAN root took pinned sites from 1.14 to 1.71, because the upload uses two holders' uplinks. It is used only after the upload.
+
+Real processes, 64 peers at 8 sites, 750 scaled chunks, one run each on a heavily loaded machine: 1.12 pinned, 1.21 unpinned and 1.17 with
+failures. Earlier runs of both shapes gave 1.2 to 5.4, beside compilers and with an earlier uplink estimator. No large fleet has run the trees.
+
+## Trees on real processes
+
+docs/transfer.md has the three quiet runs of commit 8ed2652. Their median peers ended after 16.9 s (pinned), 13.7 to 14.4 s (unpinned), 16.5 to 16.8 s and
+14.1 to 14.2 s (uneven), and 17.4 to 20.5 s (24 servers, floor 10 s). Small saves at other sites and at the writer's took 2.05 and 2.06, 3.18 and 1.46, 2.13 and 1.87 times
+their quiet p99 beside pins, and 1.87 to 2.00 beside unpinned readers. Two cases with 48 sites did not start, because the emulator has at most 30.
+
+Single runs of debug builds before it, at a load of 65 to 115, with a floor of 15 s:
+
+| Fleet | Save | Last peer |
+| --- | --- | --- |
+| 64 peers at 8 sites, pinned; unpinned | 1.05; 1.04 | 1.13; 1.08 |
+| The same, pinned, after sites began to probe their links | 1.03 | 1.12 |
+| The same with uneven laptops | 1.82, for an unknown reason | 1.91 |
+| 24 sites with a server and a laptop, each limited to 819 KB/s | 1.37 | 2.27 |
+| 24 servers at 24 sites on links of 1.6 MB/s, beside 10 small saves a second | 1.48 | 1.94 |
+| The same without the small saves; after sites began to probe | 1.25 and 1.36; 1.94 | 1.81 and 2.02; 2.37 |
+| The same rate as each peer's `upload_limit`, on fast links | 1.15 | 1.35 |
+
+- The last two rows differ only in who knows the rate. On the slow links one server's estimate of its uplink fell to between 0.44 and 1.4 MB/s. Probably the queues
+  at the receivers' full downlinks count as its own, since they delay all its connections. That is not fixed.
+- With one limited server a site, that server sends 2.0 copies and its laptop none. Laptops would have to forward to other sites' servers. That was not built.
+
+## The chains on large fleets
+
+One laptop rewrote a file, with a floor of 40 s, 60 ms between sites and no limit on a site's link.
+
+The table is from commit b301ce4 and earlier, when downloaders formed chains instead of trees.
+
+- **Real size:** 2 GB in 1 MiB chunks at 50 MB/s. 24 servers and 36 laptops at 6 sites, each on its own 3-core machine. One
+  pinned and one unpinned run.
+- **Scaled:** 2,000 chunks of 16 KiB at 819 KB/s. 120 servers and 1,501 laptops at 30 sites, each site on one 5-core machine (the
+  writer's on 8 cores) with its state in memory. 4 pinned and 3 unpinned runs, and one with failures.
+
+| Figure | Goal | Real size | Scaled |
+| --- | --- | --- | --- |
+| The save, times the floor | 1.1 | 1.02 to 1.05 | 1.02 to 1.08 |
+| Start of the save to the last pinned peer | 1.2 | 1.17 | 1.13, 1.13, **1.21, 1.26** |
+| Success of the save to the last unpinned reader | 1.3 | 1.00 | 1.16 to 1.17 |
+| Copies that the writer sends, in all messages | 1.1 | 1.000 | at most 1.02 |
+| Copies into a site over the WAN, in object bytes | 1.1 | 1.001 | at most 1.06 |
+| p99 of 1 KB saves at the writer's site, times the quiet value | 1.5 | 1.04 to 1.05 | 0.93 to 1.20 |
+| The same at other sites | 1.5 | 1.05 to 1.09 | at most 1.34, but once **1.57** |
+| Extra time if, at its success, the writer dies and 10% of the peers die or pause | 25% | | 19% (53.9 s against 45.2 s) |
+| Bytes to each peer for an append or an unaligned patch of about one chunk, times its length | about 1 | 1.0 | 1.4, since index pages are not scaled |
+
+Every laptop's copy was read back and compared, except in 2 of the scaled pinned runs. No peer exceeded 150 MiB of memory at real size.

@@ -192,3 +192,14 @@ a second for 10 s. Other jobs used those cores too, except in the last run. The 
 | 032d40a | `faults` | 4 | Progress: 185 of 482 writes. Visibility: 2 of 181 probes took 5.8 and 6.1 s. |
 
 None is a wrong answer of the product. The one violation that had gone unread matches seed 1's in number; its own record was not examined.
+
+## A tree that differed once
+
+`a_directory_tree_comes_out_identical_at_another_site` failed once in a full check, at one of 78 files, and in none of the runs of 70 s
+beside other load. The error did not say whether the file was missing or different. Its `get -r` used a `local` listing right after the
+last save, which P4 lets lag. That is the probable cause, not a confirmed one. The scenario now reads `latest`, and its error has the counts.
+
+## Two more single failures under load
+
+- `restored_founder_never_denies_a_saved_file`: a read gave up after 5 s although its timeout was longer. It now waits for its timeout.
+- The applications run, seed 1, failed `Progress` in 1 of 4 full checks: none of 17 GeoPackage edits was confirmed. The cause is open.

@@ -1,7 +1,7 @@
 # Watchers, laptop memory and 500 writes a second
 
 [large-fleet.md](large-fleet.md) left three misses and a comparison that never finished. *Quiet* means an otherwise idle
-32-core machine. The other runs shared one at a load average of about 200. Commands are in docs/fleet-size.md.
+32-core machine. The other runs shared one at a load average of about 200. Commands are in [fleet-size.md](fleet-size.md).
 
 ## Watchers
 

@@ -58,3 +58,10 @@ The first 2 s of a sudden load, which the warm-up hides, still take up to 1.8 s.
 
 - Always forwarding would add 2 round trips to every uncontended append.
 - One version for a whole batch would be cheaper, but the API promises a version for each write.
+
+## A batcher without enough servers
+
+`a_peer_of_another_drive_is_rejected` failed once in a full check, and 10 times in 70 s of runs with 20 fleets on 4 cores. With 3 live
+servers, a laptop forwarded an append whose fast commit was slow. The batcher does not count itself as a replica, so it waited for a
+third until the append's timeout, although the author could have counted all three. An author now forwards, and waits for a batcher,
+only while 4 servers respond. The same load then had no failure in 60 s.

@@ -85,3 +85,26 @@ The same machines and method, with 8 MB socket buffers allowed, and runs of abou
 - The paused writer lost its lease after 10.2 s. Both late appends got `stale_lease`, and the file held only the two legitimate ones.
 - A scaled fan-out to 2,279 pinned laptops ended after 49.0 s, 1.23 times the floor, with a median of 44.9 s. All 2,280 copies were verified.
 - All 2,400 peers were ready 12 and 15 s after their start. `baseline` needed 7 s.
+
+## With fast commits
+
+The office load, with the sites in 6 groups in the last two rows. docs/performance.md has the runs of 0a68cbd.
+
+| Commit | Cores of a machine | Up to 1 MiB, p50 / p99 | 5faf64b | p99 during a removal | With all peers watching |
+| --- | --- | --- | --- | --- | --- |
+| `6a77c71`, an earlier run whose logs were lost | 2 | 111 / 255-309 | 159 / 315-337 | 1,059 | 359 / 1,763 |
+| With the first changes of [lost-slots.md](lost-slots.md), one run | 2 | 103 / 275 | | 926 | |
+| `0a68cbd` | 4 | 92 / 216-250 | 150 / 290-304 | 390 | 154 / 432 |
+
+Nothing was changed for watchers or for the start of 10,000 peers, which never became ready at `6a77c71`. The last row has twice the cores, and its 10,000 peers
+started in stages, so it does not show a gain of the code there.
+
+In the second row, 55 of the 60 slowest saves overlapped no other write, unlike on 42 peers:
+
+- Most were longer than 200 KB, and took 110 to 270 ms to save and up to 135 to read. Servers sent 5.4 GB over the tunnels in that run, preload included.
+- About 1% of the small saves took 190 to 270 ms. Of 900 saves on the idle fleet, 3 fell back to a classic commit and took 241 to 335 ms. Two of those were on
+  machines whose slowest sync took 48 and 11 ms, against about 3 elsewhere. The cause is not proven. A fourth fast vote that arrives during the classic
+  Accept is ignored today, and using it is the next step.
+- The slow saves around the removal began within 1.3 s. That interval was not traced.
+
+On 4 cores, the first 10 s after the fleet's start had a p99 of 231 to 250 ms, and the third 10 s of 176 to 245.

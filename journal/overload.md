@@ -73,7 +73,7 @@ the margin has grown, pings, receipts and Prepares are still duplicated, and not
 600 peers, 31 of 667 saves failed instead of 448, save-to-read took 3.2 s at the median, and idle servers sent 15 requests a second.
 
 Failover is no slower. Save-to-read during the fault of `bench --profile fibre --fault pause --duration 18s --warmup 2s --files 200`, p50 / p99 ms, in
-alternating runs. The later builds also have the reports of suspected servers ([gossip](../docs/gossip.md)).
+alternating runs. The later builds also have the reports of suspected servers ([gossip](../docs/design/gossip.md)).
 
 | Build | Run 1 | Run 2 | Run 3 |
 | --- | --- | --- | --- |
@@ -87,3 +87,27 @@ After the fault, the last build's p99 was 232, 677 and 215 ms, against 201, 287 
 
 The benchmark's checker failed in overloaded runs. With 600 peers its two violations were both Progress. With 80 servers on 6 cores at
 50 writes a second it reported one violation, whose text was not read. A third of those saves failed, so Progress is likely but not confirmed.
+
+## Refusing the excess early
+
+The window of saves kept the servers busy, but the saves behind it waited for their whole timeout and then failed. That was wrong both ways: under overload every admitted save had waited
+10 s, and a burst on a slow link failed although saves were succeeding.
+
+| Option | Result |
+| --- | --- |
+| A short wait whenever the queue has stood for a while, as in CoDel | Not built: a client with 32 saves in progress on a slow link has a standing queue and no overload. |
+| Refusing when the predicted wait exceeds the timeout | Not built: at twice the capacity that takes a whole timeout to begin. |
+| Refusing once the queue has grown for 5 periods while saves succeed | Chosen. Otherwise a waiting save's timeout restarts with each success. |
+
+12 peers on 8 cores, saves of 4 KiB, release build, 3 runs. The second 10 s of each, with a wait of 200 ms and the usual target of 250 ms:
+
+| Offered a second | Successful a second | Their p50 / p99, ms | Failed reads |
+| --- | --- | --- | --- |
+| 1,000 | 568, 561, 588 | 580 / 1,130; 577 / 3,374; 612 / 1,423 | 0 |
+| 1,500 | 540, 545, 573 | 749 / 4,434; 622 / 1,221; 606 / 1,154 | 0 |
+| 3,000 | 479, 563, 549 | 694 / 1,283; 761 / 1,376; 707 / 1,325 | 0 |
+
+The first 10 s had 640 to 873 a second. The rate without any overload was not measured. Since p99 missed 1 s, the wait became 100 ms and the target 125 ms during an overload. In the
+virtual-time test that alone cut goodput to 87%, because the window oscillated; changing it only with every fourth sample brought it back above 90%.
+
+Nothing admits saves for a whole fleet yet: thousands of peers with up to 4 saves each never fill a window.

@@ -20,6 +20,8 @@ The figures are calculated for a patch of one chunk's length at a random offset,
 Only the first and the last were built: the same patch to a 2 GB file now moves 1.0 MB to each of 35 peers.
 With other lengths both remainders can be copied, which adds under half a chunk.
 
+[Deltas](deltas.md) later dropped the limit of 8 MiB, and copies a remainder only if the write sends as much itself.
+
 ## Consequences
 
 - Overwritten bytes stay inside a reused chunk after the old version has expired. No interface returns them, but a member

@@ -40,3 +40,9 @@ There is no switch for the first option, because it breaks the guarantee. Removi
 one rotation. `tests/membership/secrecy.rs` checks the guarantee against every peer's stored data.
 It fails, as it should, when re-encryption is
 disabled either for appends and patches or for moves and restores.
+
+## Local disk
+
+The first version fetched the whole file before it encrypted a byte, whatever the cache quota. It now fetches windows of 16 chunks, one ahead of the
+encoder. For a file of 100 MB in chunks of 16 KiB and a quota of 0.5 MB, the writer's packs peaked at 3.8 MB. The streamed read's windows could not be
+reused: they follow offsets of one stored tree, while this reads the edited tree, whose other objects belong to the upload.

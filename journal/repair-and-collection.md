@@ -65,3 +65,47 @@ hand, so servers differ by seconds. The test followed the documented procedure, 
 
 With it, 90 of 90 concurrent runs of the unchanged test passed. Regression test:
 `status_shows_a_problem_until_every_server_has_counted_after_a_failure`.
+
+## Appends that did not finish at a retention of 1 s
+
+Seeds 2892767, 3217005 and 3543114 failed `Recovery` at 5108b00, while collectors kept deciding no-ops in the file's log. The guess
+was that the no-ops void the append's receipts. That was half of one cause, and wrong for the first seed.
+
+**A livelock after a key rotation** (3217005 and 3543114). The append had to encrypt the whole file again, which took 9 to 15 s on
+these links. A build was valid for one head slot, so a no-op discarded not just its receipts but its tree. The next build drew new keys.
+The holders kept the abandoned tree for 10 s and then filled two slots to release it, which voided that build, and so on. The time of
+a build does not count toward the timeout, so the call went on. With the default retention the same needs a build of about an hour.
+
+| Option | Verdict |
+| --- | --- |
+| Keep abandoned uploads for longer | Rejected: it only moves the threshold. |
+| Let receipts outlive no-ops | Rejected: the no-ops are the fence that makes a release safe. |
+| Have collectors yield to a writer | Rejected: it needs a new message, and a stuck writer would stop collection. |
+| Keep the tree if only the slot has changed, and ask for new receipts | Chosen. Such an attempt takes a round trip. The receipt rules are unchanged. |
+
+**A wait for an unused tree** (2892767). A fast proposal was decided at 10.5 s, after its writer had left the queue. A second attempt
+found the record at 13.4 s, and then waited for the receipts of its own speculative tree, which no record named. The holders could not
+complete that tree, so the wait failed at 73.9 s. By then the decided version had been collected too, so the request for its receipts failed at 111 s,
+and the client's retry began again. The no-ops only released what these requests left behind. Now a commit waits for its own receipts only if
+it built for the record's slot. The same call succeeds at 36.6 s, after a fault has dropped one confirmation for its whole timeout.
+
+| Check | Before | After |
+| --- | --- | --- |
+| `append_after_a_rotation_finishes_although_no_ops_are_decided_faster_than_its_upload` | Unfinished after 30 no-ops | Passes |
+| `retry_of_a_decided_append_does_not_wait_for_its_unused_tree` | 40.6 s | Under 1 s |
+| The three seeds, each identical until the fixed step | Fail | Pass |
+| 57,440 schedules from seed 5,000,000; 1 in 13 draws the collection profile | Not run | 0 failed |
+
+The first version of the first test passed without the fix: its upload took 3 s, and the exclusive period, which doubles up to 5 s, came to
+cover that. The random schedules show no regression, but are too few to show the fix: these failures were 3 in 1.7 million.
+
+Still open:
+
+- A move or an attribute change after a rotation encrypts the file in each attempt, so by the code it can enter the same livelock. No seed has shown it.
+- A retry that finds a fast record whose content is already collected gets no receipts, and ends as `outcome_unknown` each time. To report
+  success, the writer would need proof that the version has expired. That changes P1, and was not built.
+- Seed 3213632 still fails, without a livelock. One append encrypted a file of over 4 MiB again for each new base that another writer
+  committed, and took over 100 s. The queue behind it then drained at 1.4 s for each append. Once the base has the new key, only the
+  body would need new keys. That touches P5, and was not built.
+- Seed 2261872 still fails. Hundreds of appends with retries compete for one log, which decides a write about every 2.5 s on these links. It was
+  not analysed further.

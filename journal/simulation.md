@@ -216,3 +216,13 @@ None failed. The run before it still exempted one stall:
 At commit 76b87ab, 1,471,538 schedules ran on 30 eight-core VMs, as `run --first-seed N --count 100000 --time-limit 170s` with
 seeds from 20,000,000. They sent 5.4 billion messages, and had 17 million saved writes, 6.2 million old or empty disks, a million
 removals and demotions, and 267,000 random replacements.
+
+## The last three mutations
+
+Seeds did not detect `ignore-vote-without-new-prepare` in 8,959 schedules, nor `no-source-confirmation` in 600. Each now has a scripted
+scenario. The first drafts of both passed with their patches: the late proposer's promises waited for the first record's turn, and a
+source with an empty disk answers no query before it has reserved an incarnation.
+
+`no-cycle-check` removed no safety rule. With it, a move into its own subtree finds its own intent among the destination's ancestors,
+aborts it, and fails as `unavailable`. The check only gives the clear error, which `move_into_itself_through_an_old_path_is_refused`
+tests, so the patch was deleted.

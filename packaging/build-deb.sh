@@ -21,7 +21,7 @@ cd "$repository"
 for scope in system user; do
     install -D -m 0644 -t "$root/usr/lib/systemd/$scope" "packaging/systemd/$scope/meshdrive.service"
 done
-install -D -m 0644 -t "$root/usr/share/doc/meshdrive" docs/*.md docs/openapi.json
+(cd docs && find . -type f -exec install -D -m 0644 {} "$root/usr/share/doc/meshdrive/{}" \;)
 install -m 0644 LICENSE "$root/usr/share/doc/meshdrive/copyright"
 install -D -t "$root/DEBIAN" packaging/debian/postinst packaging/debian/prerm
 

@@ -2,30 +2,19 @@
 
 use std::time::Duration;
 
+use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{Args, Parser};
-use meshdrive_drive::{Consistency, DrivePath, PathError, ReadOptions};
+use jiff::civil::{DateTime, Time};
+use jiff::{Span, Timestamp, ZonedDateTime};
+use meshdrive_core::interface::{Consistency, ReadOptions};
+use meshdrive_core::path::{DrivePath, PathError};
 use serde::de::DeserializeOwned;
 
-use crate::commands::Command;
-use crate::failure::EXIT_CODE_HELP;
 use crate::peer_selection::PeerSelection;
 use crate::terminal::OutputFormat;
 
 /// The path argument that means standard input or output.
 pub const STANDARD_STREAM: &str = "-";
-
-/// A peer-to-peer encrypted shared drive.
-///
-/// Run `meshdrive cluster up` to try it on this machine.
-#[derive(Parser)]
-#[command(name = "meshdrive", version, after_long_help = EXIT_CODE_HELP)]
-pub struct Arguments {
-    #[command(subcommand)]
-    pub command: Command,
-    #[command(flatten)]
-    pub options: GlobalOptions,
-}
 
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
@@ -53,11 +42,14 @@ pub struct ConsistencyArgument {
     #[arg(long, default_value = "local", ignore_case = true)]
     #[arg(value_parser = create_variant_parser::<Consistency>(&["local", "latest", "offline"]))]
     consistency: Consistency,
+    /// Read the drive as it was at this time: "2h ago", "14:30", "2026-03-01 14:30" or RFC 3339
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<i64>,
 }
 
 impl ConsistencyArgument {
     pub fn to_read_options(&self, timeout: Duration) -> ReadOptions {
-        ReadOptions { consistency: self.consistency, timeout, ..ReadOptions::default() }
+        ReadOptions { consistency: self.consistency, at: self.at, timeout, ..ReadOptions::default() }
     }
 }
 
@@ -70,7 +62,7 @@ pub struct VersionSelection {
     #[arg(long, value_name = "N", value_parser = parse_version)]
     version: Option<u64>,
     /// Wait for this version or a later one
-    #[arg(long, value_name = "N", value_parser = parse_version)]
+    #[arg(long, value_name = "N", value_parser = parse_version, conflicts_with = "at")]
     min_version: Option<u64>,
 }
 
@@ -92,6 +84,34 @@ pub fn parse_version(text: &str) -> Result<u64, std::num::ParseIntError> {
     text.strip_prefix(['v', 'V']).unwrap_or(text).parse()
 }
 
+/// Parses a time with an offset, a local date or time, or a span before now. Returns nanoseconds since 1970.
+pub fn parse_time(text: &str) -> Result<i64, String> {
+    parse_time_at(text, &ZonedDateTime::now())
+}
+
+fn parse_time_at(text: &str, now: &ZonedDateTime) -> Result<i64, String> {
+    let text = text.trim().to_uppercase();
+    let convert_local = |time: DateTime| now.time_zone().to_timestamp(time).ok();
+    let timestamp = if let Some(span) = text.strip_suffix("AGO") {
+        let span = span.trim().to_lowercase().parse::<Span>().ok();
+        span.and_then(|span| now.checked_sub(span).ok()).map(|time| time.timestamp())
+    } else if text == "TODAY" {
+        convert_local(now.date().into())
+    } else if text == "YESTERDAY" {
+        now.date().yesterday().ok().and_then(|date| convert_local(date.into()))
+    } else if let Ok(timestamp) = text.parse::<Timestamp>() {
+        Some(timestamp)
+    } else if let Ok(time) = text.parse() {
+        convert_local(time)
+    } else {
+        let time = text.parse::<Time>().ok().filter(|_| text.contains(':'));
+        time.and_then(|time| convert_local(now.date().to_datetime(time)))
+    };
+    timestamp.and_then(|timestamp| timestamp.as_nanosecond().try_into().ok()).ok_or_else(|| {
+        r#"expected a time such as "2h ago", "14:30", "2026-03-01 14:30" or "2026-03-01T14:30:00Z""#.to_owned()
+    })
+}
+
 /// Parses the variants of an API enum by their `names`, which also appear in help and completions.
 pub fn create_variant_parser<T>(names: &'static [&'static str]) -> impl TypedValueParser<Value = T>
 where
@@ -102,13 +122,28 @@ where
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]
-    fn command_definitions_are_consistent() {
-        Arguments::command().debug_assert();
+    fn times_are_accepted_as_people_type_them() {
+        let now: ZonedDateTime = "2026-03-02T10:00:00+08:00[+08:00]".parse().unwrap();
+        for (text, expected) in [
+            ("2h ago", "2026-03-02T00:00:00Z"),
+            ("1 Day 30 minutes ago", "2026-03-01T01:30:00Z"),
+            ("today", "2026-03-01T16:00:00Z"),
+            ("Yesterday", "2026-02-28T16:00:00Z"),
+            ("09:15", "2026-03-02T01:15:00Z"),
+            ("2026-03-01", "2026-02-28T16:00:00Z"),
+            ("2026-03-01 14:30", "2026-03-01T06:30:00Z"),
+            ("2026-03-01t14:30:00.5z", "2026-03-01T14:30:00.5Z"),
+            ("2026-03-01T14:30:00-03:00", "2026-03-01T17:30:00Z"),
+        ] {
+            let expected = expected.parse::<Timestamp>().unwrap().as_nanosecond();
+            assert_eq!(parse_time_at(text, &now).map(i128::from), Ok(expected), "{text}");
+        }
+        for text in ["", "2h", "12", "soon ago", "9999-01-01"] {
+            assert!(parse_time_at(text, &now).is_err(), "{text}");
+        }
     }
 
     #[test]

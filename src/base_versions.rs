@@ -3,29 +3,24 @@
 //! `put` sends that version as its base, so it cannot overwrite a save that the local copy does not contain. Each
 //! local copy has its own entry: fetching a newer version to another name does not advance an older copy's base.
 
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshdrive_drive::DrivePath;
+use meshdrive_client::{open_local_database, parse_etag_version};
+use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
-/// How long to wait for another `meshdrive` process that is writing to the database.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
-
-// `synchronous = NORMAL` can lose the newest entries in a power cut. An older base only causes a refusal.
+// A power cut can lose the newest entries. An older base only causes a refusal.
 const SCHEMA: &str = "
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS base_versions_v1 (
         remote_key BLOB NOT NULL,
         local_key BLOB NOT NULL,
         etag TEXT NOT NULL,
         content_hash BLOB NOT NULL,
         PRIMARY KEY (remote_key, local_key)
-    ) WITHOUT ROWID;";
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS min_versions_v1 (remote_key BLOB PRIMARY KEY, version INTEGER NOT NULL) WITHOUT ROWID;";
 
 /// The version that a local copy was fetched from or saved as.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,15 +33,15 @@ pub struct BaseVersion {
 /// The user's base versions for one drive. Paths are stored as hashes, so the database holds no file names.
 pub struct BaseVersionStore {
     connection: Mutex<Connection>,
-    drive_id: String,
+    history_id: String,
 }
 
 impl BaseVersionStore {
     /// Opens the database, creating it if needed.
-    pub fn open(database_path: &Path, drive_id: String) -> Result<Self> {
-        let connection = open_database(database_path)
+    pub fn open(database_path: &Path, history_id: String) -> Result<Self> {
+        let connection = open_local_database(database_path, SCHEMA)
             .with_context(|| format!("cannot open the base version database {}", database_path.display()))?;
-        Ok(Self { connection: Mutex::new(connection), drive_id })
+        Ok(Self { connection: Mutex::new(connection), history_id })
     }
 
     /// Returns the base of the copy at the canonical `local_path`.
@@ -76,6 +71,33 @@ impl BaseVersionStore {
         Ok(())
     }
 
+    /// Returns the newest version of `remote_path` that the user has seen through any peer, or 0.
+    pub fn get_min_version(&self, remote_path: &DrivePath, local_path: Option<&Path>) -> Result<u64> {
+        let base = local_path.map(|local_path| self.get_base(remote_path, local_path)).transpose()?.flatten();
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare_cached("SELECT version FROM min_versions_v1 WHERE remote_key = ?1")?;
+        let version = statement.query_row([self.hash_remote_path(remote_path)], |row| row.get(0)).optional()?;
+        Ok(version.map(i64::cast_unsigned).max(base.and_then(|base| parse_etag_version(&base.etag))).unwrap_or(0))
+    }
+
+    /// Records that `version` was the newest one. That lowers the value only if the path's versions have started again.
+    ///
+    /// The read or save has succeeded, so a failure of the local disk is ignored.
+    pub fn set_min_version(&self, remote_path: &DrivePath, version: u64) {
+        let connection = self.connection.lock();
+        let sql =
+            "INSERT INTO min_versions_v1 VALUES (?1, ?2) ON CONFLICT DO UPDATE SET version = ?2 WHERE version != ?2";
+        let parameters = params![self.hash_remote_path(remote_path), version.cast_signed()];
+        connection.prepare_cached(sql).and_then(|mut statement| statement.execute(parameters)).ok();
+    }
+
+    /// Forgets the copy that was at `local_path`.
+    pub fn remove_base(&self, remote_path: &DrivePath, local_path: &Path) -> Result<()> {
+        let sql = "DELETE FROM base_versions_v1 WHERE remote_key = ?1 AND local_key = ?2";
+        let keys = [self.hash_remote_path(remote_path), hash_local_path(local_path)];
+        Ok(self.connection.lock().prepare_cached(sql)?.execute(keys).map(drop)?)
+    }
+
     /// Forgets every copy of a path that this user deleted or moved away, so that the next `put` creates it again.
     pub fn remove_bases(&self, remote_path: &DrivePath) -> Result<()> {
         let connection = self.connection.lock();
@@ -85,26 +107,12 @@ impl BaseVersionStore {
     }
 
     fn hash_remote_path(&self, remote_path: &DrivePath) -> [u8; 32] {
-        blake3::hash(format!("{}/{}", self.drive_id, remote_path.fold()).as_bytes()).into()
+        blake3::hash(format!("{}/{}", self.history_id, remote_path.fold()).as_bytes()).into()
     }
 }
 
 fn hash_local_path(local_path: &Path) -> [u8; 32] {
     blake3::hash(local_path.as_os_str().as_encoded_bytes()).into()
-}
-
-fn open_database(database_path: &Path) -> Result<Connection> {
-    let directory = database_path.parent().context("the path has no parent directory")?;
-    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    // SQLite does not apply the busy timeout when two processes switch a new database to WAL at once.
-    let directory_lock = std::fs::File::open(directory)?;
-    directory_lock.lock()?;
-    let connection = Connection::open(database_path)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
-    // A checkpoint at exit would add two fsyncs to every command.
-    connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-    connection.execute_batch(SCHEMA)?;
-    Ok(connection)
 }
 
 #[cfg(test)]

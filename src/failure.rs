@@ -2,8 +2,9 @@
 
 use std::{fmt, io};
 
-use meshdrive_api::wire::ProblemDetails;
-use meshdrive_drive::{DriveError, DrivePath, PathError, VersionInfo};
+use meshdrive_client::wire::ProblemDetails;
+use meshdrive_core::interface::{DriveError, VersionInfo};
+use meshdrive_core::path::{DrivePath, PathError};
 use serde_json::json;
 
 use crate::terminal::{OutputFormat, format_size, format_time, print_diagnostic, quote_argument};
@@ -47,6 +48,42 @@ impl fmt::Display for SilentExit {
 
 impl std::error::Error for SilentExit {}
 
+/// Reports the failures of single entries, so that a command goes on with the others.
+pub struct Failures {
+    format: OutputFormat,
+    pub count: u64,
+    exit_code: u8,
+}
+
+impl Failures {
+    pub fn new(format: OutputFormat) -> Self {
+        Self { format, count: 0, exit_code: 0 }
+    }
+
+    /// Prints `error`, and returns its exit code.
+    pub fn report_error(&mut self, error: &anyhow::Error) -> u8 {
+        let exit_code = report_failure(error, self.format);
+        self.count += 1;
+        self.exit_code = self.exit_code.max(exit_code);
+        exit_code
+    }
+
+    /// Returns the value of `result`, or reports its error.
+    pub fn check_result<T>(&mut self, result: anyhow::Result<T>) -> Option<T> {
+        result.map_err(|error| self.report_error(&error)).ok()
+    }
+
+    /// Returns whether an entry failed for a reason that concerns all entries, such as an outage.
+    pub fn is_drive_unusable(&self) -> bool {
+        self.exit_code >= EXIT_UNAVAILABLE
+    }
+
+    /// Fails with the highest exit code, if any entry failed.
+    pub fn into_result(self) -> anyhow::Result<()> {
+        if self.count == 0 { Ok(()) } else { Err(SilentExit(self.exit_code).into()) }
+    }
+}
+
 /// Creates the error for arguments that parse but cannot be used.
 pub fn create_usage_error(detail: impl Into<String>) -> anyhow::Error {
     DriveError::InvalidRequest(detail.into()).into()
@@ -58,7 +95,7 @@ pub fn report_failure(error: &anyhow::Error, format: OutputFormat) -> u8 {
         return *code;
     }
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return SilentExit::from_signal(rustix::process::Signal::PIPE.as_raw()).0;
+        return SilentExit::from_signal(meshdrive_platform::Signal::PIPE.as_raw()).0;
     }
     let drive_error = error.downcast_ref().cloned().or_else(|| Some(error.downcast_ref::<PathError>()?.clone().into()));
     let path = error.downcast_ref::<DrivePath>();

@@ -4,11 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
+/// The peer that commands call unless `--peer` names another. Its member is the admin.
+pub const DEFAULT_PEER: &str = "perth-1";
+
 /// The data directory of the packaged system service.
 pub const SYSTEM_DATA_DIRECTORY: &str = "/var/lib/meshdrive";
 
 /// The user's own directory for meshdrive: `~/.local/share/meshdrive` on Linux.
-fn get_user_directory() -> Result<PathBuf> {
+pub fn get_user_directory() -> Result<PathBuf> {
     let parent = dirs::data_local_dir().context("the home directory is unknown: set HOME or XDG_DATA_HOME")?;
     Ok(parent.join("meshdrive"))
 }
@@ -26,6 +29,11 @@ pub fn get_default_cluster_directory() -> Result<PathBuf> {
 /// The database of the versions that this user fetched and saved.
 pub fn get_base_version_database() -> Result<PathBuf> {
     Ok(get_user_directory()?.join("base-versions.sqlite"))
+}
+
+/// The database of the modes and pending saves of this user's local copies.
+pub fn get_copy_record_database() -> Result<PathBuf> {
+    Ok(get_user_directory()?.join("local-copies.sqlite"))
 }
 
 /// The mount's drafts and unsaved edits, in a subdirectory for each drive ID.

@@ -4,11 +4,13 @@ mod arguments;
 mod base_versions;
 mod cluster;
 mod commands;
+mod copy_records;
 mod failure;
 mod locations;
 mod peer_selection;
 mod session;
-mod signals;
+mod supervisor;
+mod sync;
 mod terminal;
 mod transfer;
 mod tree;
@@ -23,7 +25,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let arguments = arguments::Arguments::parse();
+    let arguments = crate::commands::Arguments::parse();
     let format = arguments.options.get_output_format();
     match commands::run_command(arguments.command, &arguments.options) {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,16 +1,18 @@
 //! Choosing the peer that a command calls.
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::DriveError;
-use tokio::process::Command;
+use meshdrive_core::interface::DriveError;
 
-use crate::cluster::DEFAULT_PEER;
-use crate::locations::{SYSTEM_DATA_DIRECTORY, get_default_cluster_directory, get_default_data_directory};
+use crate::failure::create_usage_error;
+use crate::locations::{
+    DEFAULT_PEER, SYSTEM_DATA_DIRECTORY, get_default_cluster_directory, get_default_data_directory,
+};
 
 const DATA_DIRECTORY_VARIABLE: &str = "MESHDRIVE_DATA_DIR";
 const API_VARIABLE: &str = "MESHDRIVE_API";
@@ -20,7 +22,7 @@ const TOKEN_VARIABLE: &str = "MESHDRIVE_TOKEN";
 #[derive(Args)]
 pub struct PeerSelection {
     /// The peer's data directory [env: MESHDRIVE_DATA_DIR]
-    #[arg(long = "data-dir", short = 'd', global = true, value_name = "DIR", conflicts_with_all = ["peer", "api"])]
+    #[arg(long = "data-dir", short = 'd', global = true, value_name = "DIR", conflicts_with = "peer")]
     pub data_directory: Option<PathBuf>,
     /// A peer of the local drive that `cluster up` runs
     #[arg(long, global = true, value_name = "NAME", conflicts_with = "api")]
@@ -65,6 +67,9 @@ impl PeerSelection {
 
     /// Returns the peer that an option names, else the one that a variable names, else the first default that exists.
     pub fn locate_peer(&self) -> Result<PeerLocation> {
+        if self.data_directory.is_some() && self.api.is_some() {
+            bail!(create_usage_error("--data-dir and --api each name a peer: pass only one"));
+        }
         let has_directory_option = self.data_directory.is_some() || self.peer.is_some();
         if !has_directory_option && let Some(address) = self.api.clone().or_else(|| env::var(API_VARIABLE).ok()) {
             return Ok(PeerLocation::Tcp { address, token: self.read_token()? });
@@ -75,11 +80,23 @@ impl PeerSelection {
     }
 
     fn read_token(&self) -> Result<String> {
-        match &self.token_file {
-            Some(path) => fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display())),
-            None => {
-                env::var(TOKEN_VARIABLE).ok().with_context(|| format!("--api needs --token-file or {TOKEN_VARIABLE}"))
+        let (text, source) = match &self.token_file {
+            Some(path) => {
+                let text = fs::read_to_string(path);
+                (text.with_context(|| format!("cannot read {} as UTF-8", path.display()))?, path.display().to_string())
             }
+            None => {
+                let text = env::var(TOKEN_VARIABLE).ok();
+                (text.with_context(|| format!("--api needs --token-file or {TOKEN_VARIABLE}"))?, TOKEN_VARIABLE.into())
+            }
+        };
+        let token = text.trim_start_matches('\u{feff}').trim();
+        match token.chars().find(|character| !character.is_ascii_graphic()) {
+            None if token.is_empty() => Err(create_usage_error(format!("the token in {source} is empty"))),
+            None => Ok(token.to_owned()),
+            Some(character) => Err(create_usage_error(format!(
+                "the token in {source} contains {character:?}; expected one line of printable ASCII"
+            ))),
         }
     }
 }

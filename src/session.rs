@@ -1,19 +1,24 @@
 //! The state that the client commands share.
 
 use std::env;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshdrive_client::{HttpDrive, retry_write};
-use meshdrive_drive::{
-    Administration, Consistency, Drive, DriveError, DrivePath, DriveResult, FileKind, ReadOptions, VersionInfo,
+use meshdrive_client::{HttpDrive, read_at_least, retry_write};
+use meshdrive_core::interface::{
+    Administration, Consistency, Drive, DriveError, DriveResult, FileKind, FileReader, ReadOptions, VersionInfo,
     WriteOptions,
 };
+use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use crate::arguments::GlobalOptions;
 use crate::base_versions::BaseVersionStore;
-use crate::locations::get_base_version_database;
+use crate::copy_records::CopyRecords;
+use crate::locations::{get_base_version_database, get_copy_record_database};
 use crate::peer_selection::PeerLocation;
 use crate::terminal::OutputFormat;
 
@@ -34,6 +39,7 @@ pub struct Session {
     pub format: OutputFormat,
     pub timeout: Duration,
     pub leases: Vec<HeldLease>,
+    history_id: OnceCell<String>,
 }
 
 impl Session {
@@ -44,7 +50,14 @@ impl Session {
             Err(_) => Vec::new(),
         };
         let drive = location.create_client()?;
-        Ok(Self { drive, location, format: options.get_output_format(), timeout: options.timeout, leases })
+        Ok(Self {
+            drive,
+            location,
+            format: options.get_output_format(),
+            timeout: options.timeout,
+            leases,
+            history_id: OnceCell::new(),
+        })
     }
 
     /// Returns the epoch of the lease that an enclosing `lock` command holds on `path`.
@@ -63,13 +76,59 @@ impl Session {
         retry_write(self.create_write_options(&path, None), create).await.context(path)
     }
 
+    async fn get_history_id(&self) -> DriveResult<String> {
+        self.history_id.get_or_try_init(|| self.drive.get_history_id()).await.cloned()
+    }
+
     pub async fn open_base_versions(&self) -> Result<BaseVersionStore> {
-        BaseVersionStore::open(&get_base_version_database()?, self.drive.get_status().await?.drive_id)
+        BaseVersionStore::open(&get_base_version_database()?, self.get_history_id().await?)
+    }
+
+    pub async fn open_copy_records(&self) -> Result<CopyRecords> {
+        CopyRecords::open(get_copy_record_database()?, self.get_history_id().await?)
+    }
+
+    /// Opens `path`, but never an older version than `bases` or the copy at `local_path` show that the user has seen.
+    pub async fn open_file(
+        &self,
+        bases: Option<&BaseVersionStore>,
+        path: &DrivePath,
+        local_path: Option<&Path>,
+        options: ReadOptions,
+    ) -> Result<Arc<dyn FileReader>> {
+        // The path may have named another file then.
+        let bases = bases.filter(|_| options.at.is_none());
+        let min_version = bases.map_or(Ok(0), |bases| bases.get_min_version(path, local_path))?;
+        let open = |options| self.drive.open_file(path, options);
+        let reader = read_at_least(min_version, options, open, |reader| reader.get_info().version).await?;
+        if let Some(bases) = bases.filter(|_| options.version.is_none()) {
+            bases.set_min_version(path, reader.get_info().version);
+        }
+        Ok(reader)
+    }
+
+    /// Returns the version of `path` that this peer exposes, if the path exists.
+    pub async fn find_local_version(&self, path: &DrivePath) -> DriveResult<Option<VersionInfo>> {
+        allow_missing(self.drive.get_info(path, ReadOptions { timeout: self.timeout, ..ReadOptions::default() }).await)
     }
 
     /// Asks a quorum for `version` of `path`, or else for its newest version.
     pub async fn get_version(&self, path: &DrivePath, version: Option<u64>) -> DriveResult<VersionInfo> {
         self.drive.get_info(path, ReadOptions { version, ..self.create_quorum_read_options() }).await
+    }
+
+    /// Asks a quorum for the newest version of `path`, to replace it. Its content may be lost.
+    pub async fn get_replaced_version(&self, path: &DrivePath) -> DriveResult<VersionInfo> {
+        let result = self.get_version(path, None).await;
+        // No read shows such a version, but the refusal of a deletion without a base names it.
+        if let Err(DriveError::Unavailable(_)) = result
+            && self.drive.get_status().await?.ready
+            && let Err(DriveError::PreconditionRequired(current)) =
+                self.drive.delete_file(path, self.create_write_options(path, None)).await
+        {
+            return Ok(*current);
+        }
+        result
     }
 
     pub fn create_quorum_read_options(&self) -> ReadOptions {
@@ -81,8 +140,7 @@ impl Session {
         if text.ends_with('/') || path.is_root() {
             return Ok(true);
         }
-        let info = self.drive.get_info(path, ReadOptions { timeout: self.timeout, ..ReadOptions::default() }).await;
-        Ok(allow_missing(info)?.is_some_and(|info| info.kind == FileKind::Directory))
+        Ok(self.find_local_version(path).await?.is_some_and(|info| info.kind == FileKind::Directory))
     }
 }
 

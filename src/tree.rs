@@ -1,43 +1,22 @@
-//! Listing directories of the drive page by page.
+//! Listing trees of the drive, with errors that name their paths.
 
-use anyhow::{Context, Result};
-use futures::{Stream, TryStreamExt, stream};
-use meshdrive_drive::{DirectoryEntry, Drive, DrivePath, FileKind, PageRequest, ReadOptions};
-use serde::Serialize;
+use anyhow::Result;
+use futures::{Stream, TryStreamExt};
+use meshdrive_client::trees::ListingError;
+pub use meshdrive_client::trees::TreeEntry;
+use meshdrive_core::interface::{Drive, ReadOptions};
+use meshdrive_core::path::DrivePath;
 
-/// A directory entry with its full path.
-#[derive(Serialize)]
-pub struct TreeEntry {
-    pub path: DrivePath,
-    #[serde(flatten)]
-    pub entry: DirectoryEntry,
-}
-
-/// Streams the entries of the directory `root`, and of every directory below it if `is_recursive`.
-///
-/// A directory precedes its own entries.
+/// See [`meshdrive_client::trees::list_tree`].
 pub fn list_tree(
     drive: &dyn Drive,
     root: DrivePath,
     is_recursive: bool,
     options: ReadOptions,
 ) -> impl Stream<Item = Result<TreeEntry>> {
-    let pages = stream::try_unfold(vec![(root, None)], move |mut pending_pages| async move {
-        let Some((directory, cursor)) = pending_pages.pop() else { return Ok(None) };
-        let page = drive.list_directory(&directory, PageRequest { cursor, limit: None }, options).await;
-        let page = page.with_context(|| format!("cannot list /{directory}"))?;
-        let mut entries = Vec::new();
-        for entry in page.entries {
-            let path = directory.join(&entry.name)?;
-            if is_recursive && entry.kind == FileKind::Directory {
-                pending_pages.push((path.clone(), None));
-            }
-            entries.push(Ok(TreeEntry { path, entry }));
-        }
-        if page.next_cursor.is_some() {
-            pending_pages.push((directory, page.next_cursor));
-        }
-        anyhow::Ok(Some((stream::iter(entries), pending_pages)))
-    });
-    pages.try_flatten()
+    meshdrive_client::trees::list_tree(drive, root, is_recursive, options).map_err(convert_listing_error)
+}
+
+pub fn convert_listing_error(ListingError { path, error }: ListingError) -> anyhow::Error {
+    anyhow::Error::from(error).context(format!("cannot list /{path}"))
 }

@@ -3,4 +3,4 @@
 set -euo pipefail
 
 target/release/meshdrive-testbed faults --profile fibre --rate 5 --duration 15s --max-fault-duration 2s \
-  --workloads directories,large-files,pins,restores,webdav --retention 4s --cache-quota 1MB
+  --workloads directories,large-files,pins,restores,small-edits,webdav --retention 4s --cache-quota 1MB

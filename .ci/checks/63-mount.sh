@@ -2,7 +2,7 @@
 # Runs the tests of the FUSE mount, with real programs on it.
 set -euo pipefail
 
-packages=(attr fuse3 gdal-bin git perl rsync sqlite3 vim)
+packages=(attr fuse3 gdal-bin git perl python3-gdal rsync sqlite3 vim)
 if ! dpkg --status "${packages[@]}" > /dev/null 2>&1; then
     apt-get update -qq && apt-get install -y -qq --no-install-recommends "${packages[@]}"
 fi

@@ -5,10 +5,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use meshdrive_provision::initialize_cluster;
+use meshdrive_node::provision::initialize_cluster;
 
-/// The peer that commands call unless `--peer` names another. Its member is the admin.
-pub const DEFAULT_PEER: &str = PEERS[0].name;
+use crate::locations::DEFAULT_PEER;
 
 /// One server of the local drive.
 pub struct LocalPeer {
@@ -19,7 +18,7 @@ pub struct LocalPeer {
 
 /// Six servers keep saving through two crashes.
 pub const PEERS: [LocalPeer; 6] = [
-    LocalPeer { name: "perth-1", site: "perth", member: "ana" },
+    LocalPeer { name: DEFAULT_PEER, site: "perth", member: "ana" },
     LocalPeer { name: "kiruna-1", site: "kiruna", member: "ben" },
     LocalPeer { name: "calama-1", site: "calama", member: "carla" },
     LocalPeer { name: "perth-2", site: "perth", member: "ana" },

@@ -8,8 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
-pub use local_fleet::DEFAULT_PEER;
-use meshdrive_provision::initialize_cluster;
+use meshdrive_node::provision::initialize_cluster;
 
 use crate::arguments::GlobalOptions;
 

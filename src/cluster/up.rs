@@ -1,6 +1,6 @@
 //! `cluster up`: runs a whole drive on this machine, with one process for each peer.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
@@ -9,15 +9,17 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use meshdrive_client::retry_write;
-use meshdrive_drive::{Administration, Drive, DrivePath, ReadOptions, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Administration, Drive, ReadOptions, WriteMode, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::{ShutdownSignals, open_directory_lock, terminate_child};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::local_fleet::{DEFAULT_PEER, PEERS, provision_if_missing};
+use super::local_fleet::{PEERS, provision_if_missing};
 use super::peer_process::PeerProcess;
 use crate::arguments::GlobalOptions;
+use crate::locations::DEFAULT_PEER;
 use crate::peer_selection::find_default_peer;
-use crate::signals::{ShutdownSignals, terminate_child};
 use crate::terminal::{OutputFormat, print_diagnostic, print_json, print_line, print_table, quote_argument};
 
 /// Generous, because six peers may share two busy cores.
@@ -31,7 +33,7 @@ pub async fn run_local_drive(options: &GlobalOptions) -> Result<()> {
     let directory = selection.data_directory.clone().map_or_else(|| selection.get_cluster_directory(), Ok)?;
     let directory = std::path::absolute(directory)?;
     fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let directory_lock = File::open(&directory)?;
+    let directory_lock = open_directory_lock(&directory)?;
     ensure!(directory_lock.try_lock().is_ok(), "`cluster up` is already running in {}", directory.display());
 
     let mut signals = ShutdownSignals::install_handlers()?;

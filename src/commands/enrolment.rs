@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use meshdrive_core::roster::{LinkClass, Site};
-use meshdrive_provision::{DriveOptions, JoinedPeer, PeerOptions, parse_byte_count};
+use meshdrive_node::provision::{DriveOptions, JoinedPeer, PeerOptions, SiteSettings, parse_byte_count};
 use serde_json::json;
 
 use crate::arguments::{GlobalOptions, STANDARD_STREAM, create_variant_parser};
@@ -43,11 +43,12 @@ pub struct InitArguments {
 }
 
 #[derive(Args)]
+#[command(mut_arg("site", |site| site.required(false)), mut_group("NewPeerArguments", |group| group.requires("site")))]
 pub struct JoinArguments {
     /// The ticket; "-" reads it from standard input, which keeps it out of the shell's history
     ticket: String,
     #[command(flatten)]
-    new_peer: NewPeerArguments,
+    new_peer: Option<NewPeerArguments>,
 }
 
 #[derive(Args)]
@@ -58,13 +59,16 @@ struct NewPeerArguments {
     /// The site of this peer: peers of one site share a LAN
     #[arg(long)]
     site: String,
-    /// A new site's link to the internet, which guides placement
-    #[arg(long, default_value = "fibre", ignore_case = true)]
-    #[arg(value_parser = create_variant_parser::<LinkClass>(&["fibre", "starlink", "lte", "geo"]))]
-    link: LinkClass,
-    /// A new site is behind NAT, so other sites cannot dial its peers
+    /// The site's link to the internet, which guides placement [default: fibre for a new site]
+    #[arg(long, ignore_case = true)]
+    #[arg(value_parser = create_variant_parser::<LinkClass>(super::administration::LINK_NAMES))]
+    link: Option<LinkClass>,
+    /// The site is behind NAT, so other sites cannot dial its peers
     #[arg(long)]
     no_inbound: bool,
+    /// Other sites can dial the site's servers, which is the default for a new site
+    #[arg(long, conflicts_with = "no_inbound")]
+    inbound: bool,
     /// The failure domain: peers with the same host may fail together [default: the peer's name]
     #[arg(long)]
     host: Option<String>,
@@ -78,13 +82,14 @@ struct NewPeerArguments {
 
 impl NewPeerArguments {
     fn into_options(self, options: &GlobalOptions) -> Result<PeerOptions> {
-        let Self { name, site, link, no_inbound, host, listen, advertise } = self;
-        let name = name.unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
+        let Self { name, site, link, no_inbound, inbound, host, listen, advertise } = self;
+        let name = name.unwrap_or_else(meshdrive_platform::get_host_name);
         let api = options.selection.api.as_deref().map(|address| {
             address.parse().map_err(|_| create_usage_error(format!("invalid --api {address:?}: expected IP:PORT")))
         });
-        let site = Site { name: site, link, inbound: !no_inbound };
-        Ok(PeerOptions { name, site, host, listen, advertise, api: api.transpose()? })
+        let site_settings = SiteSettings { link, inbound: (inbound || no_inbound).then_some(inbound) };
+        let site = site_settings.apply_to(&Site { name: site, link: LinkClass::default(), inbound: true });
+        Ok(PeerOptions { name, site, site_settings, host, listen, advertise, api: api.transpose()? })
     }
 }
 
@@ -92,7 +97,7 @@ pub fn initialize_drive(arguments: InitArguments, options: &GlobalOptions) -> Re
     let InitArguments { drive: name, member, new_peer, chunk_size, shard_count, retention, repair_delay } = arguments;
     let drive = DriveOptions { name, chunk_size, shard_count, retention, repair_delay };
     let (data_directory, peer) = (options.selection.get_data_directory()?, new_peer.into_options(options)?);
-    meshdrive_provision::initialize_drive(&data_directory, &drive, &member, &peer)?;
+    meshdrive_node::provision::initialize_drive(&data_directory, &drive, &member, &peer)?;
     let format = options.get_output_format();
     format.print_result(
         &json!({"drive": drive.name, "member": member, "name": peer.name, "site": peer.site.name, "kind": "server"}),
@@ -108,22 +113,48 @@ pub fn initialize_drive(arguments: InitArguments, options: &GlobalOptions) -> Re
     Ok(())
 }
 
-pub async fn join_drive(JoinArguments { ticket, new_peer }: JoinArguments, options: &GlobalOptions) -> Result<()> {
+pub async fn enrol_peer(
+    JoinArguments { ticket, new_peer }: JoinArguments,
+    options: &GlobalOptions,
+) -> Result<JoinedPeer> {
     let ticket =
         if ticket == STANDARD_STREAM { io::read_to_string(io::stdin().take(MAX_TICKET_BYTES))? } else { ticket };
-    let (data_directory, peer) = (options.selection.get_data_directory()?, new_peer.into_options(options)?);
-    let joined = meshdrive_provision::join_drive(&data_directory, ticket.trim(), &peer).await?;
-    let JoinedPeer { drive, member, name, site, kind } = &joined;
+    let (data_directory, ticket) = (options.selection.get_data_directory()?, ticket.trim());
+    Ok(match new_peer {
+        Some(peer) => {
+            meshdrive_node::provision::join_drive(&data_directory, ticket, &peer.into_options(options)?).await?
+        }
+        None => meshdrive_node::provision::reconnect_peer(&data_directory, ticket)
+            .await?
+            .ok_or_else(|| create_usage_error("a new peer needs --site SITE".to_owned()))?,
+    })
+}
+
+pub async fn join_drive(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
+    let (joined, data_directory) = (enrol_peer(arguments, options).await?, options.selection.get_data_directory()?);
+    let JoinedPeer { drive, member, name, site, kind, .. } = &joined;
     let format = options.get_output_format();
     format.print_result(
         &joined,
         format!("Joined {drive} as {name}, a {} of {member} at {site}.", format_variant(kind)),
     )?;
+    print_site_hint(&joined, format)?;
     if format == OutputFormat::Text { print_start_command(&data_directory) } else { Ok(()) }
 }
 
+pub fn print_site_hint(
+    JoinedPeer { name, site, is_alone_at_site, .. }: &JoinedPeer,
+    format: OutputFormat,
+) -> Result<()> {
+    if format == OutputFormat::Text && *is_alone_at_site {
+        let command = format!("meshdrive peer set {} --site SITE", quote_argument(name));
+        print_line(format!("No other peer is at {site}. If that name is mistyped, an admin can run: {command}"))?;
+    }
+    Ok(())
+}
+
 pub fn generate_keys(options: &GlobalOptions) -> Result<()> {
-    let public_key = meshdrive_provision::generate_identity(&options.selection.get_data_directory()?)?;
+    let public_key = meshdrive_node::provision::generate_identity(&options.selection.get_data_directory()?)?;
     Ok(options.get_output_format().print_result(&json!({"public_key": public_key}), &public_key)?)
 }
 

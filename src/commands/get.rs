@@ -1,24 +1,29 @@
 //! `get` and `cat`.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
-use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, is_separator};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt};
-use meshdrive_drive::{Drive, DrivePath, FileKind};
+use futures::{StreamExt, TryStreamExt, future};
+use meshdrive_client::{read_at_least, stream_across_outages};
+use meshdrive_core::interface::{Drive, FileKind};
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::{ShutdownSignals, Signal, escape_name, open_standard_output};
 
 use crate::arguments::{STANDARD_STREAM, VersionSelection, parse_drive_path};
-use crate::failure::{SilentExit, create_usage_error};
+use crate::failure::{Failures, SilentExit, create_usage_error};
 use crate::session::Session;
-use crate::signals::ShutdownSignals;
 use crate::terminal::format_size;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::canonicalize_parent;
+use crate::transfer::directory_modes::LocalDirectories;
 use crate::transfer::download::Downloader;
+use crate::transfer::local_tree::DirectoryAttributes;
 use crate::transfer::progress::create_progress_bar;
+use crate::transfer::resumable_file::discard_all_downloads;
 use crate::tree::{TreeEntry, list_tree};
 
 #[derive(Args)]
@@ -47,10 +52,11 @@ pub struct GetArguments {
 }
 
 pub async fn print_file(session: &Session, CatArguments { path, selection }: CatArguments) -> Result<()> {
-    let reader = session.drive.open_file(&path, selection.to_read_options(session.timeout)).await.context(path)?;
-    let mut blocks = reader.read_range(0..reader.get_info().size, session.timeout).await?;
-    // `Stdout` would search every block for line ends.
-    let mut output = fs::File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    // Printing needs no home directory.
+    let (bases, options) = (session.open_base_versions().await.ok(), selection.to_read_options(session.timeout));
+    let reader = session.open_file(bases.as_ref(), &path, None, options).await.context(path)?;
+    let mut blocks = stream_across_outages(reader, 0..u64::MAX, session.timeout).await?;
+    let mut output = open_standard_output()?;
     while let Some(block) = blocks.try_next().await? {
         output.write_all(&block)?;
     }
@@ -61,34 +67,50 @@ pub async fn get_files(session: &Session, arguments: GetArguments) -> Result<()>
     if arguments.local.as_ref().is_some_and(|local| local == STANDARD_STREAM) {
         return print_file(session, arguments.source).await;
     }
-    let mut signals = ShutdownSignals::install_handlers()?;
-    // Dropping the transfer removes its temporary files.
-    tokio::select! {
-        result = download_path(session, arguments) => result,
-        signal = signals.receive_signal() => Err(SilentExit::from_signal(signal.as_raw()).into()),
+    let mut signals = ShutdownSignals::install_terminal_handlers()?;
+    // Dropping the transfer removes its temporary files, except those of long downloads.
+    let signal = tokio::select! {
+        result = download_path(session, arguments) => return result,
+        signal = signals.receive_signal() => signal,
+    };
+    // The other signals come from a shutdown or a lost terminal.
+    if [Signal::INT, Signal::QUIT].contains(&signal) {
+        discard_all_downloads();
     }
+    Err(SilentExit::from_signal(signal.as_raw()).into())
 }
 
 async fn download_path(session: &Session, arguments: GetArguments) -> Result<()> {
     let GetArguments { source: CatArguments { path, selection }, local, recursive, force, batch } = arguments;
     let options = selection.to_read_options(session.timeout);
-    let kind = session.drive.get_info(&path, options).await.context(path.clone())?.kind;
     let (bases, progress) = (session.open_base_versions().await?, create_progress_bar(session.format));
-    let downloader = Downloader { session, bases, options, discard_edits: force, progress };
-    let name = Path::new(path.iterate_names().next_back().unwrap_or("."));
-    if kind == FileKind::Directory {
+    let get_info = |options| session.drive.get_info(&path, options);
+    let min_version = if options.at.is_some() { 0 } else { bases.get_min_version(&path, None)? };
+    let root = read_at_least(min_version, options, get_info, |info| info.version).await;
+    let root = root.context(path.clone())?;
+    let records = session.open_copy_records().await?;
+    let downloader = Downloader { session, bases, records, options, discard_edits: force, progress };
+    let name = &path.iterate_names().next_back().map_or(".".to_owned(), escape_name);
+    if root.kind == FileKind::Directory {
         let local_root = match local {
             _ if !recursive => bail!(create_usage_error(format!("/{path} is a directory: add --recursive"))),
-            Some(local) if local.is_dir() => local,
-            local => create_local_directory(local.unwrap_or(name.into()))?,
+            Some(local) if local.is_dir() => local.canonicalize()?,
+            local => {
+                let local = local.unwrap_or(name.into());
+                let parent = local.parent().unwrap_or(&local);
+                fs::create_dir_all(parent)
+                    .with_context(|| format!("cannot create the directory {}", parent.display()))?;
+                canonicalize_parent(&local)?
+            }
         };
-        return download_tree(&downloader, &batch, &path, &local_root.canonicalize()?).await;
+        let attributes = DirectoryAttributes { mode: root.mode, modified_ns: root.modified_ns };
+        return download_tree(&downloader, &batch, &path, attributes, &local_root).await;
     }
     let local_path = match local {
-        Some(local) if local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/") => local.join(name),
+        Some(local) if local.is_dir() || local.to_string_lossy().ends_with(is_separator) => local.join(name),
         local => local.unwrap_or(name.into()),
     };
-    let info = downloader.download_file(&path, &canonicalize_parent(&local_path)?).await.context(path.clone())?;
+    let info = downloader.download_named_file(&path, &canonicalize_parent(&local_path)?).await.context(path.clone())?;
     downloader.progress.finish_and_clear();
     let (version, size) = (info.version, format_size(info.size));
     let text = format!("fetched version {version} of {} ({size}) to {}", info.path, local_path.display());
@@ -99,33 +121,34 @@ async fn download_tree(
     downloader: &Downloader<'_>,
     batch: &BatchOptions,
     root: &DrivePath,
+    root_attributes: DirectoryAttributes,
     local_root: &Path,
 ) -> Result<()> {
     let root_depth = root.iterate_names().count();
-    // Directories are created in the listing's order. A failure ends the listing, so nothing is written below it.
-    let entries = list_tree(&downloader.session.drive, root.clone(), true, downloader.options)
-        .and_then(async |TreeEntry { path, entry }| {
-            let local_path = local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth)));
-            match entry.kind {
-                FileKind::Directory => create_local_directory(local_path).map(|_| None),
-                FileKind::File => Ok(Some((path, entry.etag, local_path))),
+    let directories = LocalDirectories::new(&downloader.records);
+    directories.prepare_directory(root, local_root, root_attributes)?;
+    // Directories are created in the listing's order. Nothing is written below one that failed, which may be a link.
+    let mut failed_directories = HashSet::new();
+    let entries = list_tree(&downloader.session.drive, root.clone(), true, downloader.options).and_then(|entry| {
+        let TreeEntry { path, entry } = entry;
+        let local_path = local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
+        future::ready(match entry.kind {
+            _ if local_path.ancestors().any(|ancestor| failed_directories.contains(ancestor)) => Ok(None),
+            FileKind::File => Ok(Some((path, entry.etag, local_path))),
+            FileKind::Directory => {
+                let attributes = DirectoryAttributes { mode: entry.mode, modified_ns: entry.modified_ns };
+                let result = directories.prepare_directory(&path, &local_path, attributes);
+                result.inspect_err(|_| _ = failed_directories.insert(local_path)).map(|()| None).context(path)
             }
         })
-        .scan(false, |has_failed, entry| {
-            std::future::ready((!std::mem::replace(has_failed, entry.is_err())).then_some(entry))
-        });
+    });
     let operations = entries.map(async |entry| match entry? {
         Some((path, etag, local_path)) => downloader.download_if_changed(&path, etag, &local_path).await.context(path),
         None => Ok(Outcome::Directory),
     });
-    batch.run_batch(operations, "fetched", downloader.session.format, &downloader.progress).await
-}
-
-/// Refuses a symbolic link: an earlier `get` may have created it, with a target that another member chose.
-fn create_local_directory(path: PathBuf) -> Result<PathBuf> {
-    if path.is_symlink() {
-        bail!("{} is a symbolic link here and a directory on the drive: remove the link", path.display());
-    }
-    fs::create_dir_all(&path).with_context(|| format!("cannot create the directory {}", path.display()))?;
-    Ok(path)
+    let mut failures = Failures::new(downloader.session.format);
+    failures
+        .check_result(batch.run_batch(operations, "fetched", downloader.session.format, &downloader.progress).await);
+    directories.finish_directories().for_each(|result| _ = failures.check_result(result));
+    failures.into_result()
 }

@@ -1,16 +1,19 @@
-//! `ls`, `log` and `watch`.
+//! `ls` and `find`.
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use futures::TryStreamExt;
-use meshdrive_drive::{Drive, DrivePath, FileKind, PageRequest, VersionInfo};
+use futures::{Stream, StreamExt, TryStreamExt};
+use meshdrive_client::trees::{NamePattern, search_tree};
+use meshdrive_core::interface::{Drive, FileKind, ReadOptions, VersionInfo};
+use meshdrive_core::path::DrivePath;
 
 use crate::arguments::{ConsistencyArgument, parse_drive_path};
+use crate::failure::Failures;
 use crate::session::Session;
 use crate::terminal::{format_size, format_time};
-use crate::tree::{TreeEntry, list_tree};
+use crate::tree::{TreeEntry, convert_listing_error, list_tree};
 
 /// A longer listing is sorted in runs of this many entries, which bounds its memory at about 30 MB.
 const MAX_SORTED_ENTRIES: usize = 100_000;
@@ -20,52 +23,78 @@ pub struct ListArguments {
     /// A directory or file on the drive
     #[arg(default_value = "/", value_parser = parse_drive_path)]
     path: DrivePath,
-    /// Also show the version, size, modification time, author and lease holder
-    #[arg(long, short)]
-    long: bool,
     /// List every directory below it too
     #[arg(long, short, short_alias = 'R')]
     recursive: bool,
     #[command(flatten)]
-    consistency: ConsistencyArgument,
+    listing: ListingOptions,
 }
 
 #[derive(Args)]
-pub struct LogArguments {
-    /// The path on the drive; it may be deleted
-    #[arg(value_parser = parse_drive_path)]
+pub struct FindArguments {
+    /// Text that a name contains, or a quoted shell pattern such as '*.las'; letter case is ignored
+    pattern: NamePattern,
+    /// The directory to search, with every directory below it
+    #[arg(default_value = "/", value_parser = parse_drive_path)]
     path: DrivePath,
+    #[command(flatten)]
+    listing: ListingOptions,
+}
+
+#[derive(Args)]
+struct ListingOptions {
+    /// Also show the version, size, modification time, author and lease holder
+    #[arg(long, short)]
+    long: bool,
+    /// List deleted entries too
+    #[arg(long)]
+    deleted: bool,
     #[command(flatten)]
     consistency: ConsistencyArgument,
 }
 
-#[derive(Args)]
-pub struct WatchArguments {
-    /// Show only paths that start with this text
-    #[arg(default_value = "", hide_default_value = true)]
-    prefix: String,
+impl ListingOptions {
+    fn to_read_options(&self, session: &Session) -> ReadOptions {
+        ReadOptions { deleted: self.deleted, ..self.consistency.to_read_options(session.timeout) }
+    }
 }
 
 pub async fn list_entries(session: &Session, arguments: ListArguments) -> Result<()> {
-    let ListArguments { path: root, long, recursive, consistency } = arguments;
-    let options = consistency.to_read_options(session.timeout);
+    let ListArguments { path: root, recursive, listing } = arguments;
+    let (options, long) = (listing.to_read_options(session), listing.long);
     let info = session.drive.get_info(&root, options).await.context(root.clone())?;
     if info.kind == FileKind::File {
         return print_file_entry(session, &info, long).await;
     }
     let root_depth = root.iterate_names().count();
-    let mut runs = pin!(list_tree(&session.drive, root, recursive, options).try_chunks(MAX_SORTED_ENTRIES));
-    while let Some(mut entries) = runs.try_next().await.map_err(|error| error.1)? {
+    print_sorted_entries(session, list_tree(&session.drive, root, recursive, options), root_depth, long).await
+}
+
+pub async fn find_entries(session: &Session, FindArguments { pattern, path, listing }: FindArguments) -> Result<()> {
+    let matches = search_tree(&session.drive, path, pattern, listing.to_read_options(session));
+    print_sorted_entries(session, matches.map_err(convert_listing_error), 0, listing.long).await
+}
+
+async fn print_sorted_entries(
+    session: &Session,
+    entries: impl Stream<Item = Result<TreeEntry>>,
+    root_depth: usize,
+    is_long: bool,
+) -> Result<()> {
+    let mut runs = pin!(entries.chunks(MAX_SORTED_ENTRIES));
+    let mut failures = Failures::new(session.format);
+    while let Some(results) = runs.next().await {
+        let mut entries = Vec::from_iter(results.into_iter().filter_map(|result| failures.check_result(result)));
         entries.sort_unstable_by(|left, right| left.path.iterate_names().cmp(right.path.iterate_names()));
         for entry in &entries {
-            session.format.print_result(entry, format_entry(entry, root_depth, long))?;
+            session.format.print_result(entry, format_entry(entry, root_depth, is_long))?;
         }
     }
-    Ok(())
+    failures.into_result()
 }
 
 async fn print_file_entry(session: &Session, info: &VersionInfo, is_long: bool) -> Result<()> {
-    let mut text = info.path.to_string();
+    let mut text = format!("{}{}", info.path, format_deletion(info.deleted));
     if is_long {
         // The holder is unknown without a quorum, but the file can still be listed.
         let holder = session.drive.get_lease_holder(&info.path, session.timeout).await.ok().flatten();
@@ -75,46 +104,17 @@ async fn print_file_entry(session: &Session, info: &VersionInfo, is_long: bool) 
     Ok(session.format.print_result(info, text)?)
 }
 
-pub async fn list_history(session: &Session, LogArguments { path, consistency }: LogArguments) -> Result<()> {
-    let options = consistency.to_read_options(session.timeout);
-    let mut cursor = None;
-    loop {
-        let page = session.drive.list_history(&path, PageRequest { cursor, limit: None }, options).await;
-        let page = page.context(path.clone())?;
-        for info in &page.versions {
-            session.format.print_result(info, format!("{}on {}", format_version(info), info.peer))?;
-        }
-        cursor = page.next_cursor;
-        if cursor.is_none() {
-            return Ok(());
-        }
-    }
-}
-
-pub async fn watch_versions(session: &Session, arguments: WatchArguments) -> Result<()> {
-    let mut versions = session.drive.subscribe_events(&arguments.prefix).await?;
-    while let Some(info) = versions.try_next().await? {
-        session.format.print_result(&info, format!("{}{}", format_version(&info), info.path))?;
-    }
-    Ok(())
-}
-
-fn format_columns(version: Option<u64>, size: &str, time_ns: i64, member: &str) -> String {
+pub fn format_columns(version: Option<u64>, size: &str, time_ns: i64, member: &str) -> String {
     let version = version.map_or("-".to_owned(), |version| format!("v{version}"));
     format!("{version:<5} {size:>11}  {}  {member:<10}  ", format_time(time_ns))
 }
 
-fn format_lease(holder: Option<&String>) -> String {
-    holder.map(|member| format!("  (leased by {member})")).unwrap_or_default()
+fn format_deletion(is_deleted: bool) -> &'static str {
+    if is_deleted { "  (deleted)" } else { "" }
 }
 
-fn format_version(info: &VersionInfo) -> String {
-    let size = match info.kind {
-        _ if info.deleted => "deleted".to_owned(),
-        FileKind::Directory => "directory".to_owned(),
-        FileKind::File => format_size(info.size),
-    };
-    format_columns(Some(info.version), &size, info.saved_ns, &info.member)
+fn format_lease(holder: Option<&String>) -> String {
+    holder.map(|member| format!("  (leased by {member})")).unwrap_or_default()
 }
 
 fn format_entry(TreeEntry { path, entry }: &TreeEntry, root_depth: usize, is_long: bool) -> String {
@@ -123,6 +123,7 @@ fn format_entry(TreeEntry { path, entry }: &TreeEntry, root_depth: usize, is_lon
         FileKind::Directory => (name + "/", "directory".to_owned()),
         FileKind::File => (name, entry.size.map_or("unavailable".to_owned(), format_size)),
     };
+    let name = name + format_deletion(entry.deleted);
     if !is_long {
         return name;
     }

@@ -1,20 +1,20 @@
-//! `lock`: runs a command while holding the lease of a path.
+//! `lock`: runs a command while holding the lease of a path. `unlock`: ends anyone's lease.
 
 use std::ffi::OsString;
-use std::os::unix::process::ExitStatusExt;
-use std::pin::pin;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use meshdrive_client::Lease;
-use meshdrive_drive::{Drive, DriveError, DrivePath, DriveResult};
-use tokio::process::{Child, Command};
+use meshdrive_client::wire::EmptyReply;
+use meshdrive_core::interface::{Administration, Drive, DriveError, DriveResult};
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::{ProcessTree, ShutdownSignals, get_exit_signal};
 
 use crate::arguments::parse_drive_path;
 use crate::failure::SilentExit;
 use crate::session::{HeldLease, LEASES_VARIABLE, Session};
-use crate::signals::{ShutdownSignals, signal_child, terminate_child};
 use crate::terminal::print_diagnostic;
 
 /// The pause before asking again for a lease that someone else holds.
@@ -34,6 +34,18 @@ pub struct LockArguments {
     /// The command to run. The meshdrive commands that it starts write under the lease
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
+}
+
+#[derive(Args)]
+pub struct UnlockArguments {
+    /// The file on the drive
+    #[arg(value_parser = parse_drive_path)]
+    path: DrivePath,
+}
+
+pub async fn break_lease(session: &Session, UnlockArguments { path }: UnlockArguments) -> Result<()> {
+    session.drive.break_lease(&path, session.timeout).await.context(path.clone())?;
+    Ok(session.format.print_result(&EmptyReply {}, format!("{path} has no lease now"))?)
 }
 
 pub async fn run_under_lease(session: &Session, arguments: LockArguments) -> Result<()> {
@@ -59,27 +71,40 @@ async fn acquire_lease(session: &Session, arguments: &LockArguments) -> DriveRes
 }
 
 async fn supervise_command(session: &Session, arguments: &LockArguments, lease: &Lease) -> Result<()> {
-    let mut signals = ShutdownSignals::install_handlers()?;
-    let mut child = spawn_command(session, arguments, lease.grant.lease_epoch)?;
-    let mut lease_loss = pin!(lease.renew_until_lost(&session.drive));
-    let status = loop {
-        tokio::select! {
-            status = child.wait() => break status?,
-            signal = signals.receive_signal() => signal_child(&child, signal)?,
-            error = &mut lease_loss => {
-                terminate_child(&mut child).await?;
-                return Err(error).context(format!("the lease of {} was lost, so the command was stopped", arguments.path));
+    let mut signals = ShutdownSignals::install_terminal_handlers()?;
+    let mut processes = spawn_command(session, arguments, lease.grant.lease_epoch)?;
+    let run_command = async {
+        let mut is_signalled = false;
+        let status = loop {
+            tokio::select! {
+                // A terminal signals the command too, and its exit must not hide the signal.
+                biased;
+                signal = signals.receive_signal() => processes.send_signal(signal),
+                status = processes.wait_for_command() => break status?,
             }
+            is_signalled = true;
+        };
+        if is_signalled || get_exit_signal(status).is_some() {
+            processes.terminate().await?;
+        }
+        anyhow::Ok(status)
+    };
+    let status = tokio::select! {
+        status = run_command => status?,
+        error = lease.renew_until_lost(&session.drive) => {
+            processes.terminate().await?;
+            return Err(error).context(format!("the lease of {} was lost, so the command was stopped", arguments.path));
         }
     };
     match status.code() {
         Some(0) => Ok(()),
-        Some(code) => Err(SilentExit(code as u8).into()),
-        None => Err(SilentExit::from_signal(status.signal().unwrap_or(0)).into()),
+        // An exit code has 32 bits on Windows, and 256 must not become 0.
+        Some(code) => Err(SilentExit(code.try_into().unwrap_or(u8::MAX)).into()),
+        None => Err(SilentExit::from_signal(get_exit_signal(status).unwrap_or(0)).into()),
     }
 }
 
-fn spawn_command(session: &Session, arguments: &LockArguments, lease_epoch: u64) -> Result<Child> {
+fn spawn_command(session: &Session, arguments: &LockArguments, lease_epoch: u64) -> Result<ProcessTree> {
     let (program, program_arguments) = arguments.command.split_first().context("the command is missing")?;
     let mut leases = session.leases.clone();
     leases.push(HeldLease { path: arguments.path.clone(), lease_epoch });
@@ -87,5 +112,5 @@ fn spawn_command(session: &Session, arguments: &LockArguments, lease_epoch: u64)
     command.args(program_arguments).env(LEASES_VARIABLE, serde_json::to_string(&leases)?);
     command.env("MESHDRIVE_LEASE_EPOCH", lease_epoch.to_string());
     session.location.export_to(&mut command);
-    command.spawn().with_context(|| format!("cannot run {}", program.display()))
+    ProcessTree::spawn(command).with_context(|| format!("cannot run {}", program.display()))
 }

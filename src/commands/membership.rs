@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use meshdrive_drive::{
+use meshdrive_core::interface::{
     Administration, DriveError, DriveResult, InvitationRequest, KeyRotation, PeerInfo, PeerKind, RemovalRequest, Role,
+    SettingsChange,
 };
 
 use crate::arguments::create_variant_parser;
 use crate::session::Session;
-use crate::terminal::{OutputFormat, format_count, format_variant, print_diagnostic};
+use crate::terminal::{OutputFormat, format_count, format_size, format_time, format_variant, print_diagnostic};
 
 const ROLE_NAMES: &[&str] = &["reader", "writer", "admin"];
 /// How often a slow key rotation reports what it waits for.
@@ -43,7 +44,7 @@ pub enum MemberCommand {
     /// Remove members with all their peers, and rotate the drive key
     #[command(alias = "rm")]
     Remove {
-        /// The members to remove in one key rotation
+        /// The members to remove together
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
         /// Also remove this peer of another member in the same rotation
@@ -69,12 +70,24 @@ pub enum PeerCommand {
     /// Remove peers, such as a stolen laptop, and rotate the drive key
     #[command(alias = "rm")]
     Remove {
-        /// The peers to remove in one key rotation
+        /// The peers to remove together
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
         /// Declare that these servers will never run again, so that the others stop waiting for them
         #[arg(long)]
         lost: bool,
+    },
+    /// Change a peer's site or address
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+    Set {
+        /// The peer
+        name: String,
+        /// Its new site, which must exist; the peer restarts
+        #[arg(long, group = "change")]
+        site: Option<String>,
+        /// The address that other peers dial
+        #[arg(long, group = "change", value_name = "HOST:PORT")]
+        advertise: Option<String>,
     },
     /// Move a server's shards and replicas to other servers
     Drain {
@@ -119,11 +132,17 @@ pub async fn run_member_command(session: &Session, command: MemberCommand) -> Re
 pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result<()> {
     match command {
         PeerCommand::List => {
-            let heading = ["PEER", "MEMBER", "SITE", "KIND", "ADDRESS", "SHARDS", "STATE"];
+            let heading =
+                ["PEER", "MEMBER", "SITE", "KIND", "ADDRESS", "SHARDS", "STATE", "VERSION", "USED", "LAST CONTACT"];
             Ok(session.format.print_list(&session.drive.list_peers().await?, heading, format_peer)?)
         }
         PeerCommand::Remove { names, lost } => {
             remove_access(session, RemovalRequest { peers: names, lost, ..Default::default() }).await
+        }
+        PeerCommand::Set { name, site, advertise } => {
+            let text = format!("changed peer {name}");
+            super::administration::apply_change(session, SettingsChange::Peer { name, site, address: advertise }, text)
+                .await
         }
         PeerCommand::Drain { name, cancel } => {
             session.drive.set_draining(&name, !cancel, session.timeout).await?;
@@ -134,11 +153,25 @@ pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result
     }
 }
 
-fn format_peer(peer: &PeerInfo) -> [String; 7] {
+fn format_peer(peer: &PeerInfo) -> [String; 10] {
     let PeerInfo { name, member, site, kind, address, shard_count, .. } = peer.clone();
     let liveness = peer.live.map_or("-", |is_live| if is_live { "reachable" } else { "unreachable" });
     let state = format!("{liveness}{}", if peer.draining { ", draining" } else { "" });
-    [name, member, site, format_variant(kind), address, shard_count.to_string(), state]
+    let [version, used_space, last_contact] =
+        [peer.version.clone(), peer.stored_bytes.map(format_size), peer.last_contact_ns.map(format_time)]
+            .map(|cell| cell.unwrap_or_else(|| "-".to_owned()));
+    [
+        name,
+        member,
+        site,
+        format_variant(kind),
+        address,
+        shard_count.to_string(),
+        state,
+        version,
+        used_space,
+        last_contact,
+    ]
 }
 
 async fn remove_access(session: &Session, request: RemovalRequest) -> Result<()> {
@@ -164,7 +197,7 @@ async fn wait_for_rotation(
     }
 }
 
-async fn report_problems(session: &Session) -> ! {
+pub async fn report_problems(session: &Session) -> ! {
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;
         for problem in session.drive.get_status().await.iter().flat_map(|status| &status.problems) {

@@ -7,16 +7,16 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::TryStreamExt;
-use meshdrive_drive::{Administration, Body, DriveError, VersionInfo};
-use meshdrive_mount::{Mount, UnsavedEdit, UnsavedStore};
+use meshdrive_core::interface::{Administration, Body, DriveError, Problem};
+use meshdrive_mount::{Mount, RetryBase, UnsavedEdit, UnsavedStore};
+use meshdrive_platform::ShutdownSignals;
 use serde_json::json;
 
 use super::put::print_saved;
 use crate::arguments::{STANDARD_STREAM, parse_version};
 use crate::failure::{SilentExit, report_failure};
 use crate::locations::{get_unsaved_directory, get_unsaved_key_path};
-use crate::session::{Session, allow_missing};
-use crate::signals::ShutdownSignals;
+use crate::session::Session;
 use crate::terminal::{format_size, format_time, initialize_logging};
 
 #[derive(Args)]
@@ -85,9 +85,19 @@ async fn open_stores(session: &Session) -> Result<Vec<UnsavedStore>> {
     }
 }
 
+/// Returns the problem that `status` reports while this user has unsaved edits of the drive with `drive_id`.
+pub fn check_unsaved_edits(drive_id: &str) -> Option<Problem> {
+    let edit_count = UnsavedStore::count_edits(&get_unsaved_directory().ok()?.join(drive_id));
+    (edit_count > 0).then(|| Problem {
+        code: "unsaved_edits".to_owned(),
+        detail: format!("edits on the mount that are not saved on the drive: {edit_count}"),
+        remedy: "List them with `meshdrive unsaved`, then retry, export or discard each one.".to_owned(),
+    })
+}
+
 pub async fn mount_drive(session: &Session, MountArguments { directory }: MountArguments) -> Result<()> {
     initialize_logging("warn,fuser=error")?;
-    let mut signals = ShutdownSignals::install_handlers()?;
+    let mut signals = ShutdownSignals::install_terminal_handlers()?;
     let store = open_store(session).await?;
     fs::create_dir_all(&directory).with_context(|| {
         format!(
@@ -102,9 +112,10 @@ pub async fn mount_drive(session: &Session, MountArguments { directory }: MountA
         result = mount.wait_until_closed() => return result,
         _ = signals.receive_signal() => mount.unmount()?,
     }
-    session
+    // After SIGHUP the terminal is gone, and the open files must still be saved.
+    let _ = session
         .format
-        .print_result(&json!({"mount_point": null}), "Unmounted. This ends once every open file is closed.")?;
+        .print_result(&json!({"mount_point": null}), "Unmounted. This ends once every open file is closed.");
     mount.wait_until_closed().await
 }
 
@@ -159,30 +170,20 @@ fn find_edit(stores: Vec<UnsavedStore>, id: &str) -> Result<(UnsavedStore, Unsav
 }
 
 async fn retry_edits(session: &Session, store: &UnsavedStore, arguments: &RetryArguments) -> Result<()> {
-    let edits = match &arguments.id {
-        Some(id) => vec![find_edit(vec![store.clone()], id)?.1],
-        None => store.list_edits()?,
-    };
+    let mut units = store.list_units()?;
+    if let Some(id) = &arguments.id {
+        let (_, selected_edit) = find_edit(vec![store.clone()], id)?;
+        units.retain(|unit| unit.iter().any(|edit| edit.id == selected_edit.id));
+    }
+    let default_base = if arguments.force { RetryBase::Newest } else { RetryBase::Original };
+    let base = arguments.base.map_or(default_base, RetryBase::Version);
     let mut exit_code = 0;
-    // Several offline saves of one file have the same base. The newest is saved, and the others are then refused.
-    for edit in edits.iter().rev() {
-        match retry_edit(session, store, edit, arguments).await.context(edit.path.clone()) {
-            Ok(saved) => print_saved(session, &saved)?,
+    // Several failed saves of one file have the same base. The newest is saved, and the others are then refused.
+    for unit in units {
+        match store.retry_unit(&unit, base).await.context(unit[0].path.clone()) {
+            Ok(versions) => versions.iter().try_for_each(|saved| print_saved(session, saved))?,
             Err(error) => exit_code = exit_code.max(report_failure(&error, session.format)),
         }
     }
     if exit_code == 0 { Ok(()) } else { Err(SilentExit(exit_code).into()) }
-}
-
-async fn retry_edit(
-    session: &Session,
-    store: &UnsavedStore,
-    edit: &UnsavedEdit,
-    arguments: &RetryArguments,
-) -> Result<VersionInfo> {
-    if arguments.base.is_none() && !arguments.force {
-        return store.retry_edit(edit).await;
-    }
-    let base = allow_missing(session.get_version(&edit.path, arguments.base).await)?;
-    store.save_edit(edit, base.map(|base| base.etag)).await
 }

@@ -3,9 +3,12 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use meshdrive_client::retry_write;
-use meshdrive_drive::{Drive, DriveError, DrivePath, MoveRequest, WriteOptions};
+use meshdrive_core::interface::{Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_core::path::DrivePath;
 
+use super::remove::forget_bases;
 use crate::arguments::parse_drive_path;
+use crate::failure::Failures;
 use crate::session::{Session, allow_missing};
 
 #[derive(Args)]
@@ -28,11 +31,13 @@ pub struct MoveArguments {
 }
 
 pub async fn create_directories(session: &Session, arguments: MkdirArguments) -> Result<()> {
+    let mut failures = Failures::new(session.format);
     for path in arguments.paths {
-        let directory = session.create_directory(path).await?;
-        session.format.print_result(&directory, format!("created {}/", directory.path))?;
+        if let Some(directory) = failures.check_result(session.create_directory(path).await) {
+            session.format.print_result(&directory, format!("created {}/", directory.path))?;
+        }
     }
-    Ok(())
+    failures.into_result()
 }
 
 pub async fn move_entry(session: &Session, MoveArguments { from, to: to_text, force }: MoveArguments) -> Result<()> {
@@ -59,7 +64,7 @@ pub async fn move_entry(session: &Session, MoveArguments { from, to: to_text, fo
     let result = retry_write(options, |options| session.drive.move_entry(request.clone(), options)).await;
     let moved = result.map_err(explain_existing_destination).context(from.clone())?;
     if moved.path.fold() != from.fold() {
-        bases.remove_bases(&from)?;
+        forget_bases(&bases, &from);
     }
     Ok(session.format.print_result(&moved, format!("moved {from} to {}", moved.path))?)
 }

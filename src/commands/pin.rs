@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use meshdrive_drive::{Drive, DrivePath, PinStatus};
+use meshdrive_core::interface::{Drive, DriveError, PinStatus};
+use meshdrive_core::path::DrivePath;
 use serde_json::json;
 
 use crate::arguments::parse_drive_path;
@@ -45,6 +46,9 @@ async fn wait_until_complete(session: &Session, mut pin: PinStatus) -> Result<Pi
     let progress = create_progress_bar(session.format).with_message("Ctrl-C leaves the peer fetching");
     let folded_path = pin.path.fold();
     while !pin.complete {
+        if let Some(problem) = pin.problem.as_ref().filter(|problem| problem.code != "pin_damaged") {
+            return Err(DriveError::NoSpace(format!("{}. {}", problem.detail, problem.remedy)).into());
+        }
         progress.set_length(pin.total_bytes);
         progress.set_position(pin.local_bytes);
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -57,7 +61,11 @@ async fn wait_until_complete(session: &Session, mut pin: PinStatus) -> Result<Pi
 async fn list_pins(session: &Session) -> Result<()> {
     let pins = session.drive.list_pins().await?;
     Ok(session.format.print_list(&pins, ["PATH", "LOCAL", "TOTAL", "STATE"], |pin| {
-        let state = if pin.complete { "complete" } else { "fetching" };
+        let state = match &pin.problem {
+            Some(problem) => &problem.detail,
+            None if pin.complete => "complete",
+            None => "fetching",
+        };
         [format!("/{}", pin.path), format_size(pin.local_bytes), format_size(pin.total_bytes), state.to_owned()]
     })?)
 }

@@ -1,19 +1,20 @@
-//! `rm` and its inverse, `restore`.
+//! `rm`.
 
 use std::cell::RefCell;
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use clap::Args;
 use futures::StreamExt;
 use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
-use meshdrive_drive::{Drive, DriveError, DrivePath, FileKind, VersionInfo, WriteMode};
+use meshdrive_core::interface::{Drive, DriveError, FileKind, VersionInfo};
+use meshdrive_core::path::DrivePath;
 
 use crate::arguments::{parse_drive_path, parse_version};
 use crate::base_versions::BaseVersionStore;
-use crate::failure::create_usage_error;
+use crate::failure::{EXIT_UNAVAILABLE, Failures, create_usage_error};
 use crate::session::Session;
+use crate::terminal::print_diagnostic;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::tree::{TreeEntry, list_tree};
 
@@ -32,38 +33,47 @@ pub struct RemoveArguments {
     batch: BatchOptions,
 }
 
-#[derive(Args)]
-pub struct RestoreArguments {
-    /// The file on the drive
-    #[arg(value_parser = parse_drive_path)]
-    path: DrivePath,
-    /// The version to restore, from `meshdrive log` [default for a deleted file: its last content]
-    #[arg(value_parser = parse_version)]
-    version: Option<u64>,
-}
-
 pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Result<()> {
     // An unset shell variable must not empty the drive.
     if arguments.paths.iter().any(DrivePath::is_root) {
         bail!(create_usage_error("the root directory cannot be removed"));
     }
     let bases = session.open_base_versions().await?;
-    for path in arguments.paths {
-        let info = session.get_version(&path, arguments.base).await.context(path.clone())?;
-        let tombstone = match info.kind {
-            FileKind::File => delete_file(session, &bases, path, Some(info.etag)).await?,
-            FileKind::Directory => {
-                if arguments.recursive {
-                    empty_directory(session, &bases, &arguments.batch, &path).await?;
-                }
-                remove_directory(session, path).await?
-            }
-        };
-        session
-            .format
-            .print_result(&tombstone, format!("deleted {} in version {}", tombstone.path, tombstone.version))?;
+    let mut failures = Failures::new(session.format);
+    for path in &arguments.paths {
+        if let Some(tombstone) = failures.check_result(remove_path(session, &bases, &arguments, path.clone()).await) {
+            let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
+            session.format.print_result(&tombstone, text)?;
+        }
     }
-    Ok(())
+    failures.into_result()
+}
+
+async fn remove_path(
+    session: &Session,
+    bases: &BaseVersionStore,
+    arguments: &RemoveArguments,
+    path: DrivePath,
+) -> Result<VersionInfo> {
+    let info = match arguments.base {
+        Some(version) => session.get_version(&path, Some(version)).await,
+        None => session.get_replaced_version(&path).await,
+    };
+    let info = info.context(path.clone())?;
+    if info.kind == FileKind::File {
+        return delete_file(session, bases, path, Some(info.etag)).await;
+    }
+    if arguments.recursive {
+        empty_directory(session, bases, &arguments.batch, &path).await?;
+    }
+    remove_directory(session, path).await
+}
+
+/// The change is saved, so a failure here is none of the command.
+pub fn forget_bases(bases: &BaseVersionStore, path: &DrivePath) {
+    if let Err(error) = bases.remove_bases(path) {
+        print_diagnostic(format!("warning: cannot forget the base versions of {path}: {error:#}"));
+    }
 }
 
 async fn delete_file(
@@ -74,7 +84,8 @@ async fn delete_file(
 ) -> Result<VersionInfo> {
     let delete = |options| session.drive.delete_file(&path, options);
     let tombstone = retry_write(session.create_write_options(&path, etag), delete).await.context(path.clone())?;
-    bases.remove_bases(&path)?;
+    forget_bases(bases, &path);
+    bases.set_min_version(&path, tombstone.version);
     Ok(tombstone)
 }
 
@@ -99,30 +110,18 @@ async fn empty_directory(
         }
         Ok(Outcome::Changed(Box::new(delete_file(session, bases, path, entry.etag).await?)))
     });
-    batch.run_batch(operations, "deleted", session.format, &ProgressBar::hidden()).await?;
+    let mut failures = Failures::new(session.format);
+    failures.check_result(batch.run_batch(operations, "deleted", session.format, &ProgressBar::hidden()).await);
     let mut directories = directories.into_inner();
     // A path sorts after its parent, so the reverse order removes children first.
     directories.sort_unstable();
     for path in directories.into_iter().rev() {
-        remove_directory(session, path).await?;
+        match remove_directory(session, path).await {
+            // The entry that keeps it from being empty has been reported.
+            Err(error) if failures.count > 0 && matches!(error.downcast_ref(), Some(DriveError::PathConflict(_))) => {}
+            Err(error) if failures.report_error(&error) >= EXIT_UNAVAILABLE => break,
+            _ => {}
+        }
     }
-    Ok(())
-}
-
-pub async fn restore_file(session: &Session, RestoreArguments { path, version }: RestoreArguments) -> Result<()> {
-    let (base_etag, version) = match (session.get_version(&path, None).await, version) {
-        (Ok(newest), Some(version)) => (Some(newest.etag), version),
-        (Ok(_), None) => {
-            bail!(create_usage_error(format!("{path} is not deleted: name a version from `meshdrive log`")))
-        }
-        (Err(DriveError::NotFound { version: Some(deletion), .. }), _) => {
-            (None, version.unwrap_or(deletion.saturating_sub(1)))
-        }
-        (Err(error), _) => return Err(error).context(path),
-    };
-    let restore =
-        |options| session.drive.write_file(&path, WriteMode::Restore { version }, Bytes::new().into(), options);
-    let saved = retry_write(session.create_write_options(&path, base_etag), restore).await.context(path)?;
-    let text = format!("restored version {version} of {} as version {}", saved.path, saved.version);
-    Ok(session.format.print_result(&saved, text)?)
+    failures.into_result()
 }

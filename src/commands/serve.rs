@@ -4,31 +4,40 @@ use std::cell::Cell;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::process::Command;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
-use meshdrive_api::{ApiServer, Backend, create_router};
-use meshdrive_drive::PeerKind;
-use meshdrive_node::Node;
-use meshdrive_provision::DataDirectory;
+use meshdrive_core::interface::PeerKind;
+use meshdrive_http::api::{ApiServer, Backend, create_router};
+use meshdrive_node::provision::DataDirectory;
+use meshdrive_node::{Node, set_corruption_handler};
+use meshdrive_platform::task_gate::set_max_task_threads;
+use meshdrive_platform::{ShutdownSignals, replace_process};
 use tokio::runtime::{self, Runtime};
 
-use crate::signals::ShutdownSignals;
 use crate::terminal::initialize_logging;
 
 /// The most threads of a peer's runtime.
 struct ThreadLimits {
     workers: usize,
-    /// For disk access. They are started on demand and end when idle.
+    /// For disk access, and to replace the workers that wait for a slow disk. They are started on demand and end when idle.
     blocking: usize,
 }
 
 /// Two workers overlap the HTTP and QUIC halves of a transfer. Each further thread costs memory on an idle laptop.
-const LAPTOP_THREADS: ThreadLimits = ThreadLimits { workers: 2, blocking: 4 };
-const SERVER_THREADS: ThreadLimits = ThreadLimits { workers: 4, blocking: 16 };
+const LAPTOP_THREADS: ThreadLimits = ThreadLimits { workers: 2, blocking: 32 };
+const SERVER_THREADS: ThreadLimits = ThreadLimits { workers: 4, blocking: 64 };
 /// Memory that is used again after a release costs page faults, which are negligible at this interval.
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(3);
+/// Set for a process that has replaced one with a corrupt database.
+const RESTARTED_VARIABLE: &str = "MESHDRIVE_RESTARTED";
+/// A disk that corrupts a new database within this time is not worth another attempt.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(60);
+
+static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 #[derive(Args)]
 pub struct ServeArguments {
@@ -42,6 +51,8 @@ pub struct ServeArguments {
 
 pub fn serve_peer(data_directory: &Path, arguments: &ServeArguments) -> Result<()> {
     initialize_logging("info")?;
+    LazyLock::force(&START_TIME);
+    set_corruption_handler(restart_process);
     let directory = DataDirectory::open(data_directory)?;
     let runtime = build_runtime(directory.config.kind, arguments.threads)?;
     let result = runtime.block_on(run_until_stopped(directory, arguments));
@@ -49,10 +60,27 @@ pub fn serve_peer(data_directory: &Path, arguments: &ServeArguments) -> Result<(
     result
 }
 
+/// Replaces this process by a new one, whose start sets the corrupt database aside. It needs no service manager.
+fn restart_process() {
+    if std::env::var_os(RESTARTED_VARIABLE).is_none() || START_TIME.elapsed() >= MIN_RESTART_INTERVAL {
+        rerun_program();
+    }
+}
+
+/// Returns only if it fails.
+fn rerun_program() {
+    let run_program =
+        |program| replace_process(Command::new(program).args(std::env::args_os().skip(1)).env(RESTARTED_VARIABLE, "1"));
+    let error = std::env::current_exe().map_or_else(|error| error, run_program);
+    tracing::error!(%error, "cannot restart this process");
+}
+
 fn build_runtime(kind: PeerKind, worker_count: Option<u8>) -> io::Result<Runtime> {
     let limits = if kind == PeerKind::Server { SERVER_THREADS } else { LAPTOP_THREADS };
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let worker_count = worker_count.map_or(limits.workers.min(core_count), usize::from);
+    // The other half replaces the waiting workers, and runs jobs such as compression.
+    set_max_task_threads(limits.blocking / 2);
     runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .max_blocking_threads(limits.blocking)
@@ -78,10 +106,16 @@ async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments)
     let node = Node::start(directory).await?;
     tracing::info!(peer = config.name, listen = %config.listen, api = config.api.map(tracing::field::display), "started");
     let router = create_router(Backend { drive: node.clone(), administration: node.clone() })
-        .merge(meshdrive_webdav::create_router(node.clone(), node.get_database(), webdav_key));
+        .merge(meshdrive_http::webdav::create_router(node.clone(), node.get_database(), webdav_key));
     let read_stdin_to_end = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
     tokio::select! {
         never = server.serve(router) => match never {},
+        () = node.wait_until_restart_is_needed() => {
+            tracing::info!("restarting for a change of the roster");
+            node.stop().await;
+            rerun_program();
+            anyhow::bail!("this peer has stopped for a change of the roster; start it again");
+        }
         _ = signals.receive_signal() => {}
         _ = read_stdin_to_end, if arguments.stop_on_stdin_close => {}
     }

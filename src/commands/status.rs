@@ -3,33 +3,50 @@
 use std::io;
 
 use anyhow::Result;
-use meshdrive_drive::{Administration, Status};
+use meshdrive_core::interface::{Administration, Status, SyncStatus};
+use serde::Serialize;
 
 use crate::failure::{EXIT_UNAVAILABLE, SilentExit};
 use crate::session::Session;
+use crate::sync::report::{find_sync_problem, print_sync_status};
 use crate::terminal::{OutputFormat, format_size, format_variant, print_json, print_line};
+
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    syncs: Vec<SyncStatus>,
+}
 
 /// Prints the status. The exit code says whether the peer is ready, so that scripts can wait for it.
 pub async fn show_status(session: &Session) -> Result<()> {
-    let status = session.drive.get_status().await?;
+    let mut status = session.drive.get_status().await?;
+    #[cfg(target_os = "linux")]
+    status.problems.extend(super::mount::check_unsaved_edits(&status.drive_id));
+    let syncs = session.drive.list_syncs().await?;
+    status.problems.extend(syncs.iter().filter_map(find_sync_problem));
     match session.format {
-        OutputFormat::Json => print_json(&status)?,
-        OutputFormat::Text => print_report(&status)?,
+        OutputFormat::Json => print_json(&Report { status: &status, syncs })?,
+        OutputFormat::Text => print_report(&status, &syncs)?,
     }
     if status.ready { Ok(()) } else { Err(SilentExit(EXIT_UNAVAILABLE).into()) }
 }
 
-fn print_report(status: &Status) -> io::Result<()> {
+fn print_report(status: &Status, syncs: &[SyncStatus]) -> io::Result<()> {
     let Status { drive, peer, member, site, key_version, .. } = status;
     print_line(format!("{peer} is a {} of {member} at {site}, in the drive {drive}.", format_variant(status.kind)))?;
     print_line(if status.ready { "It is ready to read and save." } else { "It is NOT ready to read and save." })?;
     print_line(format!("It stores {}. The drive key is at version {key_version}.", format_size(status.stored_bytes)))?;
     print_line("")?;
-    OutputFormat::Text.print_list(&status.sites, ["SITE", "LINK", "SERVERS REACHABLE", "LAPTOPS"], |site| {
+    let heading = ["SITE", "LINK", "SERVERS REACHABLE", "LAPTOPS", "WAN THIS MONTH"];
+    OutputFormat::Text.print_list(&status.sites, heading, |site| {
         let servers = format!("{} of {}", site.live_server_count, site.server_count);
-        [site.name.clone(), format_variant(site.link), servers, site.laptop_count.to_string()]
+        let traffic = site.wan_sent_bytes.map(format_size).zip(site.wan_received_bytes.map(format_size));
+        let traffic = traffic.map_or("-".to_owned(), |(sent, received)| format!("{sent} sent, {received} received"));
+        [site.name.clone(), format_variant(site.link), servers, site.laptop_count.to_string(), traffic]
     })?;
     print_line("")?;
+    syncs.iter().try_for_each(print_sync_status)?;
     if status.problems.is_empty() {
         return print_line("No problems.");
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use meshdrive_api::{Backend, create_router, serve_tcp};
-use meshdrive_drive::Administration;
+use meshdrive_core::interface::Administration;
+use meshdrive_http::api::{Backend, create_router, serve_tcp};
 use tokio::net::TcpListener;
 
 use crate::session::Session;

@@ -1,19 +1,26 @@
 //! Running one operation on many files concurrently.
 
 use std::cell::Cell;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
 use futures::{Stream, StreamExt, future};
 use indicatif::ProgressBar;
-use meshdrive_drive::VersionInfo;
+use meshdrive_core::interface::VersionInfo;
+use serde_json::json;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::failure::{EXIT_REFUSED, SilentExit, report_failure};
+use crate::failure::{EXIT_UNAVAILABLE, Failures};
 use crate::terminal::{OutputFormat, format_count, format_size, print_diagnostic, print_json, print_line};
 
-/// After this many failures other than refusals no further file is started, since the cause is probably common to all.
+/// No further file is started after this many consecutive failures of the peer, the drive or the local disk.
 const MAX_ERROR_COUNT: u64 = 100;
+/// A job has a connection, another that probes a silent peer, and two files.
+const DESCRIPTORS_PER_JOB: u64 = 4;
+/// For the databases, the runtime, listings and the further connections of large transfers.
+const RESERVED_DESCRIPTORS: u64 = 64;
 /// A transfer above this size is limited by bandwidth and not by round trips.
 const LARGE_FILE_BYTES: u64 = 1 << 20;
 /// More large transfers at once would only take more of the peer's memory.
@@ -28,10 +35,14 @@ pub async fn acquire_transfer_slot(size: u64) -> Option<SemaphorePermit<'static>
 pub enum Outcome {
     /// It saved, fetched or deleted this version of a file.
     Changed(Box<VersionInfo>),
+    /// A dry run found a file to change, with this many bytes to transfer.
+    Planned(u64),
     /// The file needed no transfer.
     Unchanged,
     /// The entry is a directory, which the summary does not count.
     Directory,
+    /// The local path belongs to meshdrive itself, for this reason.
+    Excluded(PathBuf, &'static str),
 }
 
 #[derive(Args)]
@@ -46,18 +57,16 @@ pub struct BatchOptions {
 struct Summary {
     changed_count: u64,
     unchanged_count: u64,
-    failure_count: u64,
     byte_count: u64,
-    exit_code: u8,
 }
 
 impl Summary {
-    fn format_counts(&self, past_tense_verb: &str) -> String {
+    fn format_counts(&self, past_tense_verb: &str, failure_count: u64) -> String {
         let mut text = format!("{past_tense_verb} {}", format_count(self.changed_count, "file"));
         if self.byte_count > 0 {
             text += &format!(" ({})", format_size(self.byte_count));
         }
-        for (count, label) in [(self.unchanged_count, "unchanged"), (self.failure_count, "failed")] {
+        for (count, label) in [(self.unchanged_count, "unchanged"), (failure_count, "failed")] {
             if count > 0 {
                 text += &format!(", {count} {label}");
             }
@@ -77,9 +86,13 @@ impl BatchOptions {
     ) -> Result<()> {
         let error_count = Cell::new(0);
         let operations = operations.take_while(|_| future::ready(error_count.get() < MAX_ERROR_COUNT));
-        let mut outcomes = std::pin::pin!(operations.buffer_unordered(self.jobs.into()));
+        let mut outcomes = std::pin::pin!(operations.buffer_unordered(self.select_job_count()?));
+        let mut failures = Failures::new(format);
         let mut summary = Summary::default();
         while let Some(outcome) = outcomes.next().await {
+            if matches!(outcome, Ok(Outcome::Changed(_))) && error_count.get() < MAX_ERROR_COUNT {
+                error_count.set(0);
+            }
             match outcome {
                 Ok(Outcome::Changed(info)) => {
                     summary.changed_count += 1;
@@ -88,13 +101,17 @@ impl BatchOptions {
                         print_json(&info)?;
                     }
                 }
+                Ok(Outcome::Planned(size)) => {
+                    summary.changed_count += 1;
+                    summary.byte_count += size;
+                }
                 Ok(Outcome::Unchanged) => summary.unchanged_count += 1,
                 Ok(Outcome::Directory) => {}
+                Ok(Outcome::Excluded(path, reason)) => progress.suspend(|| print_exclusion(&path, reason, format)),
                 Err(error) => {
-                    let exit_code = progress.suspend(|| report_failure(&error, format));
-                    error_count.update(|count| count + u64::from(exit_code != EXIT_REFUSED));
-                    summary.failure_count += 1;
-                    summary.exit_code = summary.exit_code.max(exit_code);
+                    let exit_code = progress.suspend(|| failures.report_error(&error));
+                    let is_disk_full = error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::StorageFull);
+                    error_count.update(|count| count + u64::from(exit_code >= EXIT_UNAVAILABLE || is_disk_full));
                 }
             }
             progress.set_message(format_count(summary.changed_count + summary.unchanged_count, "file"));
@@ -102,10 +119,26 @@ impl BatchOptions {
         progress.finish_and_clear();
         if format == OutputFormat::Text {
             if error_count.get() >= MAX_ERROR_COUNT {
-                print_diagnostic(format!("error: no further file was started after {MAX_ERROR_COUNT} failures"));
+                print_diagnostic(format!(
+                    "error: no further file was started after {MAX_ERROR_COUNT} consecutive failures"
+                ));
             }
-            print_line(summary.format_counts(past_tense_verb))?;
+            print_line(summary.format_counts(past_tense_verb, failures.count))?;
         }
-        if summary.failure_count == 0 { Ok(()) } else { Err(SilentExit(summary.exit_code).into()) }
+        failures.into_result()
     }
+
+    /// Returns `--jobs`, or as many as the limit of open files allows.
+    pub fn select_job_count(&self) -> io::Result<usize> {
+        let descriptor_count = meshdrive_platform::get_open_file_limit().saturating_sub(RESERVED_DESCRIPTORS);
+        Ok((descriptor_count / DESCRIPTORS_PER_JOB).clamp(1, self.jobs.into()) as usize)
+    }
+}
+
+pub fn print_exclusion(path: &Path, reason: &str, format: OutputFormat) {
+    let path = path.to_string_lossy();
+    print_diagnostic(match format {
+        OutputFormat::Text => format!("note: {path} is not saved: {reason}"),
+        OutputFormat::Json => json!({"excluded_path": path, "detail": reason}).to_string(),
+    });
 }

@@ -1,39 +1,33 @@
 //! Fetching a file into a local copy. The copy appears whole or not at all, and unsaved edits are never overwritten.
 
-use std::ffi::OsString;
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use meshdrive_drive::{Drive, DrivePath, FileReader, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{FileReader, ReadOptions, VersionInfo};
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::{get_mode, rename_file, sync_directory};
 use serde_json::json;
-use tempfile::TempPath;
-use tokio::sync::mpsc;
 
 use super::batch::{Outcome, acquire_transfer_slot};
+use super::canonicalize_parent;
+use super::fetch::Fetcher;
 use super::local_content::LocalContent;
 use crate::base_versions::{BaseVersion, BaseVersionStore};
+use crate::copy_records::{CopyRecords, Modes};
 use crate::session::Session;
 use crate::terminal::{OutputFormat, print_diagnostic};
 
-/// The peer answers a read only when it has all of it. Reading in windows shows progress, and overlaps the peer's
-/// fetching with the writing of the local file.
-const WINDOW_BYTES: u64 = 32 << 20;
-const CONCURRENT_WINDOWS: usize = 4;
-/// How many received blocks may wait for the disk.
-const WRITE_QUEUE_LENGTH: usize = 8;
-/// The longest target of a symbolic link, as on Linux.
-const MAX_LINK_BYTES: u64 = 4096;
+/// The longest chain of symbolic links, and the longest name, as on Linux.
+const MAX_LINK_COUNT: usize = 40;
+const MAX_NAME_BYTES: usize = 255;
 
 pub struct Downloader<'a> {
     pub session: &'a Session,
     pub bases: BaseVersionStore,
+    pub records: CopyRecords,
     pub options: ReadOptions,
     /// Whether to overwrite a local copy with unsaved edits, instead of renaming it.
     pub discard_edits: bool,
@@ -42,31 +36,79 @@ pub struct Downloader<'a> {
 
 impl Downloader<'_> {
     /// Makes `local_path`, which is canonical except for its last name, a copy of `remote_path`.
-    pub async fn download_file(&self, remote_path: &DrivePath, local_path: &Path) -> Result<VersionInfo> {
-        let reader = self.session.drive.open_file(remote_path, self.options).await?;
+    ///
+    /// Like `put`, it follows the user's own symbolic link at `local_path`.
+    pub async fn download_named_file(&self, remote_path: &DrivePath, local_path: &Path) -> Result<VersionInfo> {
+        let reader = self.open_file(remote_path, local_path).await?;
+        let target_path = if reader.get_info().symlink {
+            local_path.to_owned()
+        } else {
+            self.follow_own_links(remote_path, local_path)?
+        };
+        self.download_file(&reader, remote_path, local_path, &target_path).await
+    }
+
+    async fn open_file(&self, remote_path: &DrivePath, local_path: &Path) -> Result<Arc<dyn FileReader>> {
+        self.session.open_file(Some(&self.bases), remote_path, Some(local_path), self.options).await
+    }
+
+    /// Stops at a link that `get` created, whose target another member chose.
+    fn follow_own_links(&self, remote_path: &DrivePath, local_path: &Path) -> Result<PathBuf> {
+        let mut path = local_path.to_owned();
+        for _ in 0..MAX_LINK_COUNT {
+            let Ok(target) = fs::read_link(&path) else { return Ok(path) };
+            let target_hash = Some(blake3::hash(target.as_os_str().as_encoded_bytes()));
+            let base_hash = self.bases.get_base(remote_path, &path)?.map(|base| base.content_hash);
+            if target_hash == base_hash || target_hash == self.records.get_fetched_link(&path)? {
+                return Ok(path);
+            }
+            path = canonicalize_parent(&path.with_file_name(target))?;
+        }
+        bail!("{} is a chain of more than {MAX_LINK_COUNT} symbolic links", local_path.display())
+    }
+
+    /// Writes the file at `target_path`, and records it as the copy at `local_path`.
+    async fn download_file(
+        &self,
+        reader: &Arc<dyn FileReader>,
+        remote_path: &DrivePath,
+        local_path: &Path,
+        target_path: &Path,
+    ) -> Result<VersionInfo> {
         let info = reader.get_info();
         let base = self.bases.get_base(remote_path, local_path)?;
         let _slot = acquire_transfer_slot(info.size).await;
-        let directory = local_path.parent().context("the destination is not a file name")?;
-        let (temporary_path, content_hash) = self.fetch_into(&*reader, directory).await?;
+        let directory = target_path.parent().context("the destination is not a file name")?;
+        let fetcher = Fetcher { timeout: self.options.timeout, progress: self.progress.clone() };
+        let (mut temporary_path, content_hash, _locked_file) =
+            fetcher.fetch_into(reader, directory, target_path).await?;
         // Checked after the transfer, since the user may have edited the file during it.
-        let local_hash = hash_existing_copy(local_path).await?;
+        let local_hash = hash_existing_copy(target_path).await?;
         if let Some(local_hash) = local_hash {
             let is_edited = local_hash != content_hash && base.is_none_or(|base| base.content_hash != local_hash);
             if is_edited && !self.discard_edits {
-                self.back_up_edits(local_path)?;
+                self.back_up_edits(target_path)?;
             }
         }
-        temporary_path.persist(local_path).with_context(|| format!("cannot create {}", local_path.display()))?;
+        if info.symlink {
+            self.records.set_fetched_link(target_path, content_hash)?;
+        }
+        let modes =
+            Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
+        self.records.set_modes(remote_path, local_path, modes)?;
+        rename_file(&temporary_path, target_path)
+            .with_context(|| format!("cannot create {}", target_path.display()))?;
+        temporary_path.disable_cleanup(true);
         if local_hash.is_some() {
             // A power cut must not leave the old content with the new base.
-            tokio::fs::File::open(directory).await?.sync_all().await?;
+            let directory = directory.to_owned();
+            tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
         }
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
     }
 
-    /// Like [`Self::download_file`], but skips a copy that came from the version with `listed_etag`, even if edited.
+    /// Fetches a file of a tree, unless the copy came from the version with `listed_etag`, even if it was edited.
     pub async fn download_if_changed(
         &self,
         remote_path: &DrivePath,
@@ -82,48 +124,8 @@ impl Downloader<'_> {
         if is_current {
             return Ok(Outcome::Unchanged);
         }
-        Ok(Outcome::Changed(Box::new(self.download_file(remote_path, local_path).await?)))
-    }
-
-    async fn fetch_into(&self, reader: &dyn FileReader, directory: &Path) -> Result<(TempPath, blake3::Hash)> {
-        let info = reader.get_info();
-        let describe_failure = || format!("cannot create a file in {}", directory.display());
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(".meshdrive-");
-        if info.symlink {
-            ensure!(
-                info.size <= MAX_LINK_BYTES,
-                "the link's target has {} bytes; the limit is {MAX_LINK_BYTES}",
-                info.size
-            );
-            let blocks: Vec<_> = reader.read_range(0..info.size, self.options.timeout).await?.try_collect().await?;
-            let target = OsString::from_vec(blocks.concat());
-            let link = builder.make_in(directory, |path| symlink(&target, path)).with_context(describe_failure)?;
-            return Ok((link.into_temp_path(), blake3::hash(target.as_encoded_bytes())));
-        }
-        // Another member must not be able to create a set-user-ID file here.
-        builder.permissions(Permissions::from_mode(info.mode & 0o777));
-        let (file, temporary_path) = builder.tempfile_in(directory).with_context(describe_failure)?.into_parts();
-        Ok((temporary_path, self.copy_content(reader, file).await?))
-    }
-
-    async fn copy_content(&self, reader: &dyn FileReader, file: File) -> Result<blake3::Hash> {
-        let (size, modified_ns) = (reader.get_info().size, reader.get_info().modified_ns);
-        self.progress.inc_length(size);
-        let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
-        let writer = tokio::task::spawn_blocking(move || write_blocks(receiver, file, modified_ns));
-        let mut blocks = stream::iter((0..size).step_by(WINDOW_BYTES as usize))
-            .map(|offset| reader.read_range(offset..offset + WINDOW_BYTES, self.options.timeout))
-            .buffered(CONCURRENT_WINDOWS)
-            .try_flatten();
-        while let Some(block) = blocks.try_next().await? {
-            self.progress.inc(block.len() as u64);
-            if sender.send(block).await.is_err() {
-                break;
-            }
-        }
-        drop(sender);
-        writer.await?.context("cannot write the local file")
+        let reader = self.open_file(remote_path, local_path).await?;
+        Ok(Outcome::Changed(Box::new(self.download_file(&reader, remote_path, local_path, local_path).await?)))
     }
 
     fn back_up_edits(&self, local_path: &Path) -> Result<()> {
@@ -139,18 +141,6 @@ impl Downloader<'_> {
     }
 }
 
-fn write_blocks(mut blocks: mpsc::Receiver<Bytes>, mut file: File, modified_ns: i64) -> Result<blake3::Hash> {
-    let mut hasher = blake3::Hasher::new();
-    while let Some(block) = blocks.blocking_recv() {
-        hasher.update(&block);
-        file.write_all(&block)?;
-    }
-    file.set_modified(jiff::Timestamp::from_nanosecond(modified_ns.into())?.try_into()?)?;
-    // After a power cut, a truncated copy with a valid base would be saved as an edit.
-    file.sync_all()?;
-    Ok(hasher.finalize())
-}
-
 async fn hash_existing_copy(local_path: &Path) -> Result<Option<blake3::Hash>> {
     let metadata = match local_path.symlink_metadata() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -163,10 +153,12 @@ async fn hash_existing_copy(local_path: &Path) -> Result<Option<blake3::Hash>> {
 
 /// Returns the first free name of the form `plan.local-1.dwg`. The extension stays last, so that programs open it.
 fn find_backup_path(local_path: &Path) -> PathBuf {
+    let stem = local_path.file_stem().unwrap_or_default().to_string_lossy();
+    let extension = local_path.extension().map(|extension| format!(".{}", extension.display())).unwrap_or_default();
+    let extension = &extension[..extension.floor_char_boundary(MAX_NAME_BYTES / 2)];
     let mut candidates = (1u64..).map(|number| {
-        local_path
-            .with_extension(format!("local-{number}"))
-            .with_added_extension(local_path.extension().unwrap_or_default())
+        let suffix = format!(".local-{number}{extension}");
+        local_path.with_file_name(stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix)
     });
     candidates.find(|path| path.symlink_metadata().is_err()).expect("the candidates are endless")
 }

@@ -2,17 +2,18 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_drive::{Attributes, Body, DriveError};
+use meshdrive_core::interface::{Attributes, Body, DriveError};
+use meshdrive_platform::{FileExt, get_mode};
 use tokio::sync::mpsc;
 
+use super::parallel_hash::hash_in_parallel;
 use crate::arguments::STANDARD_STREAM;
 
 /// The size of one read.
@@ -20,13 +21,18 @@ const BLOCK_BYTES: u64 = 1 << 20;
 /// How many blocks are read ahead of the connection.
 const READ_AHEAD_BLOCKS: usize = 2;
 
+const CHANGED_REASON: &str = "it changed while it was being read";
+
 /// An open regular file, or a temporary copy of a pipe's bytes or of a link's target.
 #[derive(Clone)]
 pub struct LocalContent {
     file: Arc<File>,
+    path: PathBuf,
     /// As of opening. If it differs after the last read, the bytes may mix two states of the file.
     metadata: Metadata,
     content_hash: Arc<OnceLock<blake3::Hash>>,
+    /// Why a body failed.
+    read_failure: Arc<OnceLock<String>>,
     /// The metadata to save with the content.
     pub attributes: Attributes,
     /// Whether the bytes came from a pipe, which unlike a file is no copy of any earlier version.
@@ -38,7 +44,8 @@ impl LocalContent {
     pub async fn open(path: &Path, is_symlink: bool) -> Result<Self> {
         let owned_path = path.to_owned();
         let open = move || if is_symlink { Self::open_symlink(&owned_path) } else { Self::open_file(&owned_path) };
-        tokio::task::spawn_blocking(open).await?.with_context(|| format!("cannot read {}", path.display()))
+        let content = tokio::task::spawn_blocking(open).await?.with_context(|| describe_failure(path))?;
+        Ok(Self { path: path.to_owned(), ..content })
     }
 
     fn open_file(path: &Path) -> io::Result<Self> {
@@ -58,9 +65,10 @@ impl LocalContent {
 
     fn from_file(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
-        let mode = Some(metadata.mode() & 0o777);
+        let mode = get_mode(&metadata);
         let attributes = Attributes { modified_ns: get_modified_ns(&metadata), mode, symlink: None };
-        Ok(Self { file: Arc::new(file), metadata, content_hash: Arc::default(), attributes, is_pipe: false })
+        let (path, content_hash, read_failure) = Default::default();
+        Ok(Self { file: Arc::new(file), path, metadata, content_hash, read_failure, attributes, is_pipe: false })
     }
 
     fn from_pipe(mut pipe: impl Read) -> io::Result<Self> {
@@ -73,16 +81,36 @@ impl LocalContent {
         self.metadata.len()
     }
 
-    /// Returns the hash of the content. It is computed only if no complete upload has done so.
+    /// Reads the whole of a small file.
+    pub fn read_bytes(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.get_size() as usize];
+        self.file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    }
+
+    /// Returns the local cause of a write's `error`, if the body of one of `contents` failed.
+    pub fn explain_failure<'a>(contents: impl IntoIterator<Item = &'a Self>, error: DriveError) -> anyhow::Error {
+        match contents.into_iter().find_map(|content| content.read_failure.get()) {
+            Some(detail) if error != DriveError::OutcomeUnknown => anyhow::anyhow!(detail.clone()),
+            _ => error.into(),
+        }
+    }
+
+    /// Returns the hash of the content, which it reads at the first call.
     pub async fn compute_hash(&self) -> Result<blake3::Hash> {
         if let Some(hash) = self.content_hash.get() {
             return Ok(*hash);
         }
         let content = self.clone();
-        Ok(tokio::task::spawn_blocking(move || content.read_blocks(|_| Ok(()))).await??)
+        let hash_content = move || {
+            content
+                .check_unchanged(hash_in_parallel(content.get_size(), &|block, offset| content.read_at(block, offset))?)
+        };
+        let hash = tokio::task::spawn_blocking(hash_content).await?;
+        hash.with_context(|| describe_failure(&self.path))
     }
 
-    /// Starts reading the content. The body fails if the file changes meanwhile, so a torn copy is never saved.
+    /// Starts reading the content. Call [`Self::compute_hash`] first: the body fails unless both reads give the same
+    /// bytes, so a torn copy is never saved. Times cannot show that, since a write through `mmap` may not change them.
     pub fn create_body(&self, progress: &ProgressBar) -> Body {
         let (sender, mut receiver) = mpsc::channel(READ_AHEAD_BLOCKS);
         let (content, progress) = (self.clone(), progress.clone());
@@ -92,10 +120,11 @@ impl LocalContent {
                 progress.inc(block.len() as u64);
                 sender.blocking_send(Ok(block)).map_err(|_| io::ErrorKind::BrokenPipe.into())
             });
-            if let Err(error) = result {
-                // Without a receiver the write has already ended.
-                let _ = sender
-                    .blocking_send(Err(DriveError::InvalidRequest(format!("cannot read the local file: {error}"))));
+            // Without a receiver the write has already ended.
+            if let Some(error) = result.err().filter(|_| !sender.is_closed()) {
+                let detail =
+                    content.read_failure.get_or_init(|| format!("{}: {error}", describe_failure(&content.path)));
+                sender.blocking_send(Err(DriveError::InvalidRequest(detail.clone()))).ok();
             }
         });
         let stream = stream::poll_fn(move |context| receiver.poll_recv(context)).boxed();
@@ -106,21 +135,37 @@ impl LocalContent {
         let mut hasher = blake3::Hasher::new();
         for offset in (0..self.get_size()).step_by(BLOCK_BYTES as usize) {
             let mut block = vec![0; BLOCK_BYTES.min(self.get_size() - offset) as usize];
-            self.file.read_exact_at(&mut block, offset)?;
+            self.read_at(&mut block, offset)?;
             hasher.update(&block);
             consume_block(block.into())?;
         }
-        let (metadata, hash) = (self.file.metadata()?, hasher.finalize());
+        self.check_unchanged(hasher.finalize())
+    }
+
+    fn read_at(&self, block: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(block, offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => io::Error::other(format!("{CHANGED_REASON}: it became shorter")),
+            _ => error,
+        })
+    }
+
+    /// Returns `hash`, the result of a complete read, unless the file has changed since it was opened.
+    fn check_unchanged(&self, hash: blake3::Hash) -> io::Result<blake3::Hash> {
+        let metadata = self.file.metadata()?;
         let is_unchanged = self.file.read_at(&mut [0], self.get_size())? == 0
             && metadata.modified()? == self.metadata.modified()?
             && *self.content_hash.get_or_init(|| hash) == hash;
-        if is_unchanged { Ok(hash) } else { Err(io::Error::other("it changed while it was being read")) }
+        if is_unchanged { Ok(hash) } else { Err(io::Error::other(CHANGED_REASON)) }
     }
 }
 
+fn describe_failure(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
 /// Returns `None` outside the years 1678 to 2261.
-fn get_modified_ns(metadata: &Metadata) -> Option<i64> {
-    metadata.mtime().checked_mul(1_000_000_000)?.checked_add(metadata.mtime_nsec())
+pub fn get_modified_ns(metadata: &Metadata) -> Option<i64> {
+    jiff::Timestamp::try_from(metadata.modified().ok()?).ok()?.as_nanosecond().try_into().ok()
 }
 
 #[cfg(test)]
@@ -139,5 +184,28 @@ mod tests {
 
         fs::write(&file, "other").unwrap();
         assert!(read_body().await.unwrap_err().to_string().contains("changed"));
+    }
+
+    #[tokio::test]
+    async fn body_fails_if_the_bytes_changed_and_the_times_did_not() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "first").unwrap();
+        let content = LocalContent::open(file.path(), false).await.unwrap();
+        content.compute_hash().await.unwrap();
+        fs::write(&file, "other").unwrap();
+        file.as_file().set_modified(content.metadata.modified().unwrap()).unwrap();
+        let error = content.create_body(&ProgressBar::hidden()).stream.try_collect::<Vec<_>>().await.unwrap_err();
+        let error = LocalContent::explain_failure([&content], error);
+        assert!(error.to_string().contains("changed") && !error.is::<DriveError>(), "{error}");
+    }
+
+    #[tokio::test]
+    async fn error_for_a_truncated_file_names_the_file_and_the_cause() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "first").unwrap();
+        let content = LocalContent::open(file.path(), false).await.unwrap();
+        file.as_file().set_len(1).unwrap();
+        let error = format!("{:#}", content.compute_hash().await.unwrap_err());
+        assert!(error.contains(file.path().to_str().unwrap()) && error.contains("became shorter"), "{error}");
     }
 }

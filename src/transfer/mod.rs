@@ -1,9 +1,16 @@
 //! Copying files between the local file system and the drive.
 
 pub mod batch;
+pub mod directory_modes;
 pub mod download;
+pub mod fetch;
 pub mod local_content;
+pub mod local_tree;
+mod parallel_hash;
+pub mod partial_files;
 pub mod progress;
+pub mod resumable_file;
+pub mod secrets;
 pub mod upload;
 
 use std::path::{Path, PathBuf};

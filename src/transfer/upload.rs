@@ -1,26 +1,27 @@
 //! Saving local files on the version that each was fetched as.
 
-use std::path::PathBuf;
+use std::path::Path;
 
-use anyhow::Result;
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::retry_write;
-use meshdrive_drive::{Drive, DrivePath, FileSetPart, ReadOptions, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_client::{advance_base, parse_etag_version, retry_write, write_on_same_content};
+use meshdrive_core::interface::{
+    Attributes, Drive, DriveError, FileKind, FileSetPart, VersionInfo, WriteMode, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
 
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::local_content::LocalContent;
+use super::local_tree::UploadItem;
+use super::secrets::Secrets;
 use crate::base_versions::{BaseVersion, BaseVersionStore};
+use crate::copy_records::{ContentDigest, CopyRecord, CopyRecords, Modes};
+use crate::failure::create_usage_error;
 use crate::session::{Session, allow_missing};
+use crate::terminal::print_diagnostic;
 
-/// A local file or symbolic link, and where to save it.
-#[derive(Clone)]
-pub struct UploadItem {
-    /// Canonical, except for its last name.
-    pub local_path: PathBuf,
-    pub remote_path: DrivePath,
-    pub is_symlink: bool,
-}
+pub const SECRET_REASON: &str = "it is a private key or token of meshdrive";
 
 /// Which version an upload replaces.
 #[derive(Clone, Copy)]
@@ -36,95 +37,294 @@ pub enum BasePolicy {
 pub struct Uploader<'a> {
     pub session: &'a Session,
     pub bases: BaseVersionStore,
+    pub records: CopyRecords,
+    pub secrets: Secrets,
     pub policy: BasePolicy,
     pub progress: ProgressBar,
+}
+
+/// A file that has been read once, and the preconditions of its save.
+struct Upload<'a> {
+    item: &'a UploadItem,
+    content: LocalContent,
+    digest: ContentDigest,
+    /// The base of the local copy, if the save replaces that version.
+    base: Option<BaseVersion>,
+    modes: Option<Modes>,
+    options: WriteOptions,
 }
 
 impl Uploader<'_> {
     /// Saves one file.
     pub async fn upload_file(&self, item: &UploadItem) -> Result<VersionInfo> {
-        let content = LocalContent::open(&item.local_path, item.is_symlink).await?;
-        self.save_content(item, &content, self.select_base(item, &content).await?).await
+        self.save_content(&self.prepare_upload(item, self.open_named_file(item).await?).await?).await
     }
 
-    /// Saves one file, unless it has not changed since it was fetched or saved.
-    pub async fn upload_if_changed(&self, item: &UploadItem) -> Result<Outcome> {
+    /// Saves one file, unless it has not changed since it was fetched or saved, or the drive has the same bytes.
+    pub async fn upload_if_changed(&self, item: &UploadItem, is_dry_run: bool) -> Result<Outcome> {
         let content = LocalContent::open(&item.local_path, item.is_symlink).await?;
-        let _slot = acquire_transfer_slot(content.get_size()).await;
-        let base_etag = self.select_base(item, &content).await?;
-        if self.is_unchanged(item, &content, base_etag.as_ref()).await? {
-            return Ok(Outcome::Unchanged);
+        if self.secrets.is_secret(&content) {
+            return Ok(Outcome::Excluded(item.local_path.clone(), SECRET_REASON));
         }
-        Ok(Outcome::Changed(Box::new(self.save_content(item, &content, base_etag).await?)))
+        let _slot = acquire_transfer_slot(content.get_size()).await;
+        let upload = self.prepare_upload(item, content).await?;
+        if let Some(base) = upload.base.as_ref().filter(|base| base.content_hash == upload.digest.hash)
+            && let Some(current) = self.find_readable_version(&item.remote_path).await?
+            && (current.etag != base.etag || current.symlink == item.is_symlink)
+        {
+            return self.save_mode_if_changed(&upload, &current, is_dry_run).await;
+        }
+        if is_dry_run {
+            return self.predict_save(&upload).await;
+        }
+        let error = match self.save_content(&upload).await {
+            Ok(saved) => return Ok(Outcome::Changed(Box::new(saved))),
+            Err(error) => error,
+        };
+        match error.downcast_ref() {
+            Some(DriveError::PreconditionRequired(current) | DriveError::StaleVersion(Some(current)))
+                if self.has_content(current, upload.digest).await? =>
+            {
+                self.remember_version(&upload, current);
+                Ok(Outcome::Unchanged)
+            }
+            _ => Err(error),
+        }
     }
 
-    async fn save_content(
+    /// With [`BasePolicy::Newest`], a file whose content is lost counts as missing, so that it is saved again.
+    async fn find_readable_version(&self, path: &DrivePath) -> Result<Option<VersionInfo>, DriveError> {
+        match (self.session.find_local_version(path).await, self.policy) {
+            (Err(DriveError::Unavailable(_)), BasePolicy::Newest) => Ok(None),
+            (result, _) => result,
+        }
+    }
+
+    async fn predict_save(&self, upload: &Upload<'_>) -> Result<Outcome> {
+        let current = allow_missing(self.session.get_version(&upload.item.remote_path, None).await)?;
+        let current = current.filter(|current| current.kind == FileKind::File);
+        let mut base_etag = upload.options.base_etag.clone();
+        if base_etag.as_ref() != current.as_ref().map(|current| &current.etag) {
+            if let Some(current) = &current
+                && self.has_content(current, upload.digest).await?
+            {
+                return Ok(Outcome::Unchanged);
+            }
+            let refusal = DriveError::StaleVersion(current.map(Box::new));
+            if !advance_base(&self.session.drive, &mut base_etag, &refusal, self.session.timeout).await {
+                bail!(refusal);
+            }
+        }
+        Ok(Outcome::Planned(upload.digest.size))
+    }
+
+    /// Returns whether `remote_path` was ever transferred to or from `local_path`.
+    pub fn is_recorded(&self, remote_path: &DrivePath, local_path: &Path) -> Result<bool> {
+        let has_modes = self.records.get_record(remote_path, local_path)?.modes.is_some();
+        Ok(has_modes || self.bases.get_base(remote_path, local_path)?.is_some())
+    }
+
+    /// Gives `item` the base and the modes that it had at `old_path`, unless it has later ones.
+    pub fn inherit_records(
         &self,
-        item: &UploadItem,
-        content: &LocalContent,
-        base_etag: Option<String>,
-    ) -> Result<VersionInfo> {
-        let options = self.session.create_write_options(&item.remote_path, base_etag);
-        let saved = retry_write(WriteOptions { attributes: content.attributes, ..options }, |options| {
-            let body = content.create_body(&self.progress);
-            self.session.drive.write_file(&item.remote_path, WriteMode::Replace, body, options)
-        })
-        .await?;
-        self.remember_base(item, content, &saved).await?;
-        Ok(saved)
+        UploadItem { local_path, remote_path, .. }: &UploadItem,
+        old_path: &Path,
+    ) -> Result<()> {
+        let own_version = self.bases.get_base(remote_path, local_path)?.and_then(|base| parse_etag_version(&base.etag));
+        let base =
+            self.bases.get_base(remote_path, old_path)?.filter(|base| parse_etag_version(&base.etag) > own_version);
+        if base.is_some() || !self.is_recorded(remote_path, local_path)? {
+            self.records.set_record(remote_path, local_path, self.records.get_record(remote_path, old_path)?)?;
+        }
+        base.map_or(Ok(()), |base| self.bases.set_base(remote_path, local_path, &base))
+    }
+
+    /// Forgets that `remote_path` had a copy at `local_path`.
+    pub fn forget_copy(&self, remote_path: &DrivePath, local_path: &Path) -> Result<()> {
+        self.records.set_record(remote_path, local_path, CopyRecord::default())?;
+        self.bases.remove_base(remote_path, local_path)
     }
 
     /// Saves all `items` or none.
     pub async fn upload_file_set(&self, items: &[UploadItem]) -> Result<Vec<VersionInfo>> {
-        let mut parts = Vec::new();
+        let mut uploads = Vec::new();
         for item in items {
-            let content = LocalContent::open(&item.local_path, item.is_symlink).await?;
-            let options = self.session.create_write_options(&item.remote_path, self.select_base(item, &content).await?);
-            parts.push((item.remote_path.clone(), options, content));
+            uploads.push(self.prepare_upload(item, self.open_named_file(item).await?).await?);
         }
+        loop {
+            let error = match self.save_file_set(&uploads).await {
+                Ok(versions) => return Ok(versions),
+                Err(error) => error,
+            };
+            let Some(refusal @ DriveError::StaleVersion(Some(current))) = error.downcast_ref() else {
+                return Err(error);
+            };
+            let refused = uploads.iter_mut().find(|upload| upload.item.remote_path.fold() == current.path.fold());
+            let Some(Upload { options, .. }) = refused else { return Err(error) };
+            if !advance_base(&self.session.drive, &mut options.base_etag, refusal, self.session.timeout).await {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn save_file_set(&self, uploads: &[Upload<'_>]) -> Result<Vec<VersionInfo>> {
         let options = WriteOptions { timeout: self.session.timeout, ..WriteOptions::default() };
-        let versions = retry_write(options, |options| {
+        let save = retry_write(options, |options| {
             let progress = self.progress.clone();
-            let parts = stream::iter(parts.clone()).map(move |(path, options, content)| {
-                let WriteOptions { base_etag, lease_epoch, .. } = options;
-                let (attributes, body) = (content.attributes, content.create_body(&progress));
-                Ok(FileSetPart { path, base_etag, lease_epoch, attributes, body })
+            let parts = uploads
+                .iter()
+                .map(|upload| (upload.item.remote_path.clone(), upload.options.clone(), upload.content.clone()));
+            let parts = stream::iter(Vec::from_iter(parts)).map(move |(path, options, content)| {
+                let WriteOptions { base_etag, lease_epoch, attributes, .. } = options;
+                Ok(FileSetPart {
+                    path,
+                    base_etag,
+                    lease_epoch,
+                    attributes,
+                    change: Default::default(),
+                    body: content.create_body(&progress),
+                })
             });
             self.session.drive.write_file_set(parts.boxed(), options)
-        })
-        .await?;
-        for ((item, (_, _, content)), saved) in items.iter().zip(&parts).zip(&versions) {
-            self.remember_base(item, content, saved).await?;
-        }
+        });
+        let versions = self.track_save(uploads, save).await?;
+        uploads.iter().zip(&versions).for_each(|(upload, saved)| self.remember_version(upload, saved));
         Ok(versions)
     }
 
-    async fn select_base(&self, item: &UploadItem, content: &LocalContent) -> Result<Option<String>> {
-        let path = &item.remote_path;
-        Ok(match self.policy {
-            BasePolicy::Remembered if content.is_pipe => None,
-            BasePolicy::Remembered => self.bases.get_base(path, &item.local_path)?.map(|base| base.etag),
-            BasePolicy::Version(version) => Some(self.session.get_version(path, Some(version)).await?.etag),
-            BasePolicy::Newest => allow_missing(self.session.get_version(path, None).await)?.map(|info| info.etag),
-        })
+    async fn open_named_file(&self, item: &UploadItem) -> Result<LocalContent> {
+        let content = LocalContent::open(&item.local_path, item.is_symlink).await?;
+        if self.secrets.is_secret(&content) {
+            bail!(create_usage_error(format!("{} is not saved: {SECRET_REASON}", item.local_path.display())));
+        }
+        Ok(content)
     }
 
-    /// Returns whether the local copy still equals its base, and the drive still has the file.
-    async fn is_unchanged(
+    async fn prepare_upload<'a>(&self, item: &'a UploadItem, content: LocalContent) -> Result<Upload<'a>> {
+        let UploadItem { local_path, remote_path, is_symlink } = item;
+        let hash = content.compute_hash().await?.into();
+        let digest = ContentDigest { size: content.get_size(), hash, is_symlink: *is_symlink };
+        let (mut base, mut modes) = (None, None);
+        if !content.is_pipe {
+            let record = self.records.get_record(remote_path, local_path)?;
+            self.recover_pending_save(item, record).await?;
+            (base, modes) = (self.bases.get_base(remote_path, local_path)?, record.modes);
+        }
+        let base_etag = match self.policy {
+            BasePolicy::Remembered => base.as_ref().map(|base| base.etag.clone()),
+            BasePolicy::Version(version) => Some(self.session.get_version(remote_path, Some(version)).await?.etag),
+            BasePolicy::Newest => {
+                allow_missing(self.session.get_replaced_version(remote_path).await)?.map(|info| info.etag)
+            }
+        };
+        // The local mode may be the drive's without the umask, which is no change to save.
+        let is_mode_kept =
+            base_etag.is_some() && modes.is_some_and(|modes| Some(modes.local) == content.attributes.mode);
+        let attributes = Attributes { mode: content.attributes.mode.filter(|_| !is_mode_kept), ..content.attributes };
+        let base = base.filter(|base| Some(&base.etag) == base_etag.as_ref());
+        let options = WriteOptions { attributes, ..self.session.create_write_options(remote_path, base_etag) };
+        Ok(Upload { item, content, digest, base, modes, options })
+    }
+
+    /// Makes the newest version the base of `item`, if an earlier `put` of `item` saved it and could not record that.
+    async fn recover_pending_save(&self, item: &UploadItem, record: CopyRecord) -> Result<()> {
+        if let Some(digest) = record.pending_save
+            && let Some(newest) = allow_missing(self.session.get_version(&item.remote_path, None).await)?
+            && self.has_content(&newest, digest).await?
+        {
+            self.set_base(item, &newest, digest)?;
+        }
+        Ok(())
+    }
+
+    async fn save_content(&self, upload: &Upload<'_>) -> Result<VersionInfo> {
+        let save = write_on_same_content(&self.session.drive, upload.options.clone(), |options| {
+            let body = upload.content.create_body(&self.progress);
+            self.session.drive.write_file(&upload.item.remote_path, WriteMode::Replace, body, options)
+        });
+        let saved = self.track_save(std::slice::from_ref(upload), save).await?;
+        self.remember_version(upload, &saved);
+        Ok(saved)
+    }
+
+    async fn save_mode_if_changed(
         &self,
-        item: &UploadItem,
-        content: &LocalContent,
-        base_etag: Option<&String>,
-    ) -> Result<bool> {
-        let base = self.bases.get_base(&item.remote_path, &item.local_path)?;
-        let Some(base) = base.filter(|base| Some(&base.etag) == base_etag) else { return Ok(false) };
-        let options = ReadOptions { timeout: self.session.timeout, ..ReadOptions::default() };
-        Ok(content.compute_hash().await? == base.content_hash
-            && allow_missing(self.session.drive.get_info(&item.remote_path, options).await)?.is_some())
+        upload: &Upload<'_>,
+        current: &VersionInfo,
+        is_dry_run: bool,
+    ) -> Result<Outcome> {
+        let Some(mode) = upload.options.attributes.mode else { return Ok(Outcome::Unchanged) };
+        // Without recorded modes, a bit that only the drive has may be one that the umask removed.
+        if mode == current.mode || upload.modes.is_none() && mode == current.mode & !0o022 {
+            return Ok(Outcome::Unchanged);
+        }
+        if is_dry_run {
+            return Ok(Outcome::Planned(0));
+        }
+        let attributes = Attributes { mode: Some(mode), ..Attributes::default() };
+        let options = WriteOptions { attributes, ..upload.options.clone() };
+        let save = write_on_same_content(&self.session.drive, options, |options| {
+            self.session.drive.set_attributes(&upload.item.remote_path, options)
+        });
+        let saved = self.track_save(std::slice::from_ref(upload), save).await?;
+        self.remember_version(upload, &saved);
+        Ok(Outcome::Changed(Box::new(saved)))
     }
 
-    async fn remember_base(&self, item: &UploadItem, content: &LocalContent, saved: &VersionInfo) -> Result<()> {
-        let base = BaseVersion { etag: saved.etag.clone(), content_hash: content.compute_hash().await? };
+    /// Records `uploads` as pending, and only then runs `save`.
+    async fn track_save<T>(
+        &self,
+        uploads: &[Upload<'_>],
+        save: impl Future<Output = Result<T, DriveError>>,
+    ) -> Result<T> {
+        let set_pending = |is_pending: bool| {
+            uploads.iter().filter(|upload| !upload.content.is_pipe).try_for_each(|upload| {
+                let record = CopyRecord { modes: upload.modes, pending_save: is_pending.then_some(upload.digest) };
+                self.records.set_record(&upload.item.remote_path, &upload.item.local_path, record)
+            })
+        };
+        set_pending(true).context("nothing was saved")?;
+        let error = match save.await {
+            Ok(saved) => return Ok(saved),
+            Err(error) => error,
+        };
+        if error != DriveError::OutcomeUnknown {
+            // A record that stays only makes the next `put` compare the content.
+            set_pending(false).ok();
+        }
+        Err(LocalContent::explain_failure(uploads.iter().map(|upload| &upload.content), error))
+    }
+
+    async fn has_content(&self, version: &VersionInfo, digest: ContentDigest) -> Result<bool> {
+        let is_comparable = !version.deleted && version.kind == FileKind::File;
+        if !is_comparable || (version.size, version.symlink) != (digest.size, digest.is_symlink) {
+            return Ok(false);
+        }
+        let reader = self.session.drive.open_version(version.clone());
+        let mut blocks = reader.stream_range(0..version.size, self.session.timeout).await?;
+        let mut hasher = blake3::Hasher::new();
+        while let Some(block) = blocks.try_next().await? {
+            hasher.update(&block);
+        }
+        Ok(hasher.finalize() == digest.hash)
+    }
+
+    /// The drive has the version, so a failure here is none of the command: the pending record identifies the version.
+    fn remember_version(&self, Upload { item, content, digest, .. }: &Upload<'_>, version: &VersionInfo) {
+        self.bases.set_min_version(&item.remote_path, version.version);
+        let modes = Modes { local: content.attributes.mode.unwrap_or(version.mode), remote: version.mode };
+        if !content.is_pipe
+            && let Err(error) = self
+                .set_base(item, version, *digest)
+                .and_then(|()| self.records.set_modes(&item.remote_path, &item.local_path, modes))
+        {
+            let warning = format!("warning: cannot record version {} of {}: {error:#}", version.version, version.path);
+            self.progress.suspend(|| print_diagnostic(warning));
+        }
+    }
+
+    fn set_base(&self, item: &UploadItem, version: &VersionInfo, digest: ContentDigest) -> Result<()> {
+        let base = BaseVersion { etag: version.etag.clone(), content_hash: digest.hash.into() };
         self.bases.set_base(&item.remote_path, &item.local_path, &base)
     }
 }

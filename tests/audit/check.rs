@@ -11,7 +11,7 @@ use crate::record::{Action, Digest, LINE_BYTES, Operation, SystemCall, build_con
 const VISIBILITY_BOUND: Duration = Duration::from_secs(5);
 /// The bound holds at the 99th percentile.
 const MAX_LATE_FRACTION: f64 = 0.01;
-/// The errors of docs/mount.md, and `EEXIST` for `O_EXCL`. Only `EIO` leaves the outcome open.
+/// The errors of docs/mount.md except `EROFS`, and `EEXIST` for `O_EXCL`. Only `EIO` leaves the outcome open.
 const DOCUMENTED_ERRORS: [Errno; 5] = [Errno::EBUSY, Errno::ESTALE, Errno::EIO, Errno::EACCES, Errno::EEXIST];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +30,7 @@ pub enum Rule {
     Visibility,
     /// An edit whose `fsync`, `close` or `rename` failed is among the mount's unsaved edits.
     UnsavedEdit,
-    /// Every failure has a documented error number.
+    /// Every failure has a documented error number. `EROFS` comes only from the `open` of an edit during a fault.
     ErrorNumber,
     /// Every file has a successful edit and a successful read.
     Progress,
@@ -83,7 +83,10 @@ impl Evidence {
     fn check_operation(&self, operation: &Operation, floor: &mut usize) -> Vec<(Rule, bool)> {
         let history = &self.histories[&operation.path];
         let errno = operation.failure.as_ref().map(|failure| Errno::from_raw(failure.errno));
-        let mut results = vec![(Rule::ErrorNumber, errno.is_none_or(|errno| DOCUMENTED_ERRORS.contains(&errno)))];
+        let is_documented = |errno| {
+            DOCUMENTED_ERRORS.contains(&errno) || (errno == Errno::EROFS && self.may_be_offline_edit(operation))
+        };
+        let mut results = vec![(Rule::ErrorNumber, errno.is_none_or(is_documented))];
         match (&operation.action, &operation.failure) {
             (Action::Read(_), Some(_)) => {}
             (Action::Read(digest), None) => {
@@ -111,6 +114,14 @@ impl Evidence {
             }
         }
         results
+    }
+
+    /// Returns whether `operation` is an edit whose `open` failed during or right after a fault of any peer.
+    fn may_be_offline_edit(&self, operation: &Operation) -> bool {
+        let overlaps = |fault: &Fault| fault.start <= operation.end && operation.start <= fault.end + VISIBILITY_BOUND;
+        matches!(operation.action, Action::Edit { .. })
+            && operation.failure.as_ref().is_some_and(|failure| matches!(failure.call, SystemCall::Open))
+            && self.faults.iter().any(overlaps)
     }
 
     fn check_visibility(&self) -> Option<String> {
@@ -210,6 +221,7 @@ mod tests {
             (Errno::EIO, true, &[][..]),
             (Errno::EIO, false, &[Rule::UnsavedEdit]),
             (Errno::ESTALE, true, &[Rule::Refusal]),
+            (Errno::EROFS, true, &[Rule::ErrorNumber, Rule::Refusal]),
             (Errno::EBADF, true, &[Rule::ErrorNumber, Rule::Refusal]),
         ] {
             assert_violations(expected, |evidence| {

@@ -1,6 +1,7 @@
 //! The fault test of the mount. It mounts the drive on every peer of the testbed's fault test, lets programs edit the
-//! same files through all mounts, and checks what their system calls returned.
+//! same files through all mounts, and checks what their system calls returned. [`applications`] does so with real programs.
 
+mod applications;
 mod check;
 mod mount;
 mod program;
@@ -15,7 +16,7 @@ use futures::future::{LocalBoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_testbed::faults::{FaultOptions, run_faults_within};
 use meshdrive_testbed::record::{Entry, Fault, Timestamp, read_record};
-use meshdrive_testbed::{Client, Consistency, Fleet, retry_until_ok};
+use meshdrive_testbed::{Client, Consistency, Fleet, Peer, retry_until_ok};
 use nix::errno::Errno;
 
 use check::Evidence;
@@ -34,23 +35,29 @@ const MAX_PRINTED_VIOLATIONS_PER_RULE: usize = 8;
 enum Arguments {
     /// Run the test. Needs /dev/fuse and fusermount3.
     Run(Box<FaultOptions>),
+    /// Run SQLite, GDAL and editors on the mounts of laptops, and pause and kill those mounts. Also needs sqlite3,
+    /// ogr2ogr, vim and rsync.
+    Applications(Box<FaultOptions>),
     #[command(hide = true)]
     Program(ProgramOptions),
 }
 
 fn main() -> Result<()> {
-    match Arguments::parse() {
-        Arguments::Run(options) => tokio::runtime::Runtime::new()?.block_on(run_faults_within(&options, test_mounts)),
-        Arguments::Program(options) => run_program(options),
-    }
+    let (options, has_applications) = match Arguments::parse() {
+        Arguments::Run(options) => (options, false),
+        Arguments::Applications(options) => (options, true),
+        Arguments::Program(options) => return run_program(options),
+    };
+    tokio::runtime::Runtime::new()?.block_on(run_faults_within(&options, None, async |fleet, duration, fault_test| {
+        let fleet = fleet.context("mounts need a local fleet; omit --inventory")?;
+        match has_applications {
+            true => applications::test_applications(fleet, duration, options.get_seed(), fault_test).await,
+            false => test_mounts(fleet, duration, fault_test).await,
+        }
+    }))
 }
 
-async fn test_mounts(
-    fleet: Option<&Fleet>,
-    duration: Duration,
-    fault_test: LocalBoxFuture<'_, Result<()>>,
-) -> Result<()> {
-    let fleet = fleet.context("mounts need a local fleet; omit --inventory")?;
+async fn test_mounts(fleet: &Fleet, duration: Duration, fault_test: LocalBoxFuture<'_, Result<()>>) -> Result<()> {
     let started_peers = fleet.peers.iter().filter(|peer| peer.get_pid().is_ok());
     let mut mounts = try_join_all(started_peers.map(|peer| Mount::start(fleet, peer))).await?;
     for mount in mounts.iter().step_by(2) {
@@ -66,11 +73,7 @@ async fn test_mounts(
 async fn audit_mounts(fleet: &Fleet, mounts: &[Mount<'_>], operations: Vec<Operation>) -> Result<()> {
     print_outcome_counts(&operations);
     let mut evidence = Evidence { operations, faults: read_faults(fleet)?, ..Evidence::default() };
-    let is_remaining = |mount: &&Mount<'_>| {
-        let mut removals = evidence.faults.iter().filter(|fault| is_removal(fault));
-        mount.peer.get_pid().is_ok() && !removals.any(|removal| removal.peers.contains(&mount.peer.spec.name))
-    };
-    let remaining_mounts: Vec<_> = mounts.iter().filter(is_remaining).collect();
+    let remaining_mounts: Vec<_> = mounts.iter().filter(|mount| is_remaining(mount.peer, &evidence.faults)).collect();
     let peer = remaining_mounts.first().context("no mounted peer remains")?.peer;
     let histories = DIRECTORIES.into_iter().flat_map(list_paths).map(async |path| {
         let history = retry_until_ok(AUDIT_TIMEOUT, || read_history(&peer.client, &path)).await;
@@ -82,15 +85,24 @@ async fn audit_mounts(fleet: &Fleet, mounts: &[Mount<'_>], operations: Vec<Opera
     }
 
     let mut violations = evidence.list_violations();
+    print_violations(&mut violations);
+    try_join_all(remaining_mounts.iter().map(|mount| wait_for_convergence(mount, &evidence))).await?;
+    println!("{} mounts converged; {} violations", remaining_mounts.len(), violations.len());
+    ensure!(violations.is_empty(), "the checker of the mounts found violations");
+    Ok(())
+}
+
+fn print_violations<Rule: Ord + std::fmt::Debug>(violations: &mut [(Rule, String)]) {
     violations.sort();
     for group in violations.chunk_by(|first, second| first.0 == second.0) {
         println!("{} mount violations of {:?}", group.len(), group[0].0);
         group.iter().take(MAX_PRINTED_VIOLATIONS_PER_RULE).for_each(|(_, message)| println!("  {message}"));
     }
-    try_join_all(remaining_mounts.iter().map(|mount| wait_for_convergence(mount, &evidence))).await?;
-    println!("{} mounts converged; {} violations", remaining_mounts.len(), violations.len());
-    ensure!(violations.is_empty(), "the checker of the mounts found violations");
-    Ok(())
+}
+
+/// Returns whether `peer` is running and still enrolled.
+fn is_remaining(peer: &Peer, faults: &[Fault]) -> bool {
+    peer.get_pid().is_ok() && !faults.iter().any(|fault| is_removal(fault) && fault.peers.contains(&peer.spec.name))
 }
 
 fn is_removal(fault: &Fault) -> bool {

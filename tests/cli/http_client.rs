@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{
+use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, WriteMode,
     WriteOptions,
 };
@@ -80,5 +80,14 @@ async fn downloads_that_no_one_reads_do_not_stall_the_peer() -> Result<()> {
     let windows = (0..WINDOW_COUNT).map(|index| reader.read_range(index * WINDOW_BYTES..u64::MAX, DEFAULT_TIMEOUT));
     let _unread_downloads = futures::future::try_join_all(windows).await?;
     ana.run_script("meshdrive get scan copy; cmp scan copy; echo text | meshdrive put - other").await?;
+    Ok(())
+}
+
+#[test]
+fn route_that_a_released_peer_lacks_is_no_missing_file() -> Result<()> {
+    let reply = r#"{"title": "Not Found", "status": 404, "code": "not_found",
+        "detail": "the API has no route /v1/drive; /v1/openapi.json lists the routes"}"#;
+    let error = serde_json::from_str::<meshdrive_client::wire::ProblemDetails>(reply)?.into_error();
+    assert!(matches!(&error, Some(DriveError::InvalidRequest(detail)) if detail.contains("restart")), "{error:?}");
     Ok(())
 }

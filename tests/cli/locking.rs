@@ -31,3 +31,22 @@ async fn lease_is_renewed_and_the_command_is_stopped_when_it_is_lost() -> Result
     assert_eq!(holder.wait_for_exit_code().await?, Some(3));
     Ok(())
 }
+
+#[tokio::test]
+async fn no_process_of_the_command_outlives_a_signal_or_the_lease() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    // One process is an orphan in a session of its own, and one is the shell's child.
+    let script = "(setsid sleep 600 & echo $! > pids); sleep 600 & echo $! >> pids; echo $PPID; echo started; wait";
+    for (signal, expected_code) in [(Some("TERM"), 143), (Some("HUP"), 129), (None, 3)] {
+        let command = format!("env --default-signal meshdrive lock --ttl 3s plan -- sh -ec '{script}'");
+        let mut holder = ana.spawn_command(&command)?;
+        let lock_id = holder.read_until("started").await?.replace("started", "");
+        match signal {
+            Some(signal) => drop(ana.run_script(&format!("kill -{signal} {lock_id}")).await?),
+            None => fleet.peers[4].pause()?,
+        }
+        assert_eq!(holder.wait_for_exit_code().await?, Some(expected_code));
+        ana.run_script("for id in $(cat pids); do test ! -e /proc/$id; done").await?;
+    }
+    Ok(())
+}

@@ -91,3 +91,28 @@ async fn gdal_reads_its_formats_at_another_site_and_a_window_over_http() -> Resu
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and git"]
+async fn users_take_turns_in_one_git_working_tree_without_a_refusal_or_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("git init -q drive/project").await?;
+    for (turn, user) in [&ana, &ben, &ana, &ben].into_iter().enumerate() {
+        let script = format!(
+            "meshdrive ls -r --consistency latest > listing; sleep 1.1; cd drive/project; echo {turn} >> notes; git add notes
+            git -c user.name=user -c user.email=user@example.invalid commit -qm {turn}; git status --short"
+        );
+        assert_eq!(user.run_script(&script).await?, "");
+    }
+    let inspect = "cd drive/project; git fsck --strict; git log --format=%s; find . -name '*(version*'";
+    assert_eq!(ben.run_script(inspect).await?, "3\n2\n1\n0\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn df_shows_the_space_of_the_drive() -> Result<()> {
+    let (_fleet, ana, _ben) = launch_mounted_drive().await?;
+    // Unlike the local disk, the drive is empty.
+    ana.retry_script("df --output=used,avail drive | grep -E '^ *0 +[1-9]'").await.map(drop)
+}

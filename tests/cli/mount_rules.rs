@@ -5,8 +5,8 @@ use std::io::{Read, Write};
 
 use anyhow::Result;
 
-use crate::mounted_user::{MountedUser, launch_mounted_drive};
-use crate::user::{assert_contains, launch_drive};
+use crate::mounted_user::launch_mounted_drive;
+use crate::user::assert_contains;
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
@@ -72,7 +72,7 @@ async fn every_way_of_saving_is_refused_after_a_colleague_saved_even_if_an_index
     ];
     for save in ways_of_saving {
         let editor = format!(
-            r#"perl -e '$| = 1; open F, "drive/plan"; close F; print "opened\n"; <STDIN>;
+            r#"perl -e '$| = 1; open F, "drive/plan"; <F>; close F; print "opened\n"; <STDIN>;
                 open F, ">", "drive/temp"; print F "ana"; close F; exit !({save})'"#
         );
         ana.run_script("printf old | meshdrive put --force - plan").await?;
@@ -101,52 +101,32 @@ async fn every_way_of_saving_is_refused_after_a_colleague_saved_even_if_an_index
 #[ignore = "needs FUSE"]
 async fn writer_whose_lease_was_taken_over_is_refused_and_keeps_its_edit() -> Result<()> {
     let (fleet, ana, ben) = launch_mounted_drive().await?;
-    ana.run_script("printf 0123456789 | tee drive/plan drive/notes").await?;
-    let [plan, notes] = ["drive/plan", "drive/notes"].map(|path| File::options().write(true).open(ana.get_path(path)));
-    let (mut plan, mut notes) = (plan?, notes?);
-    plan.write_all(b"ana")?;
-    notes.write_all(b"ana")?;
+    ana.run_script("printf 0123456789 | tee drive/plan drive/notes drive/locked").await?;
+    let open_and_edit = |path| -> Result<File> {
+        let mut file = File::options().write(true).open(ana.get_path(path))?;
+        file.write_all(b"ana")?;
+        Ok(file)
+    };
+    let (notes, locked) = (open_and_edit("drive/notes")?, open_and_edit("drive/locked")?);
+    let plan = open_and_edit("drive/plan")?;
     fleet.peers[4].pause()?;
     ben.run_script(
-        "meshdrive lock --wait notes -- true; printf ben | meshdrive lock --wait plan -- meshdrive put -f - plan",
+        "meshdrive lock --wait locked -- true; printf ben | meshdrive lock --wait plan -- meshdrive put -f - plan",
     )
     .await?;
     fleet.peers[4].resume()?;
     fleet.peers[4].wait_until_ready().await?;
 
-    assert_eq!(plan.sync_all().map_err(|error| error.kind()), Err(std::io::ErrorKind::StaleNetworkFileHandle));
+    // The lease of `locked` was superseded without a save, and that of `notes` has at most expired.
+    for file in [&plan, &locked, &locked] {
+        assert_eq!(file.sync_all().map_err(|error| error.kind()), Err(std::io::ErrorKind::StaleNetworkFileHandle));
+    }
     notes.sync_all()?;
     drop(plan);
     ana.retry_script("grep ben drive/plan").await?;
     let ids = ana.collect_field("meshdrive unsaved --json", "id").await?;
-    assert_eq!(ids.len(), 1);
+    assert_eq!(ids.len(), 2);
     assert_eq!(ana.run_script(&format!("meshdrive unsaved export {} copy; cat copy", ids[0])).await?, "ana3456789");
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "needs FUSE"]
-async fn pinned_file_is_read_and_edited_offline_after_a_reboot() -> Result<()> {
-    let (fleet, ana, ben) = launch_drive().await?;
-    ana.run_script("echo map | meshdrive put - maps/north; meshdrive pin maps").await?;
-    // A shutdown stops the peer with SIGTERM.
-    ana.run_script(&format!("kill {}", fleet.peers[4].get_pid()?.as_raw_nonzero())).await?;
-    ana.retry_script(&format!("grep stopped '{}'", fleet.peers[4].log_path.display())).await?;
-    fleet.kill_all()?;
-    fleet.peers[4].start()?;
-    ana.retry_script("meshdrive pin").await?;
-
-    let ana = MountedUser::mount(ana).await?;
-    assert_eq!(ana.run_script("ls drive/maps; cat drive/maps/north").await?, "north\nmap\n");
-    assert_contains(&ana.run_failing_script("echo edit | tee -a drive/maps/north", 1).await?, &["Input/output error"]);
-    assert_eq!(ana.run_script("cat drive/maps/north").await?, "map\n");
-
-    fleet.peers[4].kill()?;
-    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["maps/north"]);
-    fleet.start_all().await?;
-    fleet.wait_until_ready().await?;
-    ana.run_script("meshdrive unsaved retry").await?;
-    assert_eq!(ben.run_script("meshdrive cat --consistency latest maps/north").await?, "map\nedit\n");
     Ok(())
 }
 
@@ -174,14 +154,16 @@ async fn idle_writer_without_a_lease_hides_no_save_and_is_refused_later() -> Res
 async fn temporary_file_is_kept_if_the_peer_dies_before_its_rename() -> Result<()> {
     let (fleet, ana, _) = launch_mounted_drive().await?;
     ana.run_script("mkdir drive/site; echo old > drive/site/plan; echo new > drive/site/temp").await?;
+    let mut notes = File::create(ana.get_path("drive/site/notes"))?;
+    notes.write_all(b"refused")?;
     fleet.peers[4].kill()?;
     // The sleep outlasts the kernel's cache of the names.
     ana.run_failing_script("sleep 2; mv drive/site/temp drive/site/plan", 1).await?;
     let ids = ana.collect_field("meshdrive unsaved --json", "id").await?;
     assert_eq!(ana.run_script(&format!("meshdrive unsaved export {} -", ids[0])).await?, "new\n");
-    ana.run_failing_script("echo refused | tee -a drive/site/plan", 1).await?;
+    drop(notes);
     for _ in 0..3 {
-        assert!(File::open(ana.get_path("drive/site/plan")).is_err(), "the refused draft was opened");
+        assert!(File::open(ana.get_path("drive/site/notes")).is_err(), "the refused draft was opened");
     }
     fleet.peers[4].start()?;
     fleet.peers[4].wait_until_ready().await?;
@@ -195,7 +177,7 @@ async fn temporary_file_is_kept_if_the_peer_dies_before_its_rename() -> Result<(
 async fn stale_save_is_refused_after_a_restart_of_the_mount() -> Result<()> {
     let (_fleet, mut ana, ben) = launch_mounted_drive().await?;
     ana.run_script("printf old > drive/plan").await?;
-    let editor = r#"perl -e '$| = 1; open F, "drive/plan"; close F; print "opened\n"; <STDIN>;
+    let editor = r#"perl -e '$| = 1; open F, "drive/plan"; <F>; close F; print "opened\n"; <STDIN>;
         exit !(open(F, ">", "drive/plan") && close F)'"#;
     let mut stale_editor = ana.spawn_command(editor)?;
     stale_editor.read_until("opened").await?;

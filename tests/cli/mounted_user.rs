@@ -30,6 +30,21 @@ impl MountedUser {
         self.mount = start_mount(&self.user).await?;
         Ok(())
     }
+
+    /// Mounts the drive without the right to read the system calls of other processes, as under Yama.
+    pub async fn mount_without_ptrace(user: User) -> Result<Self> {
+        let mut mount = user.spawn_command("setpriv --bounding-set -sys_ptrace meshdrive mount drive")?;
+        mount.read_until("is mounted").await?;
+        Ok(Self { mount, user })
+    }
+
+    /// Sends SIGKILL to the mount, and starts another one.
+    pub async fn kill_and_restart_mount(&mut self) -> Result<()> {
+        self.mount.child.kill().await?;
+        self.run_script("fusermount3 -uz drive").await?;
+        self.mount = start_mount(&self.user).await?;
+        Ok(())
+    }
 }
 
 async fn start_mount(user: &User) -> Result<BackgroundCommand> {

@@ -58,3 +58,79 @@ async fn get_does_not_write_through_a_fetched_link() -> Result<()> {
     assert_eq!(ben.run_script("ls -A private").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+async fn put_with_delete_makes_the_trees_match_and_dry_run_changes_nothing() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let create = "mkdir -p survey/old/deep survey/Raw survey/empty survey/becomes-file; cd survey
+        for name in old/deep/a Raw/edited Raw/Same Raw/gone becomes-directory becomes-file/b; do echo $name > $name; done
+        cd ..; meshdrive put -r survey";
+    ana.run_script(create).await?;
+    let change =
+        "cd survey; mv old new; mv Raw raw; mv raw/Same raw/SAME; mv raw/edited raw/Edited; echo 2 > raw/Edited
+        rm -r empty raw/gone becomes-*; mkdir becomes-directory; echo 3 | tee becomes-file becomes-directory/c
+        touch -d '2001-02-03 04:05:06.7' new/deep raw .";
+    ana.run_script(change).await?;
+
+    let list_drive = "meshdrive ls -lr --consistency latest";
+    let listing = ana.run_script(list_drive).await?;
+    let plan = ana.run_script("meshdrive put -r --delete --dry-run survey survey").await?;
+    let expected_lines = ["delete survey/old/deep/a\n", "delete survey/empty/\n", "save survey/raw/Edited\n"];
+    assert_contains(&plan, &expected_lines);
+    assert_contains(&plan, &["rename survey/Raw to survey/raw\n", "create survey/new/\n", "would save 4 files"]);
+    assert_eq!(ana.run_script(list_drive).await?, listing);
+
+    ana.run_script("meshdrive put -r --delete survey survey").await?;
+    ben.run_script("meshdrive get -r --consistency latest survey").await?;
+    let describe = format!("{DESCRIBE_TREE}; find survey -type d -printf '%p %T@\\n' | sort");
+    assert_eq!(ben.run_script(&describe).await?, ana.run_script(&describe).await?);
+
+    let listing = ana.run_script(list_drive).await?;
+    for user in [&ana, &ben] {
+        assert_eq!(user.run_script("meshdrive put -r --delete survey").await?, "saved 0 files, 5 unchanged\n");
+    }
+    assert_eq!(ana.run_script(list_drive).await?, listing);
+    Ok(())
+}
+
+#[tokio::test]
+async fn put_with_delete_keeps_the_later_saves_of_a_colleague() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir -p site/old; echo 1 | tee site/old/edited site/old/same; meshdrive put -r site").await?;
+    ben.run_script("meshdrive get -r --consistency latest site; mkdir site/empty").await?;
+    ben.run_script("echo 2 | tee site/old/edited site/added; meshdrive put -r site").await?;
+
+    // A copy at another local path gives the tree no base.
+    ana.run_script("meshdrive get -r --consistency latest site other; rm -r site/old").await?;
+    for options in ["--dry-run", ""] {
+        let error = ana.run_failing_script(&format!("meshdrive put -r --delete {options} site"), 3).await?;
+        assert_contains(
+            &error,
+            &["site/added: not deleted", "site/old/edited: not deleted", "site/empty: not deleted"],
+        );
+    }
+    let list_drive = "meshdrive --json ls -r --consistency latest site | sort";
+    assert_eq!(
+        ana.collect_field(list_drive, "path").await?,
+        ["site/added", "site/empty", "site/old", "site/old/edited"]
+    );
+    ana.run_script("meshdrive put -r --delete --force site").await?;
+    assert_eq!(ana.run_script(list_drive).await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn change_of_case_keeps_the_base_and_is_not_undone_by_a_colleague() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir site; echo 1 > site/plan; meshdrive put -r site").await?;
+    ben.run_script("meshdrive get -r --consistency latest site").await?;
+    ana.run_script("mv site/plan site/PLAN; echo 2 > site/PLAN; meshdrive put -r site").await?;
+    let list_drive = "meshdrive ls --consistency latest site";
+    assert_eq!(
+        ben.run_script(&format!("{list_drive}; meshdrive put -r site >&2; {list_drive}")).await?,
+        "PLAN\nPLAN\n"
+    );
+    ben.run_failing_script("mv site/plan site/Plan; echo stale > site/Plan; meshdrive put -r site", 3).await?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest site/plan").await?, "2\n");
+    Ok(())
+}

@@ -40,7 +40,13 @@ async fn each_kind_of_write_adds_one_version() -> Result<()> {
     }
     assert_eq!(saved.iter().map(|version| &version.etag).collect::<HashSet<_>>().len(), saved.len());
     let history = reader.get_history(path).with_consistency(Consistency::Latest).collect_pages().await?;
-    assert_eq!(history, saved);
+    assert_eq!(history.len(), saved.len());
+    for (listed, saved) in history.into_iter().zip(saved) {
+        // A reply names the first receipts, and a history every server that was sent the content.
+        assert!(saved.replicas.iter().all(|replica| listed.replicas.contains(replica)), "{listed:?} {saved:?}");
+        assert_eq!((saved.replicas.len() < 3, listed.replicas.is_empty()), (saved.size == 0, saved.size == 0));
+        assert_eq!(Version { replicas: saved.replicas.clone(), ..listed }, saved);
+    }
     Ok(())
 }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use meshdrive_testbed::retry_until_ok;
+use meshdrive_testbed::{Peer, retry_until_ok};
+use tokio::process::Command;
 
 use crate::support::*;
 
@@ -69,5 +70,26 @@ async fn an_expired_lease_is_stale_even_without_a_takeover() -> Result<()> {
     let lease = holder.acquire_lease("file", Duration::from_secs(1)).await?;
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_problem(holder.append("file", "x").with_lease(lease.lease_epoch).await, 409, "stale_lease");
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_an_admin_breaks_a_lease() -> Result<()> {
+    let (fleet, holder, rival) = launch_small_fleet().await?;
+    let lease = holder.acquire_lease("file", LONG_TIMEOUT).await?;
+    let run_unlock = |peer: &Peer, path| {
+        Command::new(BINARY).arg("--data-dir").arg(&peer.data_directory).args(["unlock", path]).output()
+    };
+    let refusal = run_unlock(&fleet.peers[fleet.peers.len() - 1], "file").await?;
+    assert!(!refusal.status.success() && String::from_utf8(refusal.stderr)?.contains("admin role"));
+    assert_problem(rival.create("file", "x").await, 423, "lease_held");
+
+    for path in ["file", "file", "missing/file"] {
+        let output = run_unlock(&fleet.peers[0], path).await?;
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_problem(holder.create("file", "x").with_lease(lease.lease_epoch).await, 409, "stale_lease");
+    assert_eq!(rival.create("file", "a").await?.version, 1);
+    assert_eq!(rival.create("missing", "a").await?.version, 1);
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Requests past a stated limit get a clear refusal, change nothing, and leave the peer working.
 
+mod memory;
+
 use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

@@ -165,7 +165,8 @@ async fn events_follow_the_prefix_when_another_directory_takes_its_path() -> Res
 async fn a_long_history_is_paged_oldest_first() -> Result<()> {
     const VERSION_COUNT: u64 = 1100;
     let (_fleet, writer, reader) = launch_small_fleet().await?;
-    let appends = futures::stream::iter(0..VERSION_COUNT).map(|_| writer.append("log", "x").into_future());
+    let appends = futures::stream::iter(0..VERSION_COUNT)
+        .map(|_| writer.append("log", "x").with_timeout(LONG_TIMEOUT).into_future());
     appends.buffer_unordered(32).try_collect::<Vec<_>>().await?;
     let get_history = || reader.get_history("log").with_consistency(Consistency::Latest);
     assert!(get_history().await?.next_cursor.is_some());

@@ -1,4 +1,6 @@
-//! Broken disks, clients and neighbours. Each gets a clear error, and nothing saved is lost.
+//! Broken disks, clients and neighbors. Each gets a clear error, and nothing saved is lost.
+
+mod pin_space;
 
 use std::fs;
 use std::io::{self, Read};
@@ -66,19 +68,16 @@ async fn a_chunk_that_is_corrupt_everywhere_is_never_served() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_corrupt_database_is_reported_and_the_peer_recovers_with_an_empty_disk() -> Result<()> {
+async fn a_peer_whose_database_is_corrupt_everywhere_reports_that_and_recovers() -> Result<()> {
     let (fleet, writer, _) = launch_small_fleet().await?;
     writer.create("file", "saved").await?;
     let peer = &fleet.peers[0];
     peer.kill()?;
     classify_state_files(peer)?.0.iter().try_for_each(|file| corrupt_file(file, 0))?;
     peer.start()?;
-    let log = wait_for_exit(peer).await?;
-    assert!(log.contains("corrupt"), "{log}");
-
-    peer.wipe_disk()?;
-    peer.start()?;
     peer.wait_until_ready().await?;
+    assert!(fs::read_to_string(&peer.log_path)?.contains("is corrupt"));
+    assert!(peer.get_state_directory().join("damaged/metadata.sqlite").exists());
     assert_eq!(peer.client.read("file").await?.bytes, "saved");
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Black-box tests of real peer processes, written from the API's documentation. Each test starts its own fleet.
 
 mod api_access;
+mod api_bounds;
 mod api_directories;
 mod api_files;
 mod api_leases;
@@ -8,6 +9,9 @@ mod api_limits;
 mod api_reads;
 mod availability;
 mod bad_environment;
+mod damaged_disks;
+mod full_disks;
+mod monitoring;
 mod scenarios;
 mod slow_site;
 mod support;

@@ -16,7 +16,7 @@ async fn run_scenario(scenario: Scenario) -> Result<()> {
 
 #[tokio::test]
 async fn a_directory_tree_comes_out_identical_at_another_site() -> Result<()> {
-    run_scenario(Scenario::Tree { source: Path::new(env!("CARGO_MANIFEST_DIR")).join("crates/testbed") }).await
+    run_scenario(Scenario::Tree { source: Path::new(env!("CARGO_MANIFEST_DIR")).join("testing/testbed") }).await
 }
 
 #[tokio::test]

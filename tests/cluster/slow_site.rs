@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
+use meshdrive_testbed::wan::{LinkClass, Profile, WanConfig};
 use meshdrive_testbed::{Client, Fleet, FleetSpec, LaunchOptions};
-use meshdrive_wan::{LinkClass, Profile, WanConfig};
 
 use crate::support::{BINARY, generate_bytes, read_latest};
 

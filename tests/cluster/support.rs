@@ -48,6 +48,18 @@ pub fn assert_problem<T: Debug>(reply: Result<T, ClientError>, status: u16, code
     }
 }
 
+/// Waits until the status of `client` has a problem with `code` whose detail contains `text`.
+pub async fn wait_for_problem(client: &Client, code: &str, text: &str) -> Result<()> {
+    meshdrive_testbed::retry_until_ok(LONG_TIMEOUT, async || {
+        let problems = client.get_status().await?.extra["problems"].take();
+        let is_expected =
+            |problem: &serde_json::Value| problem["code"] == code && problem["detail"].to_string().contains(text);
+        anyhow::ensure!(problems.as_array().into_iter().flatten().any(is_expected), "no {code} in {problems}");
+        Ok(())
+    })
+    .await
+}
+
 /// Sends a request with no body and an unnormalized `target`, and returns the whole response.
 pub async fn send_raw_request(peer: &Peer, method: &str, target: &str) -> Result<String> {
     let mut stream = UnixStream::connect(peer.data_directory.join("api.sock")).await?;

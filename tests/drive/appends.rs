@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use meshdrive_drive::{Administration, Drive, MoveRequest, RemovalRequest, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Administration, Drive, MoveRequest, RemovalRequest, WriteMode, WriteOptions};
 use meshdrive_testbed::FleetSpec;
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_latest, save_file};

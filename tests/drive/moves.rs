@@ -5,8 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{
-    Administration, Drive, DriveError, DriveResult, FileSetPart, MoveRequest, Role, VersionInfo, WriteOptions,
+use meshdrive_core::interface::{
+    Administration, Drive, DriveError, DriveResult, FileSetPart, MoveRequest, PartChange, Role, VersionInfo,
+    WriteOptions,
 };
 use meshdrive_testbed::{FleetSpec, retry_until_ok};
 
@@ -59,7 +60,14 @@ async fn file_set_sent_through_two_peers_succeeds_on_both() -> Result<()> {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             let parts = ["shp", "dbf"].map(|extension| {
                 let (path, body) = (parse_path(&format!("{round}.{extension}")), Bytes::from(extension).into());
-                Ok(FileSetPart { path, base_etag: None, lease_epoch: None, attributes: Default::default(), body })
+                Ok(FileSetPart {
+                    path,
+                    base_etag: None,
+                    lease_epoch: None,
+                    attributes: Default::default(),
+                    change: Default::default(),
+                    body,
+                })
             });
             let options = WriteOptions { idempotency_key: Some(round.to_string()), ..WriteOptions::default() };
             drive.write_file_set(Box::pin(futures::stream::iter(parts)), options).await
@@ -67,6 +75,38 @@ async fn file_set_sent_through_two_peers_succeeds_on_both() -> Result<()> {
         let (first, second) = tokio::try_join!(save_set(&drives[0], 0), save_set(&drives[1], round))?;
         assert_eq!(first, second);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_set_edits_and_deletes_files_all_or_none() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
+    let save_set = async |parts: Vec<(&str, Option<&String>, PartChange, &'static str)>| {
+        let parts = parts.into_iter().map(|(path, etag, change, body)| {
+            let (path, base_etag, body) = (parse_path(path), etag.cloned(), Bytes::from(body).into());
+            Ok(FileSetPart { path, base_etag, lease_epoch: None, attributes: Default::default(), change, body })
+        });
+        drives[0].write_file_set(Box::pin(futures::stream::iter(Vec::from_iter(parts))), WriteOptions::default()).await
+    };
+    let old = save_set(["a", "b", "c"].map(|path| (path, None, PartChange::Replace, "old")).into()).await?;
+    let create_changes = |deleted_etag| {
+        vec![
+            ("a", Some(&old[0].etag), PartChange::Edit { ranges: Vec::new(), size: 3 }, ""),
+            ("b", Some(&old[1].etag), PartChange::Edit { ranges: vec![[2, 4]], size: 4 }, "XY"),
+            ("c", Some(deleted_etag), PartChange::Delete, ""),
+        ]
+    };
+    assert!(matches!(save_set(create_changes(&old[0].etag)).await, Err(DriveError::StaleVersion(_))));
+    assert_eq!(read_latest(&drives[1], "b").await?, "old".as_bytes());
+
+    let new = save_set(create_changes(&old[2].etag)).await?;
+    assert_eq!(
+        Vec::from_iter(new.iter().map(|info| (info.version, info.deleted))),
+        [(2, false), (2, false), (2, true)]
+    );
+    assert_eq!(read_latest(&drives[1], "a").await?, "old".as_bytes());
+    assert_eq!(read_latest(&drives[1], "b").await?, "olXY".as_bytes());
+    assert!(read_latest(&drives[1], "c").await.is_err());
     Ok(())
 }
 
@@ -120,10 +160,10 @@ async fn race_creations_with_removals(creator: &HttpDrive, remover: &HttpDrive) 
         let (sender, receiver) = futures::channel::mpsc::unbounded();
         let content = build_content(2, 20_000);
         sender.unbounded_send(Ok(content.clone().into()))?;
-        let body = meshdrive_drive::Body { stream: Box::pin(receiver), length: None };
+        let body = meshdrive_core::interface::Body { stream: Box::pin(receiver), length: None };
         let path = parse_path(&format!("{directory}/late"));
         let options = WriteOptions { timeout: LONG_TIMEOUT, ..WriteOptions::default() };
-        let upload = creator.write_file(&path, meshdrive_drive::WriteMode::Replace, body, options);
+        let upload = creator.write_file(&path, meshdrive_core::interface::WriteMode::Replace, body, options);
         let removal = async {
             let remove_directory =
                 async || anyhow::Ok(remover.remove_directory(&parse_path(directory), Default::default()).await?);

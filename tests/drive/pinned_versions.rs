@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Consistency, Drive, FileSetPart, ReadOptions, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Consistency, Drive, FileSetPart, ReadOptions, VersionInfo, WriteMode, WriteOptions};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::pins::wait_for_pinned_bytes;
@@ -13,10 +13,10 @@ use crate::support::{
 };
 
 /// Bytes that the laptop of [`launch_slow_pin`] downloads in a second.
-const DOWNLOAD_RATE: usize = 30_000;
+pub const DOWNLOAD_RATE: usize = 30_000;
 
 /// Starts 4 servers and a laptop whose pin has the returned versions of `maps/a` and `maps/b`.
-async fn launch_slow_pin() -> Result<(Fleet, Vec<HttpDrive>, [VersionInfo; 2])> {
+pub async fn launch_slow_pin() -> Result<(Fleet, Vec<HttpDrive>, [VersionInfo; 2])> {
     let mut spec = FleetSpec::new(1, 4, 1);
     spec.peers[4].download_limit = Some(DOWNLOAD_RATE as u64);
     spec.peers[4].member = spec.peers[0].member.clone();
@@ -28,7 +28,7 @@ async fn launch_slow_pin() -> Result<(Fleet, Vec<HttpDrive>, [VersionInfo; 2])> 
     Ok((fleet, drives, versions))
 }
 
-async fn restart_laptop_offline(fleet: &Fleet, laptop: &HttpDrive) -> Result<()> {
+pub async fn restart_laptop_offline(fleet: &Fleet, laptop: &HttpDrive) -> Result<()> {
     fleet.kill_all()?;
     fleet.peers[4].start()?;
     retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await.map(drop)
@@ -70,7 +70,14 @@ async fn partly_downloaded_file_set_leaves_the_earlier_versions_readable_offline
     let laptop = &drives[4];
     let parts = [(short, 10), (long, 100 * DOWNLOAD_RATE)].map(|(base, length)| {
         let (path, base_etag, body) = (base.path, Some(base.etag), Bytes::from(build_content(1, length)).into());
-        Ok(FileSetPart { path, base_etag, lease_epoch: None, attributes: Default::default(), body })
+        Ok(FileSetPart {
+            path,
+            base_etag,
+            lease_epoch: None,
+            attributes: Default::default(),
+            change: Default::default(),
+            body,
+        })
     });
     drives[0].write_file_set(Box::pin(futures::stream::iter(parts)), WriteOptions::default()).await?;
     retry_until_ok(LONG_TIMEOUT, async || {
@@ -133,5 +140,18 @@ async fn own_save_stays_readable_offline_while_the_pin_is_busy() -> Result<()> {
     assert!(
         read_file(laptop, "maps/own", build_read_options(Consistency::Offline)).await? == build_content(16, 60_000)
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn hint_does_not_supersede_the_pinned_version() -> Result<()> {
+    let (_fleet, drives, [base, _]) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    let mut hints = laptop.subscribe_hints("").await?;
+    save_file(writer, base.path.as_str(), Some(&base), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    while hints.try_next().await?.context("the event stream ended")?.version < 2 {}
+
+    let options = ReadOptions { prefer_pinned: true, ..build_read_options(Consistency::Offline) };
+    assert_eq!(laptop.get_info(&base.path, options).await?.version, 1);
     Ok(())
 }

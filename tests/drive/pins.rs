@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, Consistency, Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_core::interface::{Administration, Consistency, Drive, DriveError, MoveRequest, WriteMode, WriteOptions};
 use meshdrive_testbed::client::sum_metric;
 use meshdrive_testbed::{FleetSpec, Peer, retry_until_ok};
 
+use crate::past_trees::move_path;
 use crate::support::{
     LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file, set_config_value,
 };
@@ -50,7 +52,7 @@ async fn pinned_tree_follows_changes_and_reads_offline_after_a_restart() -> Resu
 }
 
 #[tokio::test]
-async fn pin_of_one_file_ignores_its_neighbours() -> Result<()> {
+async fn pin_of_one_file_ignores_its_neighbors() -> Result<()> {
     let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
     let (writer, laptop) = (&drives[1], &drives[4]);
     let first = save_file(writer, "jobs/a.las", None, &build_content(1, 9_000)).await?;
@@ -64,6 +66,59 @@ async fn pin_of_one_file_ignores_its_neighbours() -> Result<()> {
     assert_eq!(laptop.list_pins().await?, []);
     assert!(matches!(laptop.remove_pin(&first.path).await, Err(DriveError::NotFound { .. })));
     Ok(())
+}
+
+async fn wait_for_complete_pins(drive: &HttpDrive, expected: &[(&str, u64)]) -> Result<()> {
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pins = drive.list_pins().await?;
+        let sizes = Vec::from_iter(pins.iter().map(|pin| (pin.path.as_str(), pin.local_bytes)));
+        ensure!(sizes == expected && pins.iter().all(|pin| pin.complete), "{pins:?}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn pin_follows_moves_of_directories_also_across_a_restart() -> Result<()> {
+    let (fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let (writer, laptop) = (&drives[1], &drives[4]);
+    save_file(writer, "jobs/north/a.las", None, &build_content(1, 30_000)).await?;
+    save_file(writer, "jobs/index", None, b"north").await?;
+    for path in ["jobs/index", "jobs/north"] {
+        laptop.add_pin(&parse_path(path)).await?;
+    }
+    wait_for_complete_pins(laptop, &[("jobs/index", 5), ("jobs/north", 30_000)]).await?;
+    for (from, to) in [("jobs/north", "jobs/west"), ("jobs/west", "jobs/north")] {
+        move_path(writer, from, to).await?;
+        wait_for_complete_pins(laptop, &[("jobs/index", 5), (to, 30_000)]).await?;
+    }
+
+    fleet.peers[4].kill()?;
+    move_path(writer, "jobs", "done").await?;
+    fleet.peers[4].start()?;
+    save_file(writer, "done/north/b.las", None, b"points").await?;
+    wait_for_complete_pins(laptop, &[("done/index", 5), ("done/north", 30_006)]).await?;
+
+    fleet.kill_all()?;
+    fleet.peers[4].start()?;
+    retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
+    let content = read_file(laptop, "done/north/a.las", build_read_options(Consistency::Offline)).await?;
+    assert_eq!(content, build_content(1, 30_000));
+    Ok(())
+}
+
+#[tokio::test]
+async fn path_of_a_replaced_directory_stays_pinned() -> Result<()> {
+    let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let (writer, laptop) = (&drives[1], &drives[4]);
+    save_file(writer, "maps/a", None, b"old").await?;
+    save_file(writer, "maps.new/a", None, b"newer").await?;
+    laptop.add_pin(&parse_path("maps")).await?;
+    wait_for_complete_pins(laptop, &[("maps", 3)]).await?;
+    move_path(writer, "maps", "maps.old").await?;
+    wait_for_complete_pins(laptop, &[("maps.old", 3)]).await?;
+    move_path(writer, "maps.new", "maps").await?;
+    wait_for_complete_pins(laptop, &[("maps", 5), ("maps.old", 3)]).await
 }
 
 async fn count_received_bytes(peer: &Peer) -> Result<f64> {
@@ -135,5 +190,45 @@ async fn pinned_file_that_is_saved_faster_than_it_downloads_becomes_readable_off
     fleet.peers[4].start()?;
     retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
     assert!(read_file(laptop, "scan.las", build_read_options(Consistency::Offline)).await? == build_content(1, LENGTH));
+    Ok(())
+}
+
+#[tokio::test]
+async fn pin_that_lost_data_is_incomplete_until_it_has_healed() -> Result<()> {
+    let (fleet, drives) = launch_drives(FleetSpec::new(2, 4, 1)).await?;
+    let (laptop, content) = (&drives[4], build_content(1, 600_000));
+    let saved = save_file(&drives[1], "job/a.las", None, &content[..500_000]).await?;
+    laptop.add_pin(&parse_path("job")).await?;
+    wait_for_pinned_bytes(laptop, 500_000).await?;
+    drives[1]
+        .write_file(&saved.path, WriteMode::Append, Bytes::from(content[500_000..].to_vec()).into(), Default::default())
+        .await?;
+    wait_for_pinned_bytes(laptop, 600_000).await?;
+
+    for is_deleted in [false, true] {
+        fleet.kill_all()?;
+        for entry in std::fs::read_dir(fleet.peers[4].get_state_directory().join("chunks"))? {
+            let path = entry?.path();
+            let mut bytes = std::fs::read(&path)?;
+            bytes.iter_mut().skip(50_000).step_by(100_000).for_each(|byte| *byte ^= 1);
+            if is_deleted { std::fs::remove_file(path)? } else { std::fs::write(path, bytes)? }
+        }
+        fleet.peers[4].start()?;
+        retry_until_ok(LONG_TIMEOUT, async || {
+            let pin = laptop.list_pins().await?.remove(0);
+            ensure!(!pin.complete && pin.local_bytes < pin.total_bytes, "{pin:?}");
+            let problems = laptop.get_status().await?.problems;
+            ensure!(problems.iter().any(|problem| problem.code == "pin_damaged"), "{problems:?}");
+            Ok(())
+        })
+        .await?;
+        fleet.peers[..4].iter().try_for_each(Peer::start)?;
+        wait_for_pinned_bytes(laptop, 600_000).await?;
+
+        fleet.kill_all()?;
+        fleet.peers[4].start()?;
+        retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
+        assert!(read_file(laptop, "job/a.las", build_read_options(Consistency::Offline)).await? == content);
+    }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Administration, Drive, DriveError, ReadOptions, RemovalRequest};
+use meshdrive_core::interface::{Administration, Drive, DriveError, ReadOptions, RemovalRequest};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file, set_config_value};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Drive, ReadOptions, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Drive, ReadOptions, WriteMode, WriteOptions};
 use meshdrive_testbed::{Fleet, FleetSpec};
 
 use crate::support::{build_content, parse_path, read_file};

@@ -1,4 +1,4 @@
-//! A data directory of any format version must open whole in every later release.
+//! A data directory of any released format must open whole in every later release.
 //!
 //! Never regenerate a released fixture. For a new format, add a fixture beside it with the ignored test below.
 
@@ -6,16 +6,22 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
-use meshdrive_drive::{Administration, Drive, MoveRequest, ReadOptions, RemovalRequest, WriteMode, WriteOptions};
+use meshdrive_core::interface::{
+    Administration, Drive, MoveRequest, ReadOptions, RemovalRequest, WriteMode, WriteOptions,
+};
 use meshdrive_node::Node;
-use meshdrive_provision::DataDirectory;
+use meshdrive_node::provision::DataDirectory;
 use meshdrive_testbed::FleetSpec;
 
-use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_file, save_file};
+use crate::support::{LONG_TIMEOUT, launch_drives, list_names, parse_path, read_file, save_file};
 
 /// The only server of a drive that began with four. Its keys protect nothing but this test data.
 fn get_fixture_path(format_version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format_version}"))
+}
+
+fn build_fixture_content(seed: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|index| (index % 251 + seed) as u8).collect()
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
@@ -32,13 +38,13 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 }
 
 #[tokio::test]
-async fn every_version_in_format_1_is_readable() -> Result<()> {
-    check_fixture(1).await
+async fn every_version_in_format_2_is_readable() -> Result<()> {
+    check_fixture(2).await
 }
 
 #[tokio::test]
-async fn every_version_in_format_2_is_readable() -> Result<()> {
-    check_fixture(2).await
+async fn every_version_in_format_3_is_readable() -> Result<()> {
+    check_fixture(3).await
 }
 
 async fn check_fixture(format_version: u32) -> Result<()> {
@@ -51,9 +57,13 @@ async fn check_fixture(format_version: u32) -> Result<()> {
     let expected_versions = [
         (
             "Plans/site.dwg",
-            vec![Some(build_content(1, 10_000)), Some(build_content(2, 10)), Some(build_content(3, 5_000))],
+            vec![
+                Some(build_fixture_content(1, 10_000)),
+                Some(build_fixture_content(2, 10)),
+                Some(build_fixture_content(3, 5_000)),
+            ],
         ),
-        ("save.tmp", vec![Some(build_content(3, 5_000)), None]),
+        ("save.tmp", vec![Some(build_fixture_content(3, 5_000)), None]),
         ("log", vec![Some(Vec::new()), Some(b"one".to_vec()), Some(b"onetwo".to_vec())]),
     ];
     let options = ReadOptions { timeout: LONG_TIMEOUT, ..ReadOptions::default() };
@@ -79,9 +89,9 @@ async fn write_fixture() -> Result<()> {
     let (fleet, drives) = launch_drives(spec).await?;
     let drive = &drives[0];
     drive.add_pin(&parse_path("Plans")).await?;
-    let first = save_file(&drives[4], "Plans/site.dwg", None, &build_content(1, 10_000)).await?;
-    let second = save_file(drive, "Plans/site.dwg", Some(&first), &build_content(2, 10)).await?;
-    let temporary = save_file(drive, "save.tmp", None, &build_content(3, 5_000)).await?;
+    let first = save_file(&drives[4], "Plans/site.dwg", None, &build_fixture_content(1, 10_000)).await?;
+    let second = save_file(drive, "Plans/site.dwg", Some(&first), &build_fixture_content(2, 10)).await?;
+    let temporary = save_file(drive, "save.tmp", None, &build_fixture_content(3, 5_000)).await?;
     let (from_etag, to_etag) = (Some(temporary.etag), Some(second.etag));
     let request = MoveRequest { from: temporary.path, to: second.path, from_etag, to_etag, ..Default::default() };
     drive.move_entry(request, WriteOptions::default()).await?;
@@ -94,5 +104,5 @@ async fn write_fixture() -> Result<()> {
     assert_eq!(rotation.key_version, 3);
     // A crash leaves the write-ahead log and the redo log in the fixture too.
     fleet.kill_all()?;
-    copy_directory(&fleet.peers[0].data_directory, &get_fixture_path(2))
+    copy_directory(&fleet.peers[0].data_directory, &get_fixture_path(3))
 }

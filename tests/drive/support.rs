@@ -7,8 +7,10 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
-use meshdrive_drive::{Consistency, Drive, DrivePath, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions};
-use meshdrive_testbed::{Fleet, FleetSpec};
+use meshdrive_core::interface::{Consistency, Drive, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_testbed::client::sum_metric;
+use meshdrive_testbed::{Fleet, FleetSpec, Peer};
 
 /// The limit on waiting for something that must happen.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(90);
@@ -29,13 +31,21 @@ pub fn set_config_value(data_directory: &Path, key: &str, value: i64) -> Result<
     Ok(std::fs::write(path, config.to_string())?)
 }
 
+/// Returns the object bytes that `peer` has `sent` or `received` since it started.
+pub async fn count_object_bytes(peer: &Peer, direction: &str) -> Result<f64> {
+    let name = format!("meshdrive_chunk_{direction}_bytes_total");
+    Ok(sum_metric(&peer.client.get_metrics().await?, &name).unwrap_or_default())
+}
+
 pub fn parse_path(path: &str) -> DrivePath {
     path.parse().expect("test paths are valid")
 }
 
-/// Returns `length` bytes that differ for each `seed`.
+/// Returns `length` incompressible bytes that differ for each `seed`.
 pub fn build_content(seed: usize, length: usize) -> Vec<u8> {
-    (0..length).map(|index| (index % 251 + seed) as u8).collect()
+    let mut content = vec![0; length];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut content);
+    content
 }
 
 pub async fn save_file(

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use meshdrive_drive::Drive;
+use meshdrive_core::interface::Drive;
+use meshdrive_testbed::wan::LinkClass;
 use meshdrive_testbed::{FleetSpec, retry_until_ok};
-use meshdrive_wan::LinkClass;
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, parse_path, read_latest, save_file};
 

@@ -1,10 +1,14 @@
 //! Joining, removal and the replacement of servers, on real peer processes.
 #![cfg(test)]
 
+mod administration;
 mod joining;
 mod load;
+mod nat;
+mod recovery;
 mod removal;
 mod replacement;
+mod restored_founder;
 mod secrecy;
 mod stored_data;
 mod support;

@@ -1,8 +1,10 @@
 //! Removal of members and laptops while others save.
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use meshdrive_core::ids::PeerId;
-use meshdrive_provision::DataDirectory;
+use meshdrive_node::provision::DataDirectory;
 use meshdrive_testbed::{Fleet, LaunchOptions, retry_until_ok};
 
 use crate::load::Load;
@@ -63,12 +65,21 @@ async fn removal_finishes_after_the_admin_peer_dies() -> Result<()> {
     }
     let removal = tokio::spawn(admin.client.remove_member("contractor").with_timeout(TIMEOUT).into_future());
     wait_for_problem(acceptors[0], "removal_pending").await?;
+    let locked_out = &fleet.peers[6].client;
+    assert_eq!(writer.client.create("secret", "text").with_timeout(TIMEOUT).await?.key_version, 2);
+    retry_until_ok(TIMEOUT, || async {
+        let error = locked_out.append("late", "text").await.err().context("the locked-out server can save")?;
+        ensure!(error.get_code() == Some("forbidden"), error);
+        Ok(())
+    })
+    .await?;
+    assert!(locked_out.read("secret").with_min_version(1).with_timeout(Duration::from_secs(1)).await.is_err());
     admin.kill()?;
     assert!(removal.await?.is_err());
     replacements.iter().try_for_each(|&index| fleet.peers[index].start())?;
 
     wait_for_peers(writer, |peers| peers.iter().all(|peer| peer.member != "contractor")).await?;
-    assert_eq!(writer.client.create("later", "text").with_timeout(TIMEOUT).await?.key_version, 2);
+    assert_eq!(writer.client.create("later", "text").with_timeout(TIMEOUT).await?.key_version, 3);
     load.stop().await?.verify_on(&fleet.peers[1]).await
 }
 

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use anyhow::Result;
-use meshdrive_testbed::{Fleet, LaunchOptions};
+use anyhow::{Result, ensure};
+use meshdrive_testbed::{Fleet, LaunchOptions, retry_until_ok};
 
 use crate::load::Load;
-use crate::support::{BINARY, TIMEOUT, add_peer, create_spec, run_meshdrive, wait_for_peers};
+use crate::support::{BINARY, TIMEOUT, add_peer, assert_error_contains, create_spec, run_meshdrive, wait_for_peers};
 
 #[tokio::test]
 async fn every_original_server_is_replaced_under_load() -> Result<()> {
@@ -43,6 +43,44 @@ async fn every_original_server_is_replaced_under_load() -> Result<()> {
         laptop.wait_until_ready().await?;
         files.verify_on(laptop).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn laptop_that_knows_no_current_server_returns_with_any_ticket_and_keeps_its_pins() -> Result<()> {
+    let mut spec = create_spec(8, 1);
+    let replacements: Vec<_> = spec.peers.drain(4..8).collect();
+    let mut fleet = Fleet::launch(BINARY, spec).await?;
+    let (client, data_directory) = (fleet.peers[4].client.clone(), fleet.peers[4].data_directory.clone());
+    client.add_pin("survey").await?;
+    let base = client.create("survey/notes", "first").with_timeout(TIMEOUT).await?;
+    fleet.peers[4].terminate()?;
+    let ticket = run_meshdrive(&fleet.peers[0].data_directory, "invite ops --kind server --uses 4").await?;
+    for spec in &replacements {
+        let server = add_peer(&fleet, &format!("join {ticket}"), spec).await?;
+        server.wait_until_ready().await?;
+        fleet.peers.push(server);
+    }
+    let admin = &fleet.peers[5].data_directory;
+    run_meshdrive(admin, "peer remove server-0 server-1 server-2 server-3").await?;
+    fleet.peers[..4].iter().try_for_each(|server| server.wipe_disk())?;
+
+    let (laptop, join) = (&fleet.peers[4], format!("join {}", run_meshdrive(admin, "invite somebody-else").await?));
+    assert_error_contains(run_meshdrive(&fleet.get_data_directory("new"), &join).await, "a new peer needs --site");
+    laptop.start()?;
+    retry_until_ok(TIMEOUT, async || {
+        let problems = client.get_status().await?.extra["problems"].to_string();
+        ensure!(problems.contains("meshdrive join TICKET") && !problems.contains("--lost"), "{problems}");
+        Ok(())
+    })
+    .await?;
+    assert_error_contains(run_meshdrive(&data_directory, &join).await, "stop the peer first");
+    laptop.terminate()?;
+    run_meshdrive(&data_directory, &join).await?;
+    laptop.start()?;
+    laptop.wait_until_ready().await?;
+    assert!(run_meshdrive(&data_directory, "pin").await?.contains("survey"));
+    assert_eq!(client.overwrite("survey/notes", &base.etag, "edited").with_timeout(TIMEOUT).await?.version, 2);
     Ok(())
 }
 

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{fs, io};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
-use meshdrive_content::{ObjectSource, Tree, list_chunks, read_range};
 use meshdrive_core::content::TreeRoot;
+use meshdrive_core::content_tree::{ObjectSource, Tree, list_chunks, read_range};
 use meshdrive_core::encryption::{SecretKey, TAG_LENGTH};
-use meshdrive_provision::DataDirectory;
-use meshdrive_testbed::client::Body;
-use meshdrive_testbed::{Fleet, Peer};
+use meshdrive_node::provision::DataDirectory;
+use meshdrive_testbed::client::{Body, sum_metric};
+use meshdrive_testbed::wan::{LinkClass, Profile, WanConfig};
+use meshdrive_testbed::{Fleet, FleetSpec, LaunchOptions, Peer, retry_until_ok};
 use walkdir::WalkDir;
 
 use crate::stored_data::StoredData;
@@ -21,13 +22,15 @@ use crate::support::{BINARY, TIMEOUT, create_spec, run_meshdrive};
 const CHUNK_SIZE: usize = 64 << 10;
 /// Exceeds the socket's buffers, so the writer has encrypted chunks once the client has sent this much.
 const UPLOAD_PART_SIZE: usize = 2 << 20;
-const EARLIER_NAMES: [&str; 5] = ["appended", "patched", "overwritten", "moved", "restored"];
+const EARLIER_NAMES: [&str; 7] = ["appended", "patched", "overwritten", "moved", "restored", "in-flight", "renamed"];
 /// Part of every name and content that is first saved after the removal.
 const LATER_MARKER: &str = "confidential-after-removal";
 
-/// Returns three and a half chunks that differ between files.
+/// Returns three and a half incompressible chunks that differ between files.
 fn create_content(name: &str) -> Vec<u8> {
-    name.bytes().cycle().take(CHUNK_SIZE * 7 / 2).collect()
+    let mut content = vec![0; CHUNK_SIZE * 7 / 2];
+    blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut content);
+    content
 }
 
 /// Saves each of [`EARLIER_NAMES`], removes `user-0` during an upload, and returns the number of later file versions.
@@ -36,28 +39,40 @@ async fn save_around_removal(admin: &Peer, writer: &Peer) -> Result<usize> {
     for name in EARLIER_NAMES {
         etags.push(client.create(name, create_content(name)).with_timeout(TIMEOUT).await?.etag);
     }
-    let (mut sender, receiver) = futures::channel::mpsc::channel::<io::Result<Bytes>>(0);
-    let upload =
-        tokio::spawn(client.create(LATER_MARKER, Body::wrap_stream(receiver)).with_timeout(TIMEOUT).into_future());
+    let [(sender, receiver), (mut patch_sender, patch_receiver)] =
+        [(); 2].map(|()| futures::channel::mpsc::channel::<io::Result<Bytes>>(0));
+    let uploads = [
+        client.create(LATER_MARKER, Body::wrap_stream(receiver)),
+        client.overwrite("in-flight", &etags[5], Body::wrap_stream(patch_receiver)),
+    ];
+    let uploads = uploads.map(|upload| tokio::spawn(upload.with_timeout(TIMEOUT).into_future()));
+    // This save reuses chunks of its base before the removal begins.
+    patch_sender.send(Ok(create_content("in-flight").into())).await?;
+    let mut senders = [sender, patch_sender];
     let part = Bytes::from_iter(LATER_MARKER.bytes().cycle().take(UPLOAD_PART_SIZE));
     for _ in 0..3 {
-        sender.send(Ok(part.clone())).await?;
+        for sender in &mut senders {
+            sender.send(Ok(part.clone())).await?;
+        }
     }
 
     admin.client.remove_member("user-0").with_timeout(TIMEOUT).await?;
 
-    sender.send(Ok(part)).await?;
-    drop(sender);
-    assert_eq!(upload.await??.key_version, 2);
+    for (mut sender, upload) in senders.into_iter().zip(uploads) {
+        sender.send(Ok(part.clone())).await?;
+        drop(sender);
+        assert_eq!(upload.await??.key_version, 2);
+    }
     let saves = [
         client.append("appended", LATER_MARKER),
         client.append("appended", LATER_MARKER),
         client.patch("patched", &etags[1], CHUNK_SIZE as u64, LATER_MARKER),
         client.overwrite("overwritten", &etags[2], [create_content("overwritten"), LATER_MARKER.into()].concat()),
         client.move_path("moved", &etags[3], &format!("{LATER_MARKER}-directory/{LATER_MARKER}"), None),
+        client.create("renamed.tmp", [create_content("renamed"), LATER_MARKER.into()].concat()),
         client.overwrite("restored", &etags[4], LATER_MARKER),
     ];
-    let version_count = saves.len() + ["upload", "restore"].len();
+    let version_count = saves.len() + ["upload", "in-flight", "restore"].len();
     for save in saves {
         assert_eq!(save.with_timeout(TIMEOUT).await?.key_version, 2);
     }
@@ -106,15 +121,57 @@ async fn decrypt_entries(stored: &Arc<StoredData>, removed: &DataDirectory) -> R
 async fn removed_member_decrypts_only_the_versions_saved_before_its_removal() -> Result<()> {
     let fleet = Fleet::launch(BINARY, create_spec(6, 2).with_chunk_size(CHUNK_SIZE as u32)).await?;
     let later_version_count = save_around_removal(&fleet.peers[0], &fleet.peers[7]).await?;
-    fleet.kill_all()?;
+    check_secrecy(&fleet, &fleet.peers[6], later_version_count).await
+}
 
+async fn count_fast_proposals(peer: &Peer) -> Result<f64> {
+    Ok(sum_metric(&peer.client.get_metrics().await?, "meshdrive_consensus_fast_proposals").unwrap_or(0.0))
+}
+
+/// The writer's site has no acceptor, and is cut off from before the rotation until the writer has sent its proposal.
+#[tokio::test]
+#[ignore = "needs root, for the WAN emulator"]
+async fn fast_proposal_of_a_stale_writer_leaves_nothing_under_the_old_key() -> Result<()> {
+    let links = [LinkClass::Fibre, LinkClass::Fibre, LinkClass::Fibre, LinkClass::Starlink].map(Into::into).to_vec();
+    let wan = WanConfig { links, ..WanConfig::new(Profile::Field, 4) };
+    let mut spec = FleetSpec { extra: create_spec(0, 0).extra, ..FleetSpec::new(4, 7, 4) };
+    spec.chunk_size = Some(CHUNK_SIZE as u32);
+    let fleet = Fleet::provision(BINARY, spec, LaunchOptions { wan: Some(wan), ..LaunchOptions::default() })?;
+    fleet.start_all().await?;
+    let (admin, writer, wan) = (&fleet.peers[0], &fleet.peers[10], fleet.wan.as_ref().unwrap());
+    for name in EARLIER_NAMES {
+        writer.client.create(name, create_content(name)).with_timeout(TIMEOUT).await?;
+    }
+
+    let proposal_count = count_fast_proposals(writer).await?;
+    wan.isolate_site(3);
+    let removal = tokio::spawn(admin.client.remove_member("user-0").with_timeout(TIMEOUT).into_future());
+    let save = tokio::spawn(writer.client.create(LATER_MARKER, LATER_MARKER).with_timeout(TIMEOUT).into_future());
+    retry_until_ok(TIMEOUT, || async {
+        ensure!(count_fast_proposals(writer).await? > proposal_count, "the writer has sent no fast proposal");
+        for server in [0, 1, 2, 4, 5, 6].map(|index| &fleet.peers[index]) {
+            ensure!(server.client.get_status().await?.key_version == 2, "{} is not fenced", server.spec.name);
+        }
+        Ok(())
+    })
+    .await?;
+    assert_eq!(writer.client.get_status().await?.key_version, 1);
+    wan.heal_partitions();
+    assert_eq!(save.await??.key_version, 2);
+    removal.await??;
+    check_secrecy(&fleet, &fleet.peers[7], 1).await
+}
+
+/// Stops `fleet`, and checks that the keys of `removed` open [`EARLIER_NAMES`] and none of the later versions.
+async fn check_secrecy(fleet: &Fleet, removed: &Peer, later_version_count: usize) -> Result<()> {
+    fleet.kill_all()?;
     for file in WalkDir::new(&fleet.directory).into_iter().flatten().filter(|entry| entry.file_type().is_file()) {
         let has_plaintext =
             fs::read(file.path())?.windows(LATER_MARKER.len()).any(|window| window == LATER_MARKER.as_bytes());
         assert!(!has_plaintext, "{} holds plaintext", file.path().display());
     }
     let stored = Arc::new(StoredData::open(&fleet.peers)?);
-    let decrypted = decrypt_entries(&stored, &DataDirectory::open(&fleet.peers[6].data_directory)?).await?;
+    let decrypted = decrypt_entries(&stored, &DataDirectory::open(&removed.data_directory)?).await?;
     let expected = BTreeSet::from(EARLIER_NAMES.map(|name| (name.to_owned(), create_content(name))));
     assert!(
         decrypted.files == expected,

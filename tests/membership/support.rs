@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use meshdrive_drive::PeerInfo;
+use meshdrive_core::interface::PeerInfo;
 use meshdrive_testbed::client::Method;
 use meshdrive_testbed::fleet::{PeerSpec, run_command};
 use meshdrive_testbed::{Fleet, FleetSpec, Peer, retry_until_ok};
@@ -28,7 +28,9 @@ pub fn create_spec(server_count: usize, laptop_count: usize) -> FleetSpec {
 pub async fn run_meshdrive(data_directory: &Path, arguments: &str) -> Result<String> {
     let mut command = Command::new(BINARY);
     command.args(arguments.split_whitespace()).arg("--data-dir").arg(data_directory);
-    command.arg(format!("--timeout={}s", TIMEOUT.as_secs()));
+    // The commands of one fleet share their base versions.
+    command.env("HOME", data_directory.with_file_name("home")).env_remove("XDG_DATA_HOME");
+    command.args((!arguments.contains("--timeout")).then(|| format!("--timeout={}s", TIMEOUT.as_secs())));
     tokio::task::spawn_blocking(move || run_command(&mut command)).await?
 }
 

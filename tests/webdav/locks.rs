@@ -17,6 +17,8 @@ async fn lock_excludes_other_writers_until_it_is_released_or_expires() {
     let drive = TestDrive::start_fleet().await;
     let editor = drive.create_client("editor");
     let token = editor.expect_status(201, "LOCK plan", &[], LOCK_BODY).await.lock_token;
+    // An append that was first proposed on an older head may end as `outcome_unknown`.
+    drive.get_colleague().read_metadata("plan").with_min_version(1).await.unwrap();
     assert_eq!(drive.get_colleague().append("plan", "x").await.unwrap_err().get_code(), Some("lease_held"));
     editor.expect_status(423, "PUT PLAN", &[], "without the token").await;
     let condition = format!("</dav/plan> ({token})");

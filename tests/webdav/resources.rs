@@ -2,7 +2,7 @@
 
 use meshdrive_testbed::{Client, Consistency};
 
-use crate::drive::TestDrive;
+use crate::drive::{TEST_TIMEOUT, TestDrive};
 
 #[tokio::test]
 async fn request_without_the_token_or_from_another_origin_is_refused() {
@@ -53,4 +53,52 @@ async fn trees_are_copied_moved_and_deleted_but_never_onto_themselves() {
     let listing = drive.get_colleague().list_directory("").with_consistency(Consistency::Latest).collect_pages().await;
     assert_eq!(Vec::from_iter(listing.unwrap().into_iter().map(|entry| entry.name)), ["moved"]);
     assert_eq!(drive.read_latest("moved/b/file").await, Some((1, "content".into())));
+}
+
+#[tokio::test]
+async fn failed_member_is_reported_with_207_after_the_last_deletion() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    client.expect_status(201, "MKCOL source", &[], "").await;
+    drive.append_as_colleague("tree/kept/leased", "content").await;
+    drive.get_colleague().acquire_lease("tree/kept/leased", TEST_TIMEOUT).await.unwrap();
+    for request_line in ["DELETE tree", "MOVE source"] {
+        for index in 0..20 {
+            drive.append_as_colleague(&format!("tree/{}/{index}", ["kept", "emptied"][index % 2]), "content").await;
+        }
+        let reply = client.expect_status(207, request_line, &[("destination", "/dav/tree")], "").await.text;
+        assert!(reply.contains("<D:href>/dav/tree/kept/leased</D:href><D:status>HTTP/1.1 423 Locked"), "{reply}");
+        assert_eq!(reply.matches("<D:response>").count(), 1, "{reply}");
+        for (directory, expected_names) in
+            [("", &["source", "tree"][..]), ("tree", &["kept"]), ("tree/kept", &["leased"])]
+        {
+            let listing = drive.get_colleague().list_directory(directory).with_consistency(Consistency::Latest);
+            let entries = listing.collect_pages().await.unwrap();
+            assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.name)), expected_names);
+        }
+    }
+}
+
+#[tokio::test]
+async fn copied_tree_has_its_empty_directories() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    for directory in ["a", "a/b", "a/b/empty"] {
+        client.expect_status(201, &format!("MKCOL {directory}"), &[], "").await;
+    }
+    client.expect_status(201, "COPY a", &[("destination", "/dav/copy")], "").await;
+    client.expect_status(207, "PROPFIND copy/b/empty", &[("depth", "0")], "").await;
+}
+
+#[tokio::test]
+async fn quota_properties_give_the_space_of_the_drive() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    let get_space = || drive.get_laptop().client.build_call::<serde_json::Value>("GET".parse().unwrap(), "/v1/space");
+    meshdrive_testbed::retry_until_ok(TEST_TIMEOUT, get_space).await.unwrap();
+    let query = "<propfind xmlns='DAV:'><prop><quota-available-bytes/><quota-used-bytes/></prop></propfind>";
+    let reply = client.expect_status(207, "PROPFIND ", &[("depth", "0")], query).await.text;
+    let numbers = Vec::from_iter(reply.split(['<', '>']).filter_map(|text| text.parse::<u64>().ok()));
+    assert!(matches!(numbers[..], [(1..), 0]) && !reply.contains("Not Found"), "{reply}");
+    assert!(!client.expect_status(207, "PROPFIND ", &[("depth", "0")], "").await.text.contains("quota"));
 }

@@ -1,15 +1,12 @@
-//! A save is based on the version that the client opened.
+//! A save is based on the content that the client read.
 
-use std::time::Duration;
-
+use meshdrive_testbed::Consistency;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::drive::{LOCK_BODY, TestDrive};
 
 const FILE_SYSTEM_USER_AGENT: &str = "WebDAVFS/3.0.0 (03008000) Darwin/24.0.0";
-/// Longer than the time after a refusal in which a file system client's read counts as automatic.
-const RELOAD_DELAY: Duration = Duration::from_millis(5100);
 
 #[tokio::test]
 async fn every_kind_of_stale_save_is_refused_also_after_a_restart() {
@@ -85,69 +82,98 @@ async fn file_created_between_the_renames_of_a_save_is_not_replaced() {
     assert_eq!(drive.read_latest("plan").await, Some((3, "colleague".into())));
 }
 
+async fn list_conflict_copies(drive: &TestDrive) -> Vec<String> {
+    let listing = drive.get_colleague().list_directory("").with_consistency(Consistency::Latest).collect_pages().await;
+    listing.unwrap().into_iter().map(|entry| entry.name).filter(|name| name.contains(" (version ")).collect()
+}
+
 #[tokio::test]
-async fn indexer_behind_the_same_client_does_not_hide_a_conflict_even_under_an_old_lock() {
+async fn indexer_behind_the_same_client_does_not_hide_a_conflict_even_under_a_lock() {
     let drive = TestDrive::start_fleet().await;
-    let (system, rclone) = (drive.create_client(FILE_SYSTEM_USER_AGENT), drive.create_client("rclone/v1.60"));
+    let system = drive.create_client(FILE_SYSTEM_USER_AGENT);
     for text in ["1", "2"] {
         drive.append_as_colleague("plan", text).await;
         system.expect_status(200, "GET plan", &[], "").await;
-        rclone.expect_status(200, "GET plan", &[], "").await;
     }
-    rclone.expect_status(412, "PUT plan", &[], "edited").await;
     let token = system.expect_status(200, "LOCK plan", &[], LOCK_BODY).await.lock_token;
-    tokio::time::sleep(2 * RELOAD_DELAY).await;
     system.expect_status(200, "GET plan", &[], "").await;
-    system.expect_status(412, "PUT plan", &[("if", &format!("({token})"))], "edited").await;
-    assert_eq!(drive.read_latest("plan").await, Some((2, "12".into())));
+    system.expect_status(204, "PUT plan", &[("if", &format!("({token})"))], "1 edited").await;
+    assert_eq!(drive.read_latest("plan (version 2 by ops)").await, Some((1, "12".into())));
+    assert_eq!(drive.read_latest("plan").await, Some((3, "1 edited".into())));
 }
 
 #[tokio::test]
-async fn refused_save_succeeds_only_after_a_reload_of_the_refused_version() {
-    let drive = TestDrive::start_fleet().await;
-    let system = drive.create_client(FILE_SYSTEM_USER_AGENT);
-    for path in ["retried", "changed", "reloaded"] {
-        for text in ["1", "2"] {
-            drive.append_as_colleague(path, text).await;
-            system.expect_status(200, &format!("GET {path}"), &[], "").await;
-        }
-        system.expect_status(412, &format!("PUT {path}"), &[], "edited").await;
-    }
-    // The file system client refreshes its cache at once, and an autosave follows later.
-    system.expect_status(200, "GET retried", &[], "").await;
-    drive.append_as_colleague("changed", "3").await;
-    tokio::time::sleep(RELOAD_DELAY).await;
-    system.expect_status(412, "PUT retried", &[], "edited").await;
-    for (path, expected_status) in [("changed", 412), ("reloaded", 204)] {
-        system.expect_status(200, &format!("GET {path}"), &[], "").await;
-        system.expect_status(expected_status, &format!("PUT {path}"), &[], "edited").await;
-    }
-}
-
-#[tokio::test]
-async fn save_after_a_read_that_may_be_an_indexers_keeps_the_colleagues_version_as_a_file() {
+async fn every_kind_of_save_after_reads_of_both_versions_keeps_the_colleagues_as_a_file() {
     let drive = TestDrive::start_fleet().await;
     let system = drive.create_client("rclone/v1.60");
-    system.expect_status(201, "PUT temporary", &[], "edited").await;
     drive.append_as_colleague("e (version 2 by ops).dwg", "unrelated").await;
-    for (stem, request_line, destination, expected_status, copy_name) in [
-        ("a", "PUT a.dwg", "", 204, "a (version 2 by ops).dwg"),
-        ("b", "COPY temporary", "/dav/b.dwg", 204, "b (version 2 by ops).dwg"),
-        ("c", "MOVE temporary", "/dav/c.dwg", 204, "c (version 2 by ops).dwg"),
-        ("d", "MOVE d.dwg", "/dav/backup", 201, "d (version 2 by ops).dwg"),
-        ("e", "DELETE e.dwg", "", 204, "e (version 2 by ops, 2).dwg"),
+    for (stem, requests, copy_name) in [
+        ("a", &[("PUT a.dwg", "")][..], "a (version 2 by ops).dwg"),
+        ("b", &[("COPY temporary", "/dav/b.dwg")], "b (version 2 by ops).dwg"),
+        ("c", &[("MOVE temporary", "/dav/c.dwg")], "c (version 2 by ops).dwg"),
+        ("d", &[("MOVE d.dwg", "/dav/backup"), ("MOVE temporary", "/dav/d.dwg")], "d (version 2 by ops).dwg"),
+        ("e", &[("DELETE e.dwg", ""), ("PUT e.dwg", "")], "e (version 2 by ops, 2).dwg"),
     ] {
-        let headers = [("destination", destination)];
-        system.expect_status(201, &format!("PUT {stem}.dwg"), &[], "1").await;
-        drive.append_as_colleague(&format!("{stem}.dwg"), "2").await;
-        system.expect_status(412, request_line, &headers, "").await;
-        system.expect_status(200, &format!("GET {stem}.dwg"), &[], "").await;
-        system.expect_status(expected_status, request_line, &headers, "").await;
-        assert_eq!(drive.read_latest(copy_name).await, Some((1, "12".into())), "{request_line}");
+        let path = format!("{stem}.dwg");
+        system.expect_status(201, &format!("PUT {path}"), &[], "1").await;
+        drive.append_as_colleague(&path, "2").await;
+        system.send_request("PUT temporary", &[], "edited").await;
+        system.expect_status(412, requests[0].0, &[("destination", requests[0].1)], "edited").await;
+        system.expect_status(200, &format!("GET {path}"), &[], "").await;
+        for (request_line, destination) in requests {
+            let reply = system.send_request(request_line, &[("destination", destination)], "edited").await;
+            assert!(matches!(reply.status, 201 | 204), "{request_line}: {reply:?}");
+        }
+        assert_eq!(drive.read_latest(copy_name).await, Some((1, "12".into())), "{requests:?}");
+        assert_eq!(drive.read_latest(&path).await.unwrap().1, "edited");
+        assert_eq!(drive.read_latest("temporary").await.is_none(), requests.last().unwrap().0.starts_with("MOVE"));
     }
     system.expect_status(204, "PUT a.dwg", &[], "next").await;
-    let listing = system.expect_status(207, "PROPFIND ", &[("depth", "1")], "").await.text;
-    assert_eq!(listing.matches("version%20").count(), 6, "{listing}");
+    assert_eq!(list_conflict_copies(&drive).await.len(), 6);
+}
+
+#[tokio::test]
+async fn edit_of_the_newest_content_is_saved_without_a_conflict_copy() {
+    let drive = TestDrive::start_fleet().await;
+    let editor = drive.create_client("editor");
+    editor.expect_status(201, "PUT plan", &[], "first").await;
+
+    // Only the newest content was read since the last save.
+    drive.append_as_colleague("plan", " 2").await;
+    editor.expect_status(200, "GET plan", &[], "").await;
+    editor.expect_status(204, "PUT plan", &[], "rewritten").await;
+
+    // The older content was read under a lock that has ended.
+    let token = editor.expect_status(200, "LOCK plan", &[], LOCK_BODY).await.lock_token;
+    editor.expect_status(200, "GET plan", &[], "").await;
+    editor.expect_status(204, "UNLOCK plan", &[("lock-token", &token)], "").await;
+    drive.append_as_colleague("plan", " 4").await;
+    editor.expect_status(200, "GET plan", &[], "").await;
+    editor.expect_status(204, "PUT plan", &[], "body").await;
+
+    // Both were read, and the edit has the colleague's change.
+    editor.expect_status(200, "GET plan", &[], "").await;
+    drive.append_as_colleague("plan", " 6").await;
+    editor.expect_status(200, "GET plan", &[], "").await;
+    editor.expect_status(204, "PUT plan", &[], "title body 6").await;
+
+    // The colleague has changed only the mode.
+    let chmod = drive.get_colleague().build_call::<()>("PATCH".parse().unwrap(), "/v1/info/plan");
+    assert_eq!(chmod.with_header("meshdrive-mode", "600").send_raw().await.unwrap().status(), 200);
+    drive.get_laptop().client.read("plan").with_min_version(8).await.unwrap();
+    editor.expect_status(204, "PUT plan", &[], "last").await;
+    assert_eq!(list_conflict_copies(&drive).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn stale_upload_by_another_program_than_the_reader_is_refused_and_so_is_its_cleanup() {
+    let drive = TestDrive::start_fleet().await;
+    drive.append_as_colleague("plan", "1").await;
+    drive.create_client("browser").expect_status(200, "GET plan", &[], "").await;
+    drive.append_as_colleague("plan", "2").await;
+    for request_line in ["PUT plan", "DELETE plan"] {
+        drive.create_client("rclone/v1.60").expect_status(412, request_line, &[], "").await;
+    }
 }
 
 #[tokio::test]

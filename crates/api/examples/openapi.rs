@@ -1,6 +1,0 @@
-//! Prints the OpenAPI document: `cargo run -p meshdrive-api --example openapi > docs/openapi.json`.
-
-fn main() -> serde_json::Result<()> {
-    println!("{}", meshdrive_api::generate_openapi().to_pretty_json()?);
-    Ok(())
-}

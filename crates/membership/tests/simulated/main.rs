@@ -1,7 +1,0 @@
-//! Tests of membership changes through the commit protocol, on simulated peers.
-#![cfg(test)]
-
-mod fixture;
-mod joining;
-mod rebalancing;
-mod removal;

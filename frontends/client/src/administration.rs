@@ -1,0 +1,138 @@
+//! The route of each [`Administration`] method.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::interface::{
+    Administration, AuditPage, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest, KeyRotation,
+    MemberInfo, PageRequest, PeerInfo, RecoveryRequest, RemovalRequest, Role, SettingsChange, SiteConnectivity, Status,
+    SyncStatus, TicketInfo,
+};
+use meshdrive_core::path::DrivePath;
+use reqwest::Method;
+
+use crate::HttpDrive;
+use crate::call::{Call, convert_error};
+use crate::wire::{
+    ConnectivityList, DriveIdentity, EmptyReply, MemberList, PeerList, PurgeRequest, RoleChange, SyncList, TicketList,
+    encode_segment,
+};
+
+#[async_trait]
+impl Administration for HttpDrive {
+    async fn get_status(&self) -> DriveResult<Status> {
+        Call::new(self, Method::GET, "/v1/status").receive_json().await
+    }
+
+    async fn get_drive_id(&self) -> DriveResult<String> {
+        Ok(Call::new(self, Method::GET, "/v1/drive").receive_json::<DriveIdentity>().await?.drive_id)
+    }
+
+    async fn get_history_id(&self) -> DriveResult<String> {
+        Ok(Call::new(self, Method::GET, "/v1/drive").receive_json::<DriveIdentity>().await?.history_id)
+    }
+
+    async fn render_metrics(&self) -> DriveResult<String> {
+        let response = Call::new(self, Method::GET, "/metrics").receive_response().await?;
+        response.text().await.map_err(|error| convert_error(self, false, &error))
+    }
+
+    async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>> {
+        Ok(Call::new(self, Method::GET, "/v1/netcheck").receive_json::<ConnectivityList>().await?.sites)
+    }
+
+    async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>> {
+        Ok(Call::new(self, Method::GET, "/v1/syncs").receive_json::<SyncList>().await?.syncs)
+    }
+
+    async fn report_sync(&self, status: SyncStatus) -> DriveResult<()> {
+        Call::new(self, Method::POST, "/v1/syncs").with_json(&status).receive_json::<EmptyReply>().await.map(drop)
+    }
+
+    async fn list_members(&self) -> DriveResult<Vec<MemberInfo>> {
+        Ok(Call::new(self, Method::GET, "/v1/members").receive_json::<MemberList>().await?.members)
+    }
+
+    async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>> {
+        Ok(Call::new(self, Method::GET, "/v1/peers").receive_json::<PeerList>().await?.peers)
+    }
+
+    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation> {
+        Call::new(self, Method::POST, "/v1/invitations").with_json(&request).with_timeout(timeout).receive_json().await
+    }
+
+    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation> {
+        let call = Call::new(self, Method::PUT, &format!("/v1/members/{}/role", encode_segment(member)));
+        call.with_json(&RoleChange { role }).with_timeout(timeout).receive_json().await
+    }
+
+    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation> {
+        Call::new(self, Method::POST, "/v1/removals").with_json(&request).with_timeout(timeout).receive_json().await
+    }
+
+    async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation> {
+        Call::new(self, Method::POST, "/v1/recoveries").with_json(&request).with_timeout(timeout).receive_json().await
+    }
+
+    async fn list_replicas(
+        &self,
+        path: &DrivePath,
+        page: PageRequest,
+        timeout: Duration,
+    ) -> DriveResult<DirectoryPage> {
+        Call::for_path(self, Method::GET, "replicas", path).with_page(page).with_timeout(timeout).receive_json().await
+    }
+
+    async fn get_settings(&self) -> DriveResult<DriveSettings> {
+        Call::new(self, Method::GET, "/v1/settings").receive_json().await
+    }
+
+    async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()> {
+        Call::new(self, Method::PATCH, "/v1/settings")
+            .with_json(&change)
+            .with_timeout(timeout)
+            .receive_json::<EmptyReply>()
+            .await
+            .map(drop)
+    }
+
+    async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>> {
+        Ok(Call::new(self, Method::GET, "/v1/tickets")
+            .with_timeout(timeout)
+            .receive_json::<TicketList>()
+            .await?
+            .tickets)
+    }
+
+    async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
+        Call::new(self, Method::DELETE, &format!("/v1/tickets/{}", encode_segment(id)))
+            .with_timeout(timeout)
+            .receive_json::<EmptyReply>()
+            .await
+            .map(drop)
+    }
+
+    async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage> {
+        Call::new(self, Method::GET, "/v1/audit").with_page(page).receive_json().await
+    }
+
+    async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {
+        Call::new(self, Method::POST, "/v1/purges")
+            .with_json(&PurgeRequest { path: path.clone(), version })
+            .with_timeout(timeout)
+            .receive_json::<EmptyReply>()
+            .await
+            .map(drop)
+    }
+
+    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()> {
+        let method = if draining { Method::PUT } else { Method::DELETE };
+        let call = Call::new(self, method, &format!("/v1/peers/{}/drain", encode_segment(peer)));
+        call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
+    }
+
+    async fn break_lease(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+        let call = Call::for_path(self, Method::DELETE, "leases", path).with_query(&[("force", true)]);
+        call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
+    }
+}

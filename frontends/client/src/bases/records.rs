@@ -1,0 +1,172 @@
+//! What one user and one of their programs know of one file.
+
+use serde::{Deserialize, Serialize};
+
+use super::parse_etag_version;
+
+/// Beyond this, the oldest and the newest etags stay. An edit of one between them still lacks the later changes.
+const MAX_READ_ETAGS: usize = 4;
+
+/// The versions of one file that one reader may be editing, as etags. Front ends store its postcard encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bases {
+    /// Read since the last save, oldest first.
+    pub(super) read_etags: Vec<String>,
+    /// Last saved or locked, or read under a lock that has ended. A later read is presumed to replace it.
+    pub(super) held_etag: Option<String>,
+    /// Whether the reader has ever read the file.
+    pub(super) has_read: bool,
+    /// The version that the reader deleted or renamed away, perhaps as the first step of a save.
+    pub(super) removed_etag: Option<String>,
+    /// Two versions with only this user's own changes between them.
+    pub(super) own_changes: Option<(String, String)>,
+    /// Read by another program than the one that saved last, before a colleague's save.
+    pub(super) superseded_etag: Option<String>,
+}
+
+impl Bases {
+    /// Records that the reader received content of the version with `etag`.
+    pub fn record_read(&mut self, etag: &str) {
+        self.has_read = true;
+        if !self.has_read_version(etag) {
+            if self.read_etags.len() == MAX_READ_ETAGS {
+                self.read_etags.remove(1);
+            }
+            self.read_etags.push(etag.to_owned());
+        }
+    }
+
+    /// Returns whether [`Self::record_read`] of `etag` would change nothing.
+    pub fn has_read_version(&self, etag: &str) -> bool {
+        self.read_etags.iter().any(|read_etag| read_etag == etag)
+    }
+
+    /// Returns the highest version that the reader has read or saved, or 0.
+    pub fn get_min_version(&self) -> u64 {
+        let last_change_etag = self.own_changes.as_ref().map(|(_, last_etag)| last_etag);
+        self.iterate_etags().chain(last_change_etag).filter_map(|etag| parse_etag_version(etag)).max().unwrap_or(0)
+    }
+
+    /// Returns the etag that the reader has read or saved last.
+    pub fn get_last_etag(&self) -> Option<&String> {
+        self.read_etags.last().or(self.held_etag.as_ref())
+    }
+
+    pub(super) fn iterate_etags(&self) -> impl Iterator<Item = &String> {
+        self.read_etags.iter().chain(&self.held_etag)
+    }
+}
+
+/// The [`Bases`] of one file for a user, and for the program of that user which makes a request.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileBases {
+    /// Covers all programs, since content passes between them through local copies and pipes.
+    pub user: Bases,
+    /// A process, or a WebDAV client.
+    pub program: Bases,
+}
+
+impl FileBases {
+    /// Records that the program received content of the version with `etag`.
+    pub fn record_read(&mut self, etag: &str) {
+        self.user.record_read(etag);
+        self.program.record_read(etag);
+    }
+
+    /// Records that the program saved new content as `saved_etag`.
+    ///
+    /// With `replaced_etag`, the save makes none of the user's other programs stale: see [`Self::record_own_change`].
+    pub fn record_save(&mut self, replaced_etag: Option<&str>, saved_etag: &str) {
+        let replaced_etag = replaced_etag.map(str::to_owned).or(self.user.removed_etag.take());
+        self.record_own_change(replaced_etag.as_deref().unwrap_or(saved_etag), saved_etag);
+        let first_own_version = self.user.own_changes.as_ref().and_then(|(first, _)| parse_etag_version(first));
+        let is_superseded =
+            |etag: &&String| parse_etag_version(etag) < first_own_version && !self.program.has_read_version(etag);
+        if let Some(etag) = self.user.read_etags.iter().rfind(is_superseded) {
+            self.user.superseded_etag = Some(etag.clone());
+        }
+        for bases in [&mut self.user, &mut self.program] {
+            bases.read_etags.clear();
+            bases.removed_etag = None;
+            bases.held_etag = Some(saved_etag.to_owned());
+        }
+    }
+
+    /// As [`Self::record_save`], for a rename of the file with `source` bases. Having read it counts for its new name.
+    pub fn record_move(&mut self, source: &Self, replaced_etag: Option<&str>, saved_etag: &str) {
+        self.record_save(replaced_etag, saved_etag);
+        self.user.has_read |= source.user.has_read;
+    }
+
+    /// Records that the user's append or change of attributes turned `replaced_etag` into `saved_etag`.
+    ///
+    /// A program that was current stays so: as on a local disk, a user's programs coordinate among themselves.
+    pub fn record_own_change(&mut self, replaced_etag: &str, saved_etag: &str) {
+        if self.user.own_changes.as_ref().is_some_and(|(_, last_etag)| last_etag == saved_etag) {
+            return;
+        }
+        let earlier_changes = self.user.own_changes.take().filter(|(_, last_etag)| last_etag == replaced_etag);
+        let first_etag = earlier_changes.map_or_else(|| replaced_etag.to_owned(), |(first_etag, _)| first_etag);
+        self.user.own_changes = Some((first_etag, saved_etag.to_owned()));
+    }
+
+    /// Makes the saves of the user's other programs count as a colleague's, if the program has a base of its own.
+    pub fn ignore_other_programs_saves(&mut self) {
+        if self.program.get_last_etag().is_some() {
+            self.user.held_etag = None;
+        }
+    }
+
+    /// Returns whether the program has read the version with `etag` since its last save, or has saved it.
+    pub fn is_known_to_program(&self, etag: &str) -> bool {
+        self.program.iterate_etags().any(|known_etag| known_etag == etag)
+    }
+
+    /// Returns a version other than `current_etag` on which an edit may rest, as far as the etags show.
+    pub fn find_older_base(&self, current_etag: &str) -> Option<&String> {
+        let find_other = |etag: &&String| *etag != current_etag;
+        let mut read_etags = self.program.read_etags.iter().chain(&self.user.read_etags);
+        let held_etag = self.program.held_etag.as_ref().or(self.user.held_etag.as_ref());
+        read_etags
+            .find(find_other)
+            .or(held_etag.filter(|_| self.is_stale(|etag| etag == current_etag)).filter(find_other))
+    }
+
+    /// Returns whether an edit rests on older content. `is_current` tells which etags have the newest.
+    pub(super) fn is_stale(&self, is_current: impl Fn(&String) -> bool) -> bool {
+        let is_program_current = self.program.iterate_etags().any(&is_current);
+        let has_base = self.user.has_read || self.program.held_etag.is_some() || self.program.removed_etag.is_some();
+        !is_program_current && (self.program.has_read || has_base && !self.user.iterate_etags().any(&is_current))
+    }
+
+    /// Records that the program deleted the version with `etag`, or renamed it away.
+    pub fn record_removal(&mut self, etag: &str) {
+        self.user.removed_etag = Some(etag.to_owned());
+        self.program.removed_etag = Some(etag.to_owned());
+    }
+
+    /// Records that the program locked the version with `etag`, which is its base if it knows no other.
+    pub fn record_lock(&mut self, etag: &str) {
+        if self.program.iterate_etags().next().is_none() {
+            self.program.held_etag = Some(etag.to_owned());
+        }
+    }
+
+    /// Records that the program ended its lock, as an editor does when it closes the version that it read last.
+    pub fn record_unlock(&mut self) {
+        if let Some(etag) = self.program.read_etags.last().cloned() {
+            for bases in [&mut self.user, &mut self.program] {
+                bases.read_etags.retain(|read_etag| *read_etag != etag);
+                bases.held_etag = Some(etag.clone());
+            }
+        }
+    }
+
+    /// Records that a save was refused. So the program still has an edit of older content, whatever it reads next.
+    pub fn record_refusal(&mut self) {
+        let user_etag = self.user.get_last_etag().filter(|_| self.program.read_etags.is_empty()).cloned();
+        if let Some(etag) = self.program.held_etag.take().or(user_etag) {
+            self.program.record_read(&etag);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Holding a lease for as long as a task runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, LeaseGrant, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::read_boot_clock;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{find_moved_path, retry_write};
+
+/// Renewing after a third of the lifetime leaves the other two thirds for retries.
+const RENEWALS_PER_TTL: u32 = 3;
+/// The pause before repeating a failed renewal.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Tokio's timers stop during a suspend, so a wait reads the boot clock this often.
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// An acquired lease. It expires unless [`Lease::renew_until_lost`] runs on it or on a clone.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    /// The leased path.
+    pub path: DrivePath,
+    /// The epoch, and the path's version at the acquisition.
+    pub grant: LeaseGrant,
+    /// The boot clock before the last successful acquisition or renewal was requested.
+    renewal_time: Arc<Mutex<Duration>>,
+}
+
+impl Lease {
+    /// Acquires the lease of `path` for `ttl`.
+    pub async fn acquire(drive: &dyn Drive, path: &DrivePath, ttl: Duration, timeout: Duration) -> DriveResult<Self> {
+        Self::acquire_with_options(drive, path, ttl, WriteOptions { timeout, ..WriteOptions::default() }).await
+    }
+
+    /// As [`Lease::acquire`]. With a base etag in `options`, it fails unless that is the newest version.
+    pub async fn acquire_with_options(
+        drive: &dyn Drive,
+        path: &DrivePath,
+        ttl: Duration,
+        options: WriteOptions,
+    ) -> DriveResult<Self> {
+        let (mut start_time, timeout) = (read_boot_clock(), options.timeout);
+        let grant = retry_write(options, |options| drive.acquire_lease(path, ttl, options)).await?;
+        // After a slow acquisition, too little of the lifetime is certain to remain.
+        if read_boot_clock() - start_time > ttl / RENEWALS_PER_TTL {
+            start_time = read_boot_clock();
+            drive.renew_lease(path, grant.lease_epoch, timeout).await?;
+        }
+        Ok(Self { path: path.clone(), grant, renewal_time: Arc::new(Mutex::new(start_time)) })
+    }
+
+    /// Returns whether a whole lifetime has passed without a renewal. It is true at once after a long suspend or pause.
+    pub fn is_expired(&self) -> bool {
+        read_boot_clock() >= *self.renewal_time.lock() + self.get_ttl()
+    }
+
+    /// Renews the lease at `path`, which is updated if a directory above it was moved.
+    async fn renew_once(&self, drive: &dyn Drive, path: &mut DrivePath, timeout: Duration) -> DriveResult<LeaseGrant> {
+        loop {
+            let result = drive.renew_lease(path, self.grant.lease_epoch, timeout).await;
+            if matches!(result, Err(DriveError::StaleLease(_)))
+                && let Some(new_path) = find_moved_path(drive, &self.grant.file_id, path, timeout).await
+            {
+                *path = new_path;
+            } else {
+                return result;
+            }
+        }
+    }
+
+    /// Renews the lease. Returns when a renewal is refused, or when none has succeeded for a whole lifetime.
+    pub async fn renew_until_lost(&self, drive: &dyn Drive) -> DriveError {
+        let renewal_interval = self.get_ttl() / RENEWALS_PER_TTL;
+        let mut path = self.path.clone();
+        loop {
+            let renewal_time = *self.renewal_time.lock();
+            sleep_until_boot_time(renewal_time + renewal_interval).await;
+            let request_time = read_boot_clock();
+            let result = tokio::select! {
+                biased;
+                () = sleep_until_boot_time(renewal_time + self.get_ttl()) => {
+                    return DriveError::StaleLease(self.grant.lease_epoch);
+                }
+                result = self.renew_once(drive, &mut path, renewal_interval) => result,
+            };
+            match result {
+                Ok(_) => *self.renewal_time.lock() = request_time,
+                Err(error @ (DriveError::StaleLease(_) | DriveError::Forbidden(_))) => return error,
+                Err(_) => sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+
+    fn get_ttl(&self) -> Duration {
+        Duration::from_millis(self.grant.ttl_ms)
+    }
+}
+
+async fn sleep_until_boot_time(deadline: Duration) {
+    while let Some(remaining_time) = deadline.checked_sub(read_boot_clock()) {
+        sleep(remaining_time.min(CLOCK_POLL_INTERVAL)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::HttpDrive;
+
+    /// With Tokio's clock paused, a blocking sleep advances only the boot clock, as a suspend does.
+    #[tokio::test(start_paused = true)]
+    async fn lease_expires_while_timers_are_stopped() {
+        let grant = LeaseGrant { file_id: String::new(), lease_epoch: 4, ttl_ms: 30, version: 0, etag: None };
+        let lease = Lease { path: DrivePath::ROOT, grant, renewal_time: Arc::new(Mutex::new(read_boot_clock())) };
+        std::thread::sleep(lease.get_ttl());
+        assert!(lease.is_expired());
+        let directory = tempfile::tempdir().unwrap();
+        let drive = HttpDrive::from_data_directory(directory.path()).unwrap();
+        assert_eq!(lease.renew_until_lost(&drive).now_or_never(), Some(DriveError::StaleLease(4)));
+    }
+}

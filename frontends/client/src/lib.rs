@@ -1,0 +1,47 @@
+//! What the front ends share: the [`wire`] formats and the client of a peer's HTTP API, the rules for base versions,
+//! operations on whole [`trees`], and the decisions of [`sync`].
+//!
+//! [`HttpDrive`] implements the same traits as the peer itself:
+//!
+//! ```no_run
+//! use meshdrive_client::{HttpDrive, retry_write};
+//! use meshdrive_core::interface::{Drive, WriteMode, WriteOptions};
+//!
+//! # async fn run() -> meshdrive_core::interface::DriveResult<()> {
+//! let drive = HttpDrive::from_data_directory("/var/lib/meshdrive".as_ref())?;
+//! let (path, line) = ("log.csv".parse()?, bytes::Bytes::from("station,12\n"));
+//! let append = |options| drive.write_file(&path, WriteMode::Append, line.clone().into(), options);
+//! let saved = retry_write(WriteOptions::default(), append).await?;
+//! println!("saved version {}", saved.version);
+//! # Ok(())
+//! # }
+//! ```
+
+mod administration;
+mod bases;
+mod call;
+mod drive;
+mod endpoint;
+mod lease;
+mod local_database;
+pub mod lock_files;
+mod min_version;
+mod moved_files;
+mod outages;
+mod reader;
+mod request_body;
+mod retry;
+pub mod shapefile;
+pub mod sqlite_files;
+pub mod sync;
+pub mod trees;
+pub mod wire;
+
+pub use bases::*;
+pub use endpoint::HttpDrive;
+pub use lease::Lease;
+pub use local_database::open_local_database;
+pub use min_version::read_at_least;
+pub use moved_files::find_moved_path;
+pub use outages::{is_outage, retry_during_outage, stream_across_outages};
+pub use retry::{generate_idempotency_key, retry_write};

@@ -1,0 +1,121 @@
+//! Recognizes a rename: a recorded entry that is missing on one side, and a new entry there with the same identity.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::sync::keys::{Key, iterate_ancestors, split_key};
+use crate::sync::names::{list_unit_keys, parse_shapefile_part};
+use crate::sync::{Action, Kind, Node, Tree};
+
+/// Another local entry at the old path may be unrelated to the renamed one, and must not replace it.
+fn has_recorded_identity(node: &Node) -> bool {
+    node.local.as_ref().map(|local| local.stamp.identity) == node.record.as_ref().map(|record| record.stamp.identity)
+}
+
+/// Returns the actions that repeat each side's renames among `nodes` on the other side.
+pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTreeSet<Key>) -> Vec<Action> {
+    let select_nodes = |expected: [bool; 3]| {
+        let has_shape = move |node: &Node| {
+            node.get_kinds().map(|kind| kind.is_some()) == expected
+                && [Kind::File, Kind::Directory].iter().any(|kind| node.match_kind(*kind) == expected)
+        };
+        nodes.iter().copied().filter(move |(_, node)| has_shape(node))
+    };
+    // The parts of a shapefile move one at a time, so a change to one could be separated from the others.
+    let is_movable = |key: &str, has_change: fn(&Node) -> bool| {
+        let mut keys = list_unit_keys(key);
+        keys.retain(|other| other != key || parse_shapefile_part(key).is_some());
+        !keys.iter().any(|other| has_change(tree.get_node(other)))
+    };
+    let mut moves = Vec::new();
+
+    // The events of an action arrive before its records. Until then its entries only seem changed on the drive.
+    let busy_sources = nodes.iter().copied().filter(|(key, node)| {
+        node.local.is_none() && iterate_ancestors(key).chain([key.as_str()]).any(|key| busy_keys.contains(key))
+    });
+    let mut sources: HashMap<_, _> = select_nodes([false, true, true])
+        .filter(|(key, node)| {
+            !node.match_kind(Kind::File)[1] || !node.has_remote_change() && is_movable(key, Node::has_remote_change)
+        })
+        .chain(busy_sources)
+        .filter_map(|(key, node)| node.record.as_ref().map(|record| ((record.remote.kind, record.stamp.identity), key)))
+        .collect();
+    // A destination in an unlisted directory counts too, so that its source is not deleted meanwhile.
+    for (to, node) in tree.iterate_unsettled().filter(|(_, node)| node.record.is_none() && node.remote.is_none()) {
+        let from = node.local.as_ref().and_then(|local| sources.remove(&(local.kind, local.stamp.identity)));
+        moves.extend(from.map(|from| Action::MoveRemote([from.clone(), to.clone()])));
+    }
+
+    let mut sources: HashMap<_, Vec<&Key>> = HashMap::new();
+    let mut source_parents = HashMap::new();
+    for (key, node) in nodes.iter().filter(|(_, node)| node.remote.is_none()) {
+        let Some(base) = node.record.as_ref().map(|record| &record.remote) else { continue };
+        source_parents.insert(&base.file_id, split_key(key).0);
+        if node.match_kind(Kind::File) == [true, true, false]
+            && has_recorded_identity(node)
+            && is_movable(key, Node::has_local_change)
+        {
+            sources.entry((&base.content_id, base.modified_ns)).or_default().push(key);
+        }
+    }
+    let mut moved_directories = HashMap::new();
+    for (to, node) in select_nodes([false, false, true]) {
+        let Some(remote) = &node.remote else { continue };
+        // A file keeps its ID when its directory is moved.
+        if let Some(from) = source_parents.get(&remote.file_id) {
+            let (to, directory) = (split_key(to).0, Some(Kind::Directory));
+            if tree.get_node(from).get_kinds() == [directory, directory, None]
+                && has_recorded_identity(tree.get_node(from))
+                && tree.get_node(to).get_kinds() == [None, None, directory]
+            {
+                if moved_directories.insert(*from, to).is_none() {
+                    moves.push(Action::MoveLocal([(*from).to_owned(), to.to_owned()]));
+                }
+                continue;
+            }
+        }
+        let candidates =
+            sources.get_mut(&(&remote.content_id, remote.modified_ns)).filter(|_| remote.kind == Kind::File);
+        moves.extend(candidates.and_then(Vec::pop).map(|from| Action::MoveLocal([from.clone(), to.clone()])));
+    }
+    moves
+}
+
+/// Returns the actions for the recorded entries among `nodes` that have a new name on both sides. A kill between a rename
+/// and its record leaves that state, and so do two users' renames of one entry.
+pub(crate) fn detect_unrecorded_moves(tree: &Tree, nodes: &[(&Key, &Node)]) -> Vec<Action> {
+    let sources = nodes.iter().filter(|(_, node)| node.local.is_none() && node.remote.is_none());
+    let records = Vec::from_iter(sources.filter_map(|(key, node)| Some((*key, node.record.as_ref()?))));
+    if records.is_empty() {
+        return Vec::new();
+    }
+    let new_nodes = || nodes.iter().copied().filter(|(_, node)| node.record.is_none());
+    let mut local_keys: HashMap<_, _> = new_nodes()
+        .filter_map(|(key, node)| node.local.as_ref().map(|local| ((local.kind, local.stamp.identity), key)))
+        .collect();
+    let remote_entries = || new_nodes().filter_map(|(key, node)| Some((key.as_str(), node.remote.as_ref()?)));
+    let keys_by_file_id: HashMap<_, _> = remote_entries().map(|(key, remote)| (&remote.file_id, key)).collect();
+    let mut keys_by_content: HashMap<_, _> =
+        remote_entries().map(|(key, remote)| ((&remote.content_id, remote.modified_ns), key)).collect();
+    let (mut moves, mut destinations) = (Vec::new(), BTreeSet::new());
+    for (key, record) in records {
+        let (from, to) = match keys_by_file_id.get(&record.remote.file_id) {
+            // An entry keeps its ID when its directory is moved.
+            Some(to) => (split_key(key).0, split_key(to).0),
+            // The parts of a shapefile could end under different names.
+            None if record.remote.content_id.is_none() || parse_shapefile_part(key).is_some() => continue,
+            None => match keys_by_content.remove(&(&record.remote.content_id, record.remote.modified_ns)) {
+                Some(to) => (key.as_str(), to),
+                None => continue,
+            },
+        };
+        if let Node { local: None, record: Some(record), remote: None } = tree.get_node(from)
+            && let Node { local, record: None, remote: Some(_) } = tree.get_node(to)
+            && let Some(local_key) = local_keys.remove(&(record.remote.kind, record.stamp.identity))
+            && (local.is_none() || local_key == to)
+            && destinations.insert(to)
+        {
+            moves.push(Action::MoveRecords([from.to_owned(), to.to_owned(), local_key.clone()]));
+        }
+    }
+    moves
+}

@@ -1,0 +1,101 @@
+//! Lists the versions that were saved below a directory.
+
+use std::cmp::Reverse;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt, future};
+use meshdrive_core::interface::{
+    Drive, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo, parse_file_id,
+};
+use meshdrive_core::path::DrivePath;
+
+use crate::trees::list_tree;
+
+const MAX_CONCURRENT_HISTORIES: usize = 128;
+/// A reader often needs only the first few versions of a history.
+const FIRST_PAGE_LENGTH: usize = 16;
+
+/// Selects versions.
+#[derive(Clone, Debug, Default)]
+pub struct ChangeFilter {
+    /// The member who saved them, in any letter case.
+    pub member: Option<String>,
+    /// The earliest time of a save, in nanoseconds since 1970.
+    pub since_ns: Option<i64>,
+}
+
+impl ChangeFilter {
+    /// Returns whether this filter selects `info`.
+    pub fn matches_version(&self, info: &VersionInfo) -> bool {
+        self.is_recent(info.saved_ns)
+            && self.member.as_ref().is_none_or(|member| member.to_lowercase() == info.member.to_lowercase())
+    }
+
+    fn is_recent(&self, saved_ns: i64) -> bool {
+        self.since_ns.is_none_or(|since_ns| saved_ns >= since_ns)
+    }
+}
+
+/// Streams every page of the history of `path`.
+pub fn stream_history(
+    drive: &dyn Drive,
+    path: DrivePath,
+    options: ReadOptions,
+) -> BoxStream<'_, DriveResult<VersionInfo>> {
+    let first_request = PageRequest { cursor: None, limit: options.newest_first.then_some(FIRST_PAGE_LENGTH) };
+    let pages = stream::try_unfold((path, Some(first_request)), move |(path, request)| async move {
+        let Some(request) = request else { return DriveResult::Ok(None) };
+        let page = drive.list_history(&path, request, options).await?;
+        let next_request = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
+        Ok(Some((stream::iter(page.versions).map(Ok), (path, next_request))))
+    });
+    pages.try_flatten().boxed()
+}
+
+/// Returns the newest `limit` versions below `root` that match `filter`, newest first. A move within `root` is one item.
+pub async fn list_changes(
+    drive: &dyn Drive,
+    root: &DrivePath,
+    filter: &ChangeFilter,
+    limit: usize,
+    options: ReadOptions,
+) -> DriveResult<Vec<VersionInfo>> {
+    let options = ReadOptions { deleted: true, moves: MoveTracing::Link, newest_first: true, ..options };
+    let list_versions = |path, file_id: String| async move {
+        let is_selected = |info: &VersionInfo| {
+            filter.matches_version(info)
+                && options.at.is_none_or(|time_ns| info.saved_ns <= time_ns)
+                && !info.moved_to.as_ref().is_some_and(|destination| destination.starts_with(root))
+        };
+        stream_history(drive, path, ReadOptions { file_key: Some(parse_file_id(&file_id)?), ..options })
+            .try_take_while(|info| future::ok(filter.is_recent(info.saved_ns)))
+            .try_filter(|info| future::ready(is_selected(info)))
+            .take(limit)
+            .boxed()
+            .try_collect::<Vec<_>>()
+            .await
+    };
+    let info = drive.get_info(root, options).await?;
+    if info.kind == FileKind::File {
+        return list_versions(info.path, info.file_id).await;
+    }
+    let mut histories = list_tree(drive, info.path, true, options)
+        .err_into::<DriveError>()
+        .try_filter(|item| future::ready(filter.is_recent(item.entry.saved_ns)))
+        .map_ok(|item| list_versions(item.path, item.entry.file_id))
+        .try_buffer_unordered(MAX_CONCURRENT_HISTORIES)
+        .boxed();
+    let keep_newest = |changes: &mut Vec<VersionInfo>| {
+        changes.sort_by_key(|info| Reverse(info.saved_ns));
+        changes.truncate(limit);
+    };
+    let mut changes = Vec::new();
+    while let Some(versions) = histories.try_next().await? {
+        changes.extend(versions);
+        if changes.len() / 2 > limit {
+            keep_newest(&mut changes);
+        }
+    }
+    keep_newest(&mut changes);
+    Ok(changes)
+}

@@ -1,0 +1,15 @@
+//! Operations on whole trees, built from those of a [`meshdrive_core::interface::Drive`]. The command line and the HTTP API share them.
+
+mod changes;
+mod comparison;
+mod plans;
+mod restores;
+mod search;
+mod walk;
+
+pub use self::changes::{ChangeFilter, list_changes, stream_history};
+pub use self::comparison::hash_content;
+pub use self::plans::{TreeAction, TreeChange, TreePlan};
+pub use self::restores::{find_time_before_deletion, plan_deletion, plan_restore};
+pub use self::search::{NamePattern, search_tree};
+pub use self::walk::{ListingError, TreeEntry, list_tree};

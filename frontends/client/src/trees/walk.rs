@@ -1,0 +1,88 @@
+//! Lists the directories of a tree, several at once.
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt};
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, FileKind, PageRequest, ReadOptions};
+use meshdrive_core::path::DrivePath;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// A listing may take a round trip to a quorum.
+const MAX_CONCURRENT_VISITS: usize = 32;
+
+/// A directory entry with its full path.
+#[derive(Serialize, ToSchema)]
+pub struct TreeEntry {
+    /// The path from the drive's root.
+    pub path: DrivePath,
+    /// The entry.
+    #[serde(flatten)]
+    pub entry: DirectoryEntry,
+}
+
+/// Why a directory, or one of its entries, cannot be listed.
+pub struct ListingError {
+    /// The directory or entry.
+    pub path: String,
+    /// The cause.
+    pub error: DriveError,
+}
+
+impl From<ListingError> for DriveError {
+    fn from(failure: ListingError) -> Self {
+        failure.error
+    }
+}
+
+/// Streams the items of `visit` for `root`, and for each further task that a visit returns and `is_new` accepts.
+pub(crate) fn visit_concurrently<Task, Item, Visit: Future<Output = (Vec<Item>, Vec<Task>)>>(
+    root: Task,
+    visit: impl Fn(Task) -> Visit,
+    is_new: impl FnMut(&Task) -> bool,
+) -> impl Stream<Item = Item> {
+    let state = (vec![root], FuturesUnordered::new(), visit, is_new);
+    let batches = stream::unfold(state, |(mut tasks, mut visits, visit, mut is_new)| async move {
+        let first_index = tasks.len().saturating_sub(MAX_CONCURRENT_VISITS - visits.len());
+        visits.extend(tasks.drain(first_index..).map(&visit));
+        let (items, new_tasks) = visits.next().await?;
+        tasks.extend(new_tasks.into_iter().filter(&mut is_new));
+        Some((stream::iter(items), (tasks, visits, visit, is_new)))
+    });
+    batches.flatten()
+}
+
+/// Streams the entries of the directory `root`, and of every directory below it if `is_recursive`.
+///
+/// A directory precedes its own entries. An error concerns one directory or entry, and the stream continues after it.
+pub fn list_tree(
+    drive: &dyn Drive,
+    root: DrivePath,
+    is_recursive: bool,
+    options: ReadOptions,
+) -> stream::BoxStream<'_, Result<TreeEntry, ListingError>> {
+    let list_page = move |(directory, cursor): (DrivePath, Option<String>)| async move {
+        let page = match drive.list_directory(&directory, PageRequest { cursor, limit: None }, options).await {
+            Ok(page) => page,
+            Err(error) => return (vec![Err(ListingError { path: directory.to_string(), error })], Vec::new()),
+        };
+        let mut next_pages = Vec::new();
+        let entries = Vec::from_iter(page.entries.into_iter().map(|entry| {
+            let path = (directory.join(&entry.name))
+                .map_err(|error| ListingError { path: format!("{directory}/{}", entry.name), error: error.into() })?;
+            if is_recursive && entry.kind == FileKind::Directory {
+                next_pages.push((path.clone(), None));
+            }
+            Ok(TreeEntry { path, entry })
+        }));
+        if page.next_cursor.is_some() {
+            next_pages.push((directory, page.next_cursor));
+        }
+        (entries, next_pages)
+    };
+    // With deleted entries a name may appear twice, and one listing of its path covers both directories.
+    let mut listed_paths = std::collections::HashSet::new();
+    let is_new = move |(path, cursor): &(DrivePath, Option<String>)| {
+        !options.deleted || cursor.is_some() || listed_paths.insert(path.fold())
+    };
+    visit_concurrently((root, None), list_page, is_new).boxed()
+}

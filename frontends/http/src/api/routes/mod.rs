@@ -1,0 +1,108 @@
+//! The route table. The router and the OpenAPI document are both built from it.
+
+mod administration;
+mod directories;
+mod events;
+mod leases;
+pub(crate) mod openapi;
+mod parameter_names;
+mod pins;
+mod reads;
+mod settings;
+mod syncs;
+mod trees;
+mod writes;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::map_request;
+use axum::response::Response;
+use meshdrive_client::wire::{ProblemDetails, UNKNOWN_ROUTE_PREFIX};
+use meshdrive_core::interface::DriveError;
+use utoipa_axum::router::UtoipaMethodRouter;
+use utoipa_axum::routes;
+
+pub use self::reads::{Delivery, respond_with_content};
+use crate::api::Backend;
+use crate::api::error::{ApiError, respond_with_problem};
+
+pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
+    vec![
+        routes!(
+            reads::describe_file,
+            reads::read_file,
+            writes::replace_file,
+            writes::append_to_file,
+            writes::patch_file,
+            writes::delete_file
+        ),
+        routes!(reads::get_info, writes::set_attributes),
+        routes!(reads::list_history),
+        routes!(reads::locate_file),
+        routes!(writes::edit_file),
+        routes!(writes::restore_file),
+        routes!(writes::write_file_set),
+        routes!(writes::move_entry),
+        routes!(directories::list_directory, directories::create_directory, directories::remove_directory),
+        routes!(trees::search_tree, trees::restore_tree, trees::delete_tree),
+        routes!(trees::list_changes),
+        routes!(leases::get_lease, leases::acquire_lease, leases::renew_lease, leases::release_lease),
+        routes!(pins::list_pins),
+        routes!(pins::add_pin, pins::remove_pin),
+        routes!(syncs::list_syncs, syncs::report_sync),
+        routes!(events::subscribe_events),
+        routes!(administration::get_status),
+        routes!(administration::check_network),
+        routes!(administration::get_space),
+        routes!(administration::identify_drive),
+        routes!(administration::render_metrics),
+        routes!(administration::get_openapi),
+        routes!(administration::list_members),
+        routes!(administration::remove_member),
+        routes!(administration::set_role),
+        routes!(administration::list_peers),
+        routes!(administration::start_drain, administration::cancel_drain),
+        routes!(administration::remove_access),
+        routes!(settings::get_settings, settings::change_settings),
+        routes!(settings::list_tickets),
+        routes!(settings::revoke_ticket),
+        routes!(settings::list_audit_events),
+        routes!(settings::purge_version),
+        routes!(administration::list_replicas),
+        routes!(administration::recover_drive),
+        routes!(administration::create_invitation),
+    ]
+}
+
+/// Builds the routes of the API. They check no token: [`crate::api::ApiServer`] adds that for TCP.
+pub fn create_router(backend: Backend) -> Router {
+    let mut router = Router::new();
+    for (_, paths, handlers) in list_routes() {
+        for pattern in paths.paths.keys().flat_map(|template| expand_template(template)) {
+            router = router.route(&pattern, handlers.clone());
+        }
+    }
+    router
+        .route_layer(map_request(parameter_names::check_parameter_names))
+        .fallback(reject_route)
+        .method_not_allowed_fallback(reject_method)
+        .with_state(backend)
+}
+
+/// `{path}` spans any number of segments, and none for the root directory. OpenAPI has no syntax for that.
+fn expand_template(template: &str) -> Vec<String> {
+    match template.strip_suffix("/{path}") {
+        Some(prefix) => vec![prefix.to_owned(), format!("{prefix}/"), format!("{prefix}/{{*path}}")],
+        None => vec![template.to_owned()],
+    }
+}
+
+async fn reject_route(uri: Uri) -> ApiError {
+    let detail = format!("{UNKNOWN_ROUTE_PREFIX}{}; /v1/openapi.json lists the routes", uri.path());
+    DriveError::NotFound { detail, version: None }.into()
+}
+
+async fn reject_method(method: Method, uri: Uri) -> Response {
+    let detail = format!("{} does not support {method}", uri.path());
+    respond_with_problem(ProblemDetails::from_status(StatusCode::METHOD_NOT_ALLOWED, detail))
+}

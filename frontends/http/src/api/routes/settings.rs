@@ -1,0 +1,87 @@
+//! Settings, tickets, the audit trail and purges.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use meshdrive_client::wire::{EmptyReply, PageQuery, PurgeRequest, TicketList};
+use meshdrive_core::interface::{AuditPage, DriveSettings, PageRequest, SettingsChange};
+
+use crate::api::Backend;
+use crate::api::error::ApiResult;
+use crate::api::extract::{JsonBody, Name, Parsed};
+
+/// Read the drive's settings
+#[utoipa::path(
+    get, path = "/v1/settings", tag = "membership",
+    responses((status = OK, description = "The settings", body = DriveSettings))
+)]
+pub async fn get_settings(State(backend): State<Backend>) -> ApiResult<Json<DriveSettings>> {
+    Ok(Json(backend.administration.get_settings().await?))
+}
+
+/// Change the settings of the drive, a site or a peer (admin only)
+#[utoipa::path(
+    patch, path = "/v1/settings", tag = "membership", request_body = SettingsChange,
+    responses((status = OK, description = "The change is saved", body = EmptyReply))
+)]
+pub async fn change_settings(
+    State(backend): State<Backend>,
+    Parsed(timeout): Parsed<Duration>,
+    JsonBody(change): JsonBody<SettingsChange>,
+) -> ApiResult<Json<EmptyReply>> {
+    backend.administration.change_settings(change, timeout).await?;
+    Ok(Json(EmptyReply {}))
+}
+
+/// List the tickets with which peers can still join (admin only)
+#[utoipa::path(
+    get, path = "/v1/tickets", tag = "membership",
+    responses((status = OK, description = "The tickets, without their secrets", body = TicketList))
+)]
+pub async fn list_tickets(
+    State(backend): State<Backend>,
+    Parsed(timeout): Parsed<Duration>,
+) -> ApiResult<Json<TicketList>> {
+    Ok(Json(TicketList { tickets: backend.administration.list_tickets(timeout).await? }))
+}
+
+/// Revoke a ticket (admin only)
+#[utoipa::path(
+    delete, path = "/v1/tickets/{name}", tag = "membership", params(("name" = String, Path, description = "The ticket's ID")),
+    responses((status = OK, description = "No further peer can join with it", body = EmptyReply))
+)]
+pub async fn revoke_ticket(
+    State(backend): State<Backend>,
+    Name(id): Name,
+    Parsed(timeout): Parsed<Duration>,
+) -> ApiResult<Json<EmptyReply>> {
+    backend.administration.revoke_ticket(&id, timeout).await?;
+    Ok(Json(EmptyReply {}))
+}
+
+/// List joins, removals and other changes of the membership and the settings
+#[utoipa::path(
+    get, path = "/v1/audit", tag = "membership", params(PageQuery),
+    responses((status = OK, description = "One page of changes", body = AuditPage))
+)]
+pub async fn list_audit_events(
+    State(backend): State<Backend>,
+    Parsed(page): Parsed<PageRequest>,
+) -> ApiResult<Json<AuditPage>> {
+    Ok(Json(backend.administration.list_audit_events(page).await?))
+}
+
+/// End the retention period of a superseded version (admin only)
+#[utoipa::path(
+    post, path = "/v1/purges", tag = "membership", request_body = PurgeRequest,
+    responses((status = OK, description = "The version can no longer be read or restored", body = EmptyReply))
+)]
+pub async fn purge_version(
+    State(backend): State<Backend>,
+    Parsed(timeout): Parsed<Duration>,
+    JsonBody(request): JsonBody<PurgeRequest>,
+) -> ApiResult<Json<EmptyReply>> {
+    backend.administration.purge_version(&request.path, request.version, timeout).await?;
+    Ok(Json(EmptyReply {}))
+}

@@ -1,0 +1,196 @@
+//! Searching, restoring and deleting whole trees, and listing their changes.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures::{StreamExt, TryStreamExt};
+use meshdrive_client::trees::{ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan};
+use meshdrive_client::wire::{ProblemDetails, ReadQuery};
+use meshdrive_core::interface::{Drive, DriveError, PageRequest, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::api::Backend;
+use crate::api::error::ApiResult;
+use crate::api::extract::{EntryPath, Parameters, Parsed, parse_time};
+
+/// The most items of each list in a reply.
+const MAX_ITEM_COUNT: usize = 1000;
+/// The writes that one request has in progress.
+const JOB_COUNT: usize = 256;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SearchQuery {
+    /// Text that a name contains, or a shell pattern for the whole name, in any letter case.
+    pattern: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeQuery {
+    /// Lists only the changes of this member.
+    member: Option<String>,
+    /// Lists only the changes from this RFC 3339 time on.
+    since: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DryRunQuery {
+    /// Lists the changes without making them.
+    dry_run: Option<bool>,
+}
+
+/// The entries that match a pattern.
+#[derive(Serialize, ToSchema)]
+pub struct SearchResult {
+    /// In no order.
+    entries: Vec<TreeEntry>,
+    /// Whether more than `limit` entries match.
+    truncated: bool,
+}
+
+/// The changes below a directory.
+#[derive(Serialize, ToSchema)]
+pub struct ChangeList {
+    /// Newest first.
+    versions: Vec<VersionInfo>,
+    /// Whether there are more than `limit` changes.
+    truncated: bool,
+}
+
+/// The outcome of a restore or deletion of a tree.
+#[derive(Default, Serialize, ToSchema)]
+pub struct TreeReport {
+    /// Restored files and directories.
+    restored_count: u64,
+    /// Deleted files and directories.
+    deleted_count: u64,
+    /// Files that were already as they had been.
+    unchanged_count: u64,
+    /// Changes that failed. Repeating the request tries them again.
+    failed_count: u64,
+    /// The first 1000 changes.
+    changes: Vec<TreeChange>,
+    /// The first 1000 failures.
+    failures: Vec<TreeFailure>,
+}
+
+/// A change that failed.
+#[derive(Serialize, ToSchema)]
+pub struct TreeFailure {
+    path: DrivePath,
+    problem: ProblemDetails,
+}
+
+fn select_limit(page: &PageRequest) -> usize {
+    page.limit.unwrap_or(MAX_ITEM_COUNT).min(MAX_ITEM_COUNT)
+}
+
+/// Find names below a directory
+#[utoipa::path(
+    get, path = "/v1/trees/{path}", tag = "directories",
+    params(("path" = String, Path), SearchQuery, ("limit" = Option<usize>, Query, nullable = false, minimum = 1, description = "The most items to return. A value above 1000 counts as 1000."), ReadQuery),
+    responses((status = OK, description = "The matching entries", body = SearchResult))
+)]
+pub async fn search_tree(
+    State(backend): State<Backend>,
+    Parsed(path): Parsed<DrivePath>,
+    Parameters(query): Parameters<SearchQuery>,
+    Parsed(page): Parsed<PageRequest>,
+    Parsed(options): Parsed<ReadOptions>,
+) -> ApiResult<Json<SearchResult>> {
+    let limit = select_limit(&page);
+    let matches = meshdrive_client::trees::search_tree(&*backend.drive, path, query.pattern.parse()?, options).boxed();
+    let mut entries: Vec<_> = matches.take(limit + 1).try_collect().await.map_err(DriveError::from)?;
+    let truncated = entries.len() > limit;
+    entries.truncate(limit);
+    Ok(Json(SearchResult { entries, truncated }))
+}
+
+/// List the changes below a directory
+#[utoipa::path(
+    get, path = "/v1/changes/{path}", tag = "directories",
+    params(("path" = String, Path), ChangeQuery, ("limit" = Option<usize>, Query, nullable = false, minimum = 1, description = "The most items to return. A value above 1000 counts as 1000."), ReadQuery),
+    responses((status = OK, description = "The newest changes", body = ChangeList))
+)]
+pub async fn list_changes(
+    State(backend): State<Backend>,
+    Parsed(path): Parsed<DrivePath>,
+    Parameters(ChangeQuery { member, since }): Parameters<ChangeQuery>,
+    Parsed(page): Parsed<PageRequest>,
+    Parsed(options): Parsed<ReadOptions>,
+) -> ApiResult<Json<ChangeList>> {
+    let filter = ChangeFilter { member, since_ns: since.map(|text| parse_time("since", &text)).transpose()? };
+    let limit = select_limit(&page);
+    let mut versions =
+        meshdrive_client::trees::list_changes(&*backend.drive, &path, &filter, limit + 1, options).await?;
+    let truncated = versions.len() > limit;
+    versions.truncate(limit);
+    Ok(Json(ChangeList { versions, truncated }))
+}
+
+/// Make a file or tree as it was, by new versions
+///
+/// It deletes what was created since. Without `at`, it undoes the deletion of the path.
+#[utoipa::path(
+    post, path = "/v1/trees/{path}", tag = "directories",
+    params(("path" = String, Path), ("at" = Option<String>, Query, nullable = false), DryRunQuery),
+    responses((status = OK, description = "What was changed, and what failed", body = TreeReport))
+)]
+pub async fn restore_tree(
+    State(backend): State<Backend>,
+    Parsed(path): Parsed<DrivePath>,
+    Parameters(query): Parameters<DryRunQuery>,
+    Parsed(ReadOptions { at, timeout, .. }): Parsed<ReadOptions>,
+) -> ApiResult<Json<TreeReport>> {
+    let drive = &*backend.drive;
+    let time_ns = match at {
+        Some(time_ns) => time_ns,
+        None => meshdrive_client::trees::find_time_before_deletion(drive, &path, timeout).await?,
+    };
+    let plan = meshdrive_client::trees::plan_restore(drive, &path, time_ns, timeout).await?;
+    Ok(Json(run_plan(drive, &plan, query, timeout).await))
+}
+
+/// Delete a directory with everything in it
+#[utoipa::path(
+    delete, path = "/v1/trees/{path}", tag = "directories", params(("path" = String, Path), DryRunQuery),
+    responses((status = OK, description = "What was deleted, and what failed", body = TreeReport))
+)]
+pub async fn delete_tree(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parameters(query): Parameters<DryRunQuery>,
+    Parsed(timeout): Parsed<Duration>,
+) -> ApiResult<Json<TreeReport>> {
+    let plan = meshdrive_client::trees::plan_deletion(&*backend.drive, &path, timeout).await?;
+    Ok(Json(run_plan(&*backend.drive, &plan, query, timeout).await))
+}
+
+async fn run_plan(drive: &dyn Drive, plan: &TreePlan, query: DryRunQuery, timeout: Duration) -> TreeReport {
+    let is_dry_run = query.dry_run == Some(true);
+    let results = plan.run_changes(JOB_COUNT, move |change| async move {
+        let options = WriteOptions { timeout, ..WriteOptions::default() };
+        (change, if is_dry_run { None } else { change.apply_to(drive, options).await.err() })
+    });
+    let mut results = results.boxed();
+    let mut report = TreeReport { unchanged_count: plan.unchanged_count, ..TreeReport::default() };
+    while let Some((change, error)) = results.next().await {
+        match (&error, change.action) {
+            (Some(_), _) => report.failed_count += 1,
+            (None, TreeAction::Restore) => report.restored_count += 1,
+            (None, TreeAction::Delete) => report.deleted_count += 1,
+        }
+        match error {
+            Some(error) => report.failures.push(TreeFailure { path: change.path.clone(), problem: error.into() }),
+            None => report.changes.push(change.clone()),
+        }
+        report.failures.truncate(MAX_ITEM_COUNT);
+        report.changes.truncate(MAX_ITEM_COUNT);
+    }
+    report
+}

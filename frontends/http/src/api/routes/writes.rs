@@ -1,0 +1,218 @@
+//! Saving, deleting and moving files.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
+use meshdrive_core::interface::{
+    DriveError, DriveResult, MoveRequest, VersionInfo, WriteMode, WriteOptions, parse_file_id,
+};
+use utoipa::IntoResponses;
+
+use crate::api::Backend;
+use crate::api::error::ApiResult;
+use crate::api::extract::{EntryPath, JsonBody, Parameters, Parsed, Upload};
+use crate::api::framing::{decode_edit, decode_file_set};
+
+/// The reply to a write.
+#[derive(IntoResponses)]
+pub enum Saved {
+    /// The new version
+    #[response(status = OK)]
+    Updated(VersionInfo),
+    /// The first version of the path
+    #[response(status = CREATED)]
+    Created(VersionInfo),
+}
+
+impl From<VersionInfo> for Saved {
+    fn from(info: VersionInfo) -> Self {
+        if info.version == 1 { Self::Created(info) } else { Self::Updated(info) }
+    }
+}
+
+impl IntoResponse for Saved {
+    fn into_response(self) -> Response {
+        let (status, info) = match self {
+            Self::Updated(info) => (StatusCode::OK, info),
+            Self::Created(info) => (StatusCode::CREATED, info),
+        };
+        let headers = [(header::ETAG, info.etag.clone()), (VERSION_HEADER, info.version.to_string())];
+        (status, headers, Json(info)).into_response()
+    }
+}
+
+/// A client that sends `offset` means a patch, so its body must not become the whole file or its end.
+fn reject_offset(query: &PatchQuery) -> DriveResult<()> {
+    match query.offset {
+        Some(_) => Err(DriveError::InvalidRequest("only PATCH takes the parameter offset".to_owned())),
+        None => Ok(()),
+    }
+}
+
+/// Create or overwrite a file
+///
+/// Missing parent directories are created. Overwriting needs `If-Match`.
+#[utoipa::path(
+    put, path = "/v1/files/{path}", tag = "files", params(("path" = String, Path), WriteHeaders),
+    request_body(description = "The whole content", content_type = "application/octet-stream"), responses(Saved)
+)]
+pub async fn replace_file(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parameters(query): Parameters<PatchQuery>,
+    Parsed(options): Parsed<WriteOptions>,
+    Upload(body): Upload,
+) -> ApiResult<Saved> {
+    reject_offset(&query)?;
+    Ok(backend.drive.write_file(&path, WriteMode::Replace, body, options).await?.into())
+}
+
+/// Append to a file atomically, creating it if needed
+#[utoipa::path(
+    post, path = "/v1/files/{path}", tag = "files", params(("path" = String, Path), WriteHeaders),
+    request_body(description = "The bytes to append", content_type = "application/octet-stream"), responses(Saved)
+)]
+pub async fn append_to_file(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parameters(query): Parameters<PatchQuery>,
+    Parsed(options): Parsed<WriteOptions>,
+    Upload(body): Upload,
+) -> ApiResult<Saved> {
+    reject_offset(&query)?;
+    Ok(backend.drive.write_file(&path, WriteMode::Append, body, options).await?.into())
+}
+
+/// Overwrite a byte range
+///
+/// It needs `If-Match`, and may extend the file.
+#[utoipa::path(
+    patch, path = "/v1/files/{path}", tag = "files", params(("path" = String, Path), PatchQuery, WriteHeaders),
+    request_body(description = "The new bytes", content_type = "application/octet-stream"), responses(Saved)
+)]
+pub async fn patch_file(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parameters(query): Parameters<PatchQuery>,
+    Parsed(options): Parsed<WriteOptions>,
+    Upload(body): Upload,
+) -> ApiResult<Saved> {
+    let offset =
+        query.offset.ok_or_else(|| DriveError::InvalidRequest("PATCH needs the parameter offset".to_owned()))?;
+    Ok(backend.drive.write_file(&path, WriteMode::Patch { offset }, body, options).await?.into())
+}
+
+/// Overwrite several byte ranges and set the size, as one version
+///
+/// It needs `If-Match`.
+#[utoipa::path(
+    post, path = "/v1/edits/{path}", tag = "files", params(("path" = String, Path), WriteHeaders),
+    request_body(
+        description = "An `EditLayout` as one line of JSON, then the bytes of its ranges",
+        content_type = "application/octet-stream"
+    ),
+    responses(Saved)
+)]
+pub async fn edit_file(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parsed(options): Parsed<WriteOptions>,
+    Upload(body): Upload,
+) -> ApiResult<Saved> {
+    let (mode, body) = decode_edit(body).await?;
+    Ok(backend.drive.write_file(&path, mode, body, options).await?.into())
+}
+
+/// Save the content of an earlier version as a new version
+///
+/// It needs `If-Match`, unless the file is deleted. With `file_id`, the version keeps its attributes too.
+#[utoipa::path(
+    post, path = "/v1/restores/{path}", tag = "files", params(("path" = String, Path), VersionQuery, WriteHeaders),
+    responses(Saved)
+)]
+pub async fn restore_file(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parameters(VersionQuery { version, file_id }): Parameters<VersionQuery>,
+    Parsed(options): Parsed<WriteOptions>,
+) -> ApiResult<Saved> {
+    let restore = match file_id {
+        Some(file_id) => backend.drive.copy_version(&path, parse_file_id(&file_id)?, version, options),
+        None => backend.drive.write_file(&path, WriteMode::Restore { version }, Bytes::new().into(), options),
+    };
+    Ok(restore.await?.into())
+}
+
+/// Save several files as one
+///
+/// Either all are saved or none, and readers get the new versions together.
+#[utoipa::path(
+    post, path = "/v1/file-sets", tag = "files",
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1)),
+    request_body(
+        description = "For each file, a `PartHeader` as one line of JSON, then its content",
+        content_type = "application/octet-stream"
+    ),
+    responses((status = OK, description = "The new versions", body = VersionList))
+)]
+pub async fn write_file_set(
+    State(backend): State<Backend>,
+    Parsed(options): Parsed<WriteOptions>,
+    Upload(body): Upload,
+) -> ApiResult<Json<VersionList>> {
+    Ok(Json(VersionList { versions: backend.drive.write_file_set(decode_file_set(body), options).await? }))
+}
+
+/// Set the modification time or mode of a file or directory
+#[utoipa::path(
+    patch, path = "/v1/info/{path}", tag = "files", params(("path" = String, Path), WriteHeaders), responses(Saved)
+)]
+pub async fn set_attributes(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parsed(options): Parsed<WriteOptions>,
+) -> ApiResult<Saved> {
+    Ok(backend.drive.set_attributes(&path, options).await?.into())
+}
+
+/// Delete a file
+///
+/// It needs `If-Match`.
+#[utoipa::path(
+    delete, path = "/v1/files/{path}", tag = "files", params(("path" = String, Path), WriteHeaders), responses(Saved)
+)]
+pub async fn delete_file(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parsed(options): Parsed<WriteOptions>,
+) -> ApiResult<Saved> {
+    Ok(backend.drive.delete_file(&path, options).await?.into())
+}
+
+/// Rename a file or directory atomically
+///
+/// It adds a version at `to` and a deletion at `from`, and returns the version of `to`.
+#[utoipa::path(
+    post, path = "/v1/moves", tag = "files", request_body = MoveRequest, responses(Saved),
+    params(
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1),
+        ("Meshdrive-Lease-Epoch" = Option<u64>, Header, nullable = false,
+            description = "Default for `to_lease_epoch` if `to` is leased, and otherwise for `from_lease_epoch`"),
+    )
+)]
+pub async fn move_entry(
+    State(backend): State<Backend>,
+    Parsed(options): Parsed<WriteOptions>,
+    JsonBody(mut request): JsonBody<MoveRequest>,
+) -> ApiResult<Saved> {
+    if let Some(lease_epoch) = options.lease_epoch {
+        match backend.drive.get_lease_holder(&request.to, options.timeout).await? {
+            Some(_) => request.to_lease_epoch.get_or_insert(lease_epoch),
+            None => request.from_lease_epoch.get_or_insert(lease_epoch),
+        };
+    }
+    Ok(backend.drive.move_entry(request, options).await?.into())
+}

@@ -1,0 +1,83 @@
+//! Signed URLs that read one version of one file for a short time.
+//!
+//! A browser's download manager cannot send the token as a header, and it records URLs in its history.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::Uri;
+use meshdrive_client::wire::{VersionQuery, encode_path};
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::interface::parse_file_id;
+use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
+
+use crate::api::error::ApiResult;
+use crate::api::extract::{EntryPath, Parameters};
+
+/// A download must begin within this time. It may then take any time.
+const LINK_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Signs and verifies the links of one listener.
+#[derive(Clone, Copy)]
+pub struct LinkSigner {
+    key: [u8; 32],
+    /// Expiry times count seconds from here, so that a change of the wall clock cannot revive a link.
+    start_time: Instant,
+}
+
+impl LinkSigner {
+    pub fn generate() -> Self {
+        Self { key: rand::random(), start_time: Instant::now() }
+    }
+
+    fn sign_link(&self, path: &DrivePath, version: u64, file_key: Option<FileKey>) -> String {
+        let file_parameter = file_key.map(|file_key| format!("&file_id={file_key}")).unwrap_or_default();
+        let expiry = (self.start_time.elapsed() + LINK_LIFETIME).as_secs();
+        let link = format!(
+            "/v1/files/{}?version={version}{file_parameter}&consistency=offline&expires={expiry}",
+            encode_path(path)
+        );
+        format!("{link}&signature={}", blake3::keyed_hash(&self.key, link.as_bytes()))
+    }
+
+    /// Returns whether `uri` is an unexpired link of this signer.
+    pub fn is_valid_link(&self, uri: &Uri) -> bool {
+        self.get_signed_expiry(uri).is_some_and(|expiry| self.start_time.elapsed().as_secs() < expiry)
+    }
+
+    fn get_signed_expiry(&self, uri: &Uri) -> Option<u64> {
+        let (link, signature) = uri.path_and_query()?.as_str().split_once("&signature=")?;
+        let is_authentic = blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.key, link.as_bytes());
+        link.rsplit_once("&expires=").filter(|_| is_authentic)?.1.parse().ok()
+    }
+}
+
+pub async fn create_download_link(
+    State(signer): State<LinkSigner>,
+    EntryPath(path): EntryPath,
+    Parameters(VersionQuery { version, file_id }): Parameters<VersionQuery>,
+) -> ApiResult<Json<String>> {
+    Ok(Json(signer.sign_link(&path, version, file_id.as_deref().map(parse_file_id).transpose()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn link_is_valid_only_unchanged_and_until_it_expires() {
+        let signer = LinkSigner::generate();
+        let link = signer.sign_link(&"plans/a&signature=.dwg".parse().unwrap(), 3, None);
+        let is_valid = |link: &str| signer.is_valid_link(&link.parse().unwrap());
+        assert!(is_valid(&link));
+        for (original, replacement) in [("plans", "other"), ("version=3", "version=4"), ("expires=", "expires=9")] {
+            assert!(!is_valid(&link.replace(original, replacement)), "{replacement}");
+        }
+        assert!(!is_valid(&format!("{link}&version=4")));
+        assert!(!LinkSigner::generate().is_valid_link(&link.parse().unwrap()));
+        tokio::time::advance(LINK_LIFETIME).await;
+        assert!(!is_valid(&link));
+    }
+}

@@ -1,0 +1,131 @@
+//! Evaluates a request's preconditions, and finds the version and the lease on which it writes.
+
+use axum::http::StatusCode;
+use meshdrive_client::read_at_least;
+use meshdrive_core::interface::{DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
+
+use crate::api::check_write_conditions;
+use crate::webdav::WebDav;
+use crate::webdav::errors::{DavError, DavResult};
+use crate::webdav::if_header::{Condition, Operand};
+use crate::webdav::request::DavRequest;
+
+/// A path as one request sees it.
+pub(crate) struct Resource {
+    pub(crate) path: DrivePath,
+    pub(crate) info: Option<VersionInfo>,
+    /// Whether a true condition of the request names the etag in `info`, which makes it the base of a write.
+    pub(crate) is_etag_asserted: bool,
+}
+
+impl Resource {
+    pub(crate) fn new(path: &DrivePath, info: Option<VersionInfo>) -> Self {
+        Self { path: path.clone(), info, is_etag_asserted: false }
+    }
+
+    pub(crate) fn get_existing(&self) -> DriveResult<&VersionInfo> {
+        let create_error = || DriveError::NotFound { detail: format!("{} does not exist", self.path), version: None };
+        self.info.as_ref().ok_or_else(create_error)
+    }
+
+    pub(crate) fn is_directory(&self) -> bool {
+        self.info.as_ref().is_some_and(|info| info.kind == FileKind::Directory)
+    }
+
+    /// Returns the status of a successful write that creates or replaces the resource.
+    pub(crate) fn get_write_status(&self) -> StatusCode {
+        if self.info.is_some() { StatusCode::NO_CONTENT } else { StatusCode::CREATED }
+    }
+
+    fn get_etag(&self) -> Option<&str> {
+        self.info.as_ref().map(|info| info.etag.as_str())
+    }
+}
+
+impl WebDav {
+    /// The holder of a lease must see the newest version, which gossip may not have delivered yet.
+    pub(crate) fn build_read_options(&self, path: &DrivePath) -> ReadOptions {
+        let lease_version = self.locks.find_file_lock(path).and_then(|lock| Some(lock.lease.as_ref()?.version));
+        ReadOptions { min_version: lease_version.unwrap_or(0), ..ReadOptions::default() }
+    }
+
+    pub(crate) async fn find_resource(&self, path: &DrivePath) -> DriveResult<Resource> {
+        self.find_resource_at_least(path, 0).await
+    }
+
+    /// `min_version` is one that the client has seen, perhaps through another peer.
+    pub(crate) async fn find_resource_at_least(&self, path: &DrivePath, min_version: u64) -> DriveResult<Resource> {
+        let get_info = |options| self.drive.get_info(path, options);
+        match read_at_least(min_version, self.build_read_options(path), get_info, |info| info.version).await {
+            Err(DriveError::NotFound { .. }) => Ok(Resource::new(path, None)),
+            result => Ok(Resource::new(path, Some(result?))),
+        }
+    }
+
+    /// Looks up the path of `request`, which writes, and checks the request's conditions.
+    pub(crate) async fn find_target(&self, request: &DavRequest) -> DavResult<Resource> {
+        let mut resources = [self.find_resource_at_least(&request.path, request.get_min_version()).await?];
+        self.check_conditions(request, &mut resources).await?;
+        let [target] = resources;
+        Ok(target)
+    }
+
+    /// `resources` are the paths that `request` may write, beginning with its own.
+    pub(crate) async fn check_conditions(&self, request: &DavRequest, resources: &mut [Resource]) -> DavResult<()> {
+        resources[0].is_etag_asserted = check_write_conditions(&request.headers, resources[0].info.as_ref())?;
+        self.check_if_header(request, resources).await
+    }
+
+    pub(crate) async fn check_if_header(&self, request: &DavRequest, resources: &mut [Resource]) -> DavResult<()> {
+        for list in &request.if_header.0 {
+            let path = list.path.as_ref().unwrap_or(&request.path);
+            let resource = match resources.iter_mut().find(|resource| resource.path.fold() == path.fold()) {
+                Some(resource) => resource,
+                None => &mut self.find_resource(path).await?,
+            };
+            if list.conditions.iter().all(|condition| self.evaluate_condition(condition, resource)) {
+                let asserts_etag =
+                    |condition| matches!(condition, &Condition { is_negated: false, operand: Operand::Etag(_) });
+                resource.is_etag_asserted |= list.conditions.iter().any(asserts_etag);
+                return Ok(());
+            }
+        }
+        match request.if_header.0.is_empty() {
+            true => Ok(()),
+            false => {
+                Err(DavError::new(StatusCode::PRECONDITION_FAILED, "the If header names a stale lock token or etag"))
+            }
+        }
+    }
+
+    fn evaluate_condition(&self, condition: &Condition, resource: &Resource) -> bool {
+        let is_match = match &condition.operand {
+            Operand::Etag(etag) => resource.get_etag() == Some(etag),
+            Operand::LockToken(token) => self.locks.list_locks(&resource.path).iter().any(|lock| lock.token == *token),
+        };
+        is_match != condition.is_negated
+    }
+
+    /// Checks that `request` may write `resource`, or create it in an existing directory.
+    pub(crate) async fn check_writable(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
+        if resource.info.is_some() {
+            return self.locks.check_update(&resource.path, &request.if_header);
+        }
+        let (parent, _) = resource.path.split_last().unwrap_or_default();
+        if !self.find_resource(&parent).await?.is_directory() {
+            return Err(DriveError::PathConflict(format!("the parent directory {parent} does not exist")).into());
+        }
+        self.locks.check_membership_change(&resource.path, &request.if_header)
+    }
+
+    /// Returns the options of a write in place of the version of `resource`, under this peer's lock of it.
+    pub(crate) fn create_write_options(&self, resource: &Resource) -> WriteOptions {
+        let (base_etag, lease_epoch) = (resource.get_etag().map(str::to_owned), self.get_lease_epoch(&resource.path));
+        WriteOptions { base_etag, lease_epoch, ..WriteOptions::default() }
+    }
+
+    pub(crate) fn get_lease_epoch(&self, path: &DrivePath) -> Option<u64> {
+        self.locks.find_file_lock(path).and_then(|lock| lock.get_lease_epoch())
+    }
+}

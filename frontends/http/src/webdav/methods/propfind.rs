@@ -1,0 +1,116 @@
+//! `PROPFIND`.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use axum::response::Response;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::interface::{
+    Body, DEFAULT_TIMEOUT, DirectoryEntry, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo,
+};
+use meshdrive_core::path::DrivePath;
+
+use super::trees::stream_pages;
+use crate::webdav::WebDav;
+use crate::webdav::errors::DavResult;
+use crate::webdav::properties::{Properties, format_lease, format_response, insert_live_property};
+use crate::webdav::request::{DavRequest, Depth};
+use crate::webdav::xml::{
+    DAV, DECLARATION, ElementName, MULTISTATUS_END, MULTISTATUS_START, build_xml_response, find_child, parse_document,
+    read_text,
+};
+
+const QUOTA_PROPERTIES: [&str; 2] = ["quota-available-bytes", "quota-used-bytes"];
+
+enum PropertySelection {
+    All,
+    NamesOnly,
+    Listed(Vec<ElementName>),
+}
+
+impl PropertySelection {
+    fn parse_body(text: &str) -> DriveResult<Self> {
+        if text.trim().is_empty() {
+            return Ok(Self::All);
+        }
+        let document = parse_document(text, "propfind")?;
+        Ok(match find_child(document.root_element(), "prop") {
+            Some(list) => {
+                Self::Listed(list.children().filter(|node| node.is_element()).map(ElementName::from_element).collect())
+            }
+            None if find_child(document.root_element(), "propname").is_some() => Self::NamesOnly,
+            None => Self::All,
+        })
+    }
+
+    fn select_properties(&self, mut properties: Properties) -> Vec<(StatusCode, String)> {
+        match self {
+            Self::All => properties.into_values().map(|element| (StatusCode::OK, element)).collect(),
+            Self::NamesOnly => properties.keys().map(|name| (StatusCode::OK, name.format_element("", ""))).collect(),
+            Self::Listed(names) => Vec::from_iter(names.iter().map(|name| match properties.remove(name) {
+                Some(element) => (StatusCode::OK, element),
+                None => (StatusCode::NOT_FOUND, name.format_element("", "")),
+            })),
+        }
+    }
+}
+
+impl WebDav {
+    /// Streams a listing. An error after its first page aborts the response, so no file ever looks deleted.
+    pub(crate) async fn find_properties(self: Arc<Self>, request: &DavRequest, body: Body) -> DavResult<Response> {
+        let (selection, depth) = (PropertySelection::parse_body(&read_text(body).await?)?, request.get_depth()?);
+        let path = request.path.clone();
+        let options = ReadOptions { prefer_pinned: true, ..self.build_read_options(&path) };
+        let info =
+            self.drive.get_info(&path, options).await.inspect_err(|error| self.record_lookup_error(request, error))?;
+        let lists_members = info.kind == FileKind::Directory && depth != Depth::Zero;
+        if lists_members && depth == Depth::Infinity {
+            let body = format!(r#"{DECLARATION}<D:error xmlns:D="DAV:"><D:propfind-finite-depth/></D:error>"#);
+            return Ok(build_xml_response(StatusCode::FORBIDDEN, body));
+        }
+        let start = format!("{DECLARATION}{MULTISTATUS_START}{}", self.describe_target(&path, info, &selection).await);
+        if !lists_members {
+            return Ok(build_xml_response(StatusCode::MULTI_STATUS, start + MULTISTATUS_END));
+        }
+        let mut pages = stream_pages(self.drive.clone(), path.clone(), options).boxed();
+        let first_page = pages.try_next().await?.map(Ok);
+        let entries = stream::iter(first_page).chain(pages).map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let responses = entries.map(move |entry: DriveResult<DirectoryEntry>| {
+            let entry = entry?;
+            let path = path.join(&entry.name)?;
+            Ok(format_response(&path, entry.kind, selection.select_properties(self.collect_properties(&path, &entry))))
+        });
+        let [start, end] = [start, MULTISTATUS_END.to_owned()].map(|text| stream::iter([Ok::<_, DriveError>(text)]));
+        Ok(build_xml_response(
+            StatusCode::MULTI_STATUS,
+            axum::body::Body::from_stream(start.chain(responses).chain(end)),
+        ))
+    }
+
+    async fn describe_target(&self, path: &DrivePath, info: VersionInfo, selection: &PropertySelection) -> String {
+        let VersionInfo { kind, size, etag, modified_ns, .. } = info;
+        let entry =
+            DirectoryEntry { kind, size: Some(size), etag: Some(etag), modified_ns, ..DirectoryEntry::default() };
+        let mut properties = self.collect_properties(path, &entry);
+        let lock_discovery = ElementName::new(DAV, "lockdiscovery");
+        let asks_for_locks = matches!(selection, PropertySelection::Listed(names) if names.contains(&lock_discovery));
+        // This asks a quorum, so it is done only on request. An offline peer still answers with the other properties.
+        if asks_for_locks
+            && kind == FileKind::File
+            && self.locks.list_locks(path).is_empty()
+            && let Ok(Some(holder)) = self.drive.get_lease_holder(path, DEFAULT_TIMEOUT).await
+        {
+            insert_live_property(&mut properties, &lock_discovery.local_name, &format_lease(path, &holder));
+        }
+        // RFC 4331 keeps these out of `allprop`.
+        let is_quota = |name: &ElementName| QUOTA_PROPERTIES.iter().any(|quota| *name == ElementName::new(DAV, quota));
+        if matches!(selection, PropertySelection::Listed(names) if names.iter().any(is_quota))
+            && let Ok(space) = self.drive.get_space().await
+        {
+            for (name, byte_count) in QUOTA_PROPERTIES.into_iter().zip([space.available_bytes, space.used_bytes]) {
+                insert_live_property(&mut properties, name, &byte_count.to_string());
+            }
+        }
+        format_response(path, kind, selection.select_properties(properties))
+    }
+}

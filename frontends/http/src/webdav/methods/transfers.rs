@@ -1,0 +1,145 @@
+//! `COPY` and `MOVE`.
+
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::interface::{
+    Attributes, Body, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+
+use crate::webdav::WebDav;
+use crate::webdav::conditions::Resource;
+use crate::webdav::errors::{DavError, DavResult};
+use crate::webdav::request::DavRequest;
+
+/// The checked operands of a `COPY` or `MOVE`.
+struct Transfer {
+    source: Resource,
+    destination: Resource,
+    success_status: StatusCode,
+}
+
+impl WebDav {
+    pub(crate) async fn copy_resource(&self, request: &DavRequest) -> DavResult<Response> {
+        let is_recursive = request.is_recursive()?;
+        let Transfer { source, destination, success_status } = self.prepare_transfer(request, false).await?;
+        if source.is_directory() {
+            self.copy_tree(request, &source.path, &destination.path, is_recursive).await?;
+        } else {
+            self.copy_file(request, &source.path, &destination).await?;
+        }
+        Ok(success_status.into_response())
+    }
+
+    /// A file replaces a file in one atomic step, as the next version of the destination.
+    pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
+        let Transfer { source, destination, success_status } = self.prepare_transfer(request, true).await?;
+        let (from_options, to_options) = (self.create_write_options(&source), self.create_write_options(&destination));
+        let move_request = MoveRequest {
+            from: source.path.clone(),
+            to: destination.path.clone(),
+            from_etag: from_options.base_etag,
+            to_etag: to_options.base_etag,
+            from_lease_epoch: from_options.lease_epoch,
+            to_lease_epoch: to_options.lease_epoch,
+        };
+        let is_new_file = !source.is_directory() && source.path.fold() != destination.path.fold();
+        let saved = match is_new_file {
+            true => self.move_file(request, &source, &destination, move_request).await,
+            false => self.drive.move_entry(move_request, WriteOptions::default()).await,
+        };
+        let saved = saved.inspect_err(|error| self.record_refusal(request, error))?;
+        if destination.info.is_some() {
+            self.dead_properties.delete_row(&destination.path, &[]);
+        }
+        let (moved, source_bases) = (source.get_existing()?, self.bases.get_bases(&request.client, &source.path).bases);
+        self.move_local_state(request, &source, Some(&destination.path)).await;
+        if !source.is_directory() {
+            self.record_change(request, &destination.path, |bases| match is_new_file {
+                true => bases.record_move(&source_bases, Some(&saved.etag), &saved.etag),
+                false => {
+                    *bases = source_bases;
+                    bases.record_own_change(&moved.etag, &saved.etag);
+                }
+            })
+            .await;
+        }
+        Ok(success_status.into_response())
+    }
+
+    async fn move_file(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &Resource,
+        move_request: MoveRequest,
+    ) -> DriveResult<VersionInfo> {
+        let moved = source.get_existing()?;
+        match self.judge_save(request, destination, &mut self.create_body(&source.path, moved)).await? {
+            Some(copy) => copy.save_with_move(&*self.drive, &move_request, moved, DEFAULT_TIMEOUT).await,
+            None => self.drive.move_entry(move_request, WriteOptions::default()).await,
+        }
+    }
+
+    pub(super) async fn copy_file(
+        &self,
+        request: &DavRequest,
+        source: &DrivePath,
+        destination: &Resource,
+    ) -> DriveResult<()> {
+        let info = self.drive.get_info(source, self.build_read_options(source)).await?;
+        let attributes = Attributes { modified_ns: None, mode: Some(info.mode), symlink: Some(info.symlink) };
+        let options = WriteOptions { attributes, ..self.create_write_options(destination) };
+        self.save_body(request, destination, self.create_body(source, &info), options).await?;
+        self.copy_dead_properties(source, &destination.path);
+        Ok(())
+    }
+
+    pub(super) fn copy_dead_properties(&self, source: &DrivePath, destination: &DrivePath) {
+        self.store_dead_properties(destination, &self.load_dead_properties(source));
+    }
+
+    /// Returns the content of the version `info`, which is fetched only if the body is read.
+    fn create_body(&self, path: &DrivePath, info: &VersionInfo) -> Body {
+        let (drive, path, size) = (self.drive.clone(), path.clone(), info.size);
+        let options = ReadOptions { version: Some(info.version), ..ReadOptions::default() };
+        let open = async move { drive.open_file(&path, options).await?.stream_range(0..size, DEFAULT_TIMEOUT).await };
+        Body { stream: stream::once(open).try_flatten().boxed(), length: Some(size) }
+    }
+
+    /// Checks every precondition, then deletes a destination that the transfer cannot replace in one step.
+    async fn prepare_transfer(&self, request: &DavRequest, is_move: bool) -> DavResult<Transfer> {
+        let path = request.get_destination()?;
+        let parse_flag = |text: &str| ["f", "t"].iter().position(|flag| text.eq_ignore_ascii_case(flag));
+        let may_overwrite = request.parse_header("overwrite", "T or F", parse_flag)? != Some(0);
+
+        let source = self.find_resource_at_least(&request.path, request.get_min_version()).await?;
+        let mut resources = [source, self.find_resource(&path).await?];
+        resources[0].get_existing()?;
+        self.check_conditions(request, &mut resources).await?;
+        let [source, mut destination] = resources;
+        if is_move {
+            self.locks.check_membership_change(&source.path, &request.if_header)?;
+            self.check_removal(request, &source).await?;
+        }
+        if is_move && path != source.path && path.fold() == source.path.fold() {
+            // Only the spelling changes, so the destination is the source and nothing is overwritten.
+            destination.info = None;
+        } else if path.starts_with(&source.path) || source.path.starts_with(&path) {
+            return Err(
+                DriveError::Forbidden(format!("the source /{} and destination /{path} overlap", source.path)).into()
+            );
+        }
+        if destination.info.is_some() && !may_overwrite {
+            return Err(DavError::new(StatusCode::PRECONDITION_FAILED, format!("/{path} exists and Overwrite is F")));
+        }
+        self.check_writable(request, &destination).await?;
+        let success_status = destination.get_write_status();
+        if destination.info.is_some() && (source.is_directory() || destination.is_directory()) {
+            self.remove_resource(request, &destination).await?;
+            destination.info = None;
+        }
+        Ok(Transfer { source, destination, success_status })
+    }
+}

@@ -1,0 +1,78 @@
+//! WebDAV (RFC 4918, classes 1 and 2) as a thin layer over [`Drive`]. docs/webdav.md describes its behaviour.
+//!
+//! A write takes its base version from the path's current version, once `saving` has judged that the edit rests on it,
+//! and its lease from `locks`.
+
+mod base_store;
+mod conditions;
+mod errors;
+mod if_header;
+mod lease;
+mod locks;
+mod methods;
+mod path_table;
+mod properties;
+mod request;
+mod saving;
+mod urls;
+mod xml;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::any;
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::environment::Database;
+use meshdrive_core::interface::Drive;
+
+use self::base_store::BaseStore;
+use self::errors::DavResult;
+use self::locks::LockTable;
+use self::path_table::PathTable;
+use self::properties::DEAD_PROPERTIES;
+use self::request::parse_request;
+use crate::api::WEBDAV_PREFIX;
+
+const ALLOWED_METHODS: &str = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK";
+
+struct WebDav {
+    drive: Arc<dyn Drive>,
+    locks: Arc<LockTable>,
+    bases: BaseStore,
+    dead_properties: PathTable,
+}
+
+/// Builds the routes under `/dav`. They check no token: [`crate::api::ApiServer`] adds that for TCP.
+///
+/// `database` keeps the versions that clients have read, and the properties that they have set, encrypted under `key`.
+pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>, key: SecretKey) -> Router {
+    let service = WebDav {
+        locks: Arc::new(LockTable::new(drive.clone())),
+        bases: BaseStore::open(database.clone(), key.clone()),
+        dead_properties: PathTable::open(database, DEAD_PROPERTIES, key),
+        drive,
+    };
+    let add_route = |router: Router<_>, suffix| router.route(&format!("{WEBDAV_PREFIX}{suffix}"), any(handle_request));
+    ["", "/", "/{*path}"].into_iter().fold(Router::new(), add_route).with_state(Arc::new(service))
+}
+
+async fn handle_request(State(service): State<Arc<WebDav>>, request: Request) -> DavResult<Response> {
+    let (request, body) = parse_request(request).await?;
+    match request.method.as_str() {
+        "OPTIONS" => Ok([("allow", ALLOWED_METHODS), ("dav", "1, 2"), ("ms-author-via", "DAV")].into_response()),
+        "GET" | "HEAD" => service.read_file(&request).await,
+        "PUT" => service.write_file(&request, body).await,
+        "MKCOL" => service.create_directory(&request, body).await,
+        "DELETE" => service.delete_resource(&request).await,
+        "COPY" => service.copy_resource(&request).await,
+        "MOVE" => service.move_resource(&request).await,
+        "PROPFIND" => service.find_properties(&request, body).await,
+        "PROPPATCH" => service.patch_properties(&request, body).await,
+        "LOCK" => service.lock_resource(&request, body).await,
+        "UNLOCK" => service.unlock_resource(&request).await,
+        _ => Ok((StatusCode::METHOD_NOT_ALLOWED, [("allow", ALLOWED_METHODS)]).into_response()),
+    }
+}

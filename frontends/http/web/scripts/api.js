@@ -1,0 +1,192 @@
+/** Calls to the peer's HTTP API. */
+
+/** @import { ProblemDetails, VersionInfo } from "#schemas" */
+import { splitPath, validateName } from "#scripts/paths.js";
+
+// Web storage belongs to one origin. A cookie would also be sent to every other port of this host.
+const TOKEN_KEY = "meshdrive-token";
+/** How long a read waits for the peer to catch up. */
+const ONLINE_TIMEOUT_MS = 3000;
+
+/** An error reply of the API. */
+export class ApiError extends Error {
+  /** @param {ProblemDetails} problem */
+  constructor(problem) {
+    super(problem.detail);
+    this.problem = problem;
+  }
+}
+
+/** A request that got no reply of the API. */
+class NoReplyError extends Error {}
+
+/**
+ * Returns whether the request that failed with `error` may succeed once the peer or its network is back.
+ *
+ * @param {unknown} error
+ * @returns {boolean}
+ */
+export function isOutage(error) {
+  return error instanceof NoReplyError || hasCode(error, "unavailable", "catching_up", "overloaded", "outcome_unknown");
+}
+
+/**
+ * @param {unknown} error
+ * @param {string[]} codes
+ */
+export function hasCode(error, ...codes) {
+  return error instanceof ApiError && codes.includes(error.problem.code);
+}
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
+}
+
+/**
+ * A link's token ends with `meshdrive web`, so all tabs share it. A typed one is the peer's own, and stays in its tab.
+ *
+ * @param {string} token
+ * @param {boolean} isFromLink
+ */
+export function setToken(token, isFromLink) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  (isFromLink ? localStorage : sessionStorage).setItem(TOKEN_KEY, token.trim());
+}
+
+/** @typedef {Record<string, string | number | boolean | null | undefined>} Query */
+
+/**
+ * Omits the parameters that are empty or false.
+ *
+ * @param {Query} query
+ */
+export function encodeQuery(query) {
+  const parameters = Object.entries(query).flatMap(([name, value]) => (value ? [[name, String(value)]] : []));
+  return String(new URLSearchParams(parameters));
+}
+
+/**
+ * @param {string} prefix Such as "/v1/files".
+ * @param {string} path
+ * @param {Query} query
+ */
+export function buildUrl(prefix, path, query = {}) {
+  return `${prefix}/${splitPath(path).map(validateName).map(encodeURIComponent).join("/")}?${encodeQuery(query)}`;
+}
+
+/**
+ * @typedef {object} CallOptions
+ * @property {Record<string, string>} [headers]
+ * @property {Blob | string} [body]
+ * @property {(sentBytes: number) => void} [onProgress]
+ * @property {AbortSignal} [signal]
+ */
+
+/**
+ * Sends one request. `fetch` is not used, because it reports no upload progress.
+ *
+ * @param {string} method
+ * @param {string} url
+ * @param {CallOptions} options
+ * @returns {Promise<XMLHttpRequest>}
+ */
+export function sendRequest(method, url, { headers = {}, body, onProgress, signal } = {}) {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const request = new XMLHttpRequest();
+    request.open(method, url);
+    request.responseType = "json";
+    for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${getToken()}` })) {
+      request.setRequestHeader(name, value);
+    }
+    const abortRequest = () => request.abort();
+    signal?.addEventListener("abort", abortRequest);
+    request.upload.onprogress = (event) => onProgress?.(event.loaded);
+    request.onloadend = () => {
+      signal?.removeEventListener("abort", abortRequest);
+      if (signal?.aborted) {
+        reject(signal.reason);
+      } else if (request.status > 0 && request.status < 400) {
+        resolve(request);
+      } else if (request.response === null) {
+        reject(new NoReplyError("The peer did not answer. Check that it is running."));
+      } else {
+        reject(new ApiError(request.response));
+      }
+    };
+    request.send(body);
+  });
+}
+
+/**
+ * @template Reply
+ * @param {string} method
+ * @param {string} url
+ * @param {CallOptions} [options]
+ * @returns {Promise<Reply>}
+ */
+export async function callApi(method, url, options) {
+  return (await sendRequest(method, url, options)).response;
+}
+
+/**
+ * Falls back to what the peer has stored, such as its pins, while it cannot reach its servers.
+ *
+ * @template Reply
+ * @param {(query: Query) => Promise<Reply>} read
+ * @param {(reply: Reply) => boolean} isComplete
+ */
+export async function readWithOfflineFallback(read, isComplete = () => true) {
+  try {
+    const reply = await read({ timeout_ms: ONLINE_TIMEOUT_MS });
+    if (isComplete(reply)) {
+      return reply;
+    }
+  } catch (error) {
+    if (!hasCode(error, "catching_up", "unavailable")) {
+      throw error;
+    }
+  }
+  return read({ consistency: "offline" });
+}
+
+/**
+ * Asks a quorum for the newest version of a path. Returns null if nothing is there.
+ *
+ * @param {string} path
+ * @returns {Promise<VersionInfo | null>}
+ */
+export async function getNewestVersion(path) {
+  try {
+    return await callApi("GET", buildUrl("/v1/info", path, { consistency: "latest" }));
+  } catch (error) {
+    if (hasCode(error, "not_found")) {
+      return null;
+    }
+    throw error;
+  }
+}
+
+/**
+ * Returns the headers of a write on the version with `baseEtag`. Sending them twice saves at most once.
+ *
+ * @param {string | null} [baseEtag]
+ * @returns {Record<string, string>}
+ */
+export function createWriteHeaders(baseEtag) {
+  const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  return { "Idempotency-Key": idempotencyKey, ...(baseEtag && { "If-Match": baseEtag }) };
+}
+
+/**
+ * Saves the version `source` at `path`, without transferring it.
+ *
+ * @param {VersionInfo} source
+ * @param {string} path
+ * @param {string} [baseEtag]
+ * @returns {Promise<VersionInfo>}
+ */
+export function copyVersion({ version, file_id }, path, baseEtag) {
+  const headers = createWriteHeaders(baseEtag);
+  return callApi("POST", buildUrl("/v1/restores", path, { version, file_id }), { headers });
+}

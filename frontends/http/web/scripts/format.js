@@ -1,0 +1,48 @@
+/** Sizes, times and counts as text. */
+
+const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/**
+ * @param {number} byteCount
+ * @returns {string}
+ */
+export function formatSize(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), SIZE_UNITS.length - 1);
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${SIZE_UNITS[exponent]}`;
+}
+
+/**
+ * @param {number} nanoseconds Since 1970.
+ * @returns {string}
+ */
+export function formatTime(nanoseconds) {
+  return TIME_FORMAT.format(nanoseconds / 1e6);
+}
+
+/** Orders "line-2" before "line-10". */
+export const compareNames = new Intl.Collator(undefined, { numeric: true }).compare;
+
+/**
+ * Returns a text such as "1 item" or "5,000 items".
+ *
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * Returns the value of a `datetime-local` input.
+ *
+ * @param {Date} time
+ */
+export function formatInputTime(time) {
+  return new Date(time.getTime() - time.getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,40 @@
+/** The peer's status and its member's role, which the header shows. */
+
+/** @import { MemberList, Status } from "#schemas" */
+import { callApi } from "#scripts/api.js";
+import { getElement, setText } from "#scripts/dom.js";
+
+/** @type {Status | null} */
+export let status = null;
+/** @type {MemberList["members"]} */
+export let members = [];
+/** @type {string | undefined} */
+let role;
+
+export function isAdmin() {
+  return role === "admin";
+}
+
+export function canWrite() {
+  return role === "writer" || isAdmin();
+}
+
+/** @param {AbortSignal} [signal] */
+export async function refreshIdentity(signal) {
+  /** @type {Status} */
+  const newStatus = await callApi("GET", "/v1/status", { signal });
+  if (newStatus.roster_version !== status?.roster_version) {
+    members = /** @type {MemberList} */ (await callApi("GET", "/v1/members", { signal })).members;
+  }
+  status = newStatus;
+  const { drive, member, peer, site, ready, problems } = status;
+  role = members.find(({ name }) => name === member)?.role;
+  document.title = `${drive} – meshdrive`;
+  setText("identity", `${drive}: ${member} on ${peer} at ${site}${canWrite() ? "" : " (read only)"}`);
+  const [className, textContent] = !ready
+    ? ["bad", "Not ready"]
+    : problems.length > 0
+      ? ["warning", "Needs attention"]
+      : ["good", "Ready"];
+  Object.assign(getElement("readiness"), { className: `badge ${className}`, textContent, hidden: false });
+}

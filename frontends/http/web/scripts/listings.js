@@ -1,0 +1,110 @@
+/** Loads all entries of a directory or a search, and the holders of their leases. */
+
+/** @import { DirectoryPage, LeaseState, SearchResult, TreeEntry } from "#schemas" */
+/** @import { Query } from "#scripts/api.js" */
+/** @import { Route } from "#scripts/routes.js" */
+import { buildUrl, callApi, readWithOfflineFallback, sendRequest } from "#scripts/api.js";
+import { joinPath } from "#scripts/paths.js";
+
+/** Bounds the page's memory. A search reaches the entries of a larger directory. */
+const MAX_LOADED_ENTRIES = 200_000;
+/** Each lookup asks a quorum, so only this many leases are confirmed in one refresh. */
+const MAX_LEASE_LOOKUPS = 20;
+
+export class Listing {
+  /**
+   * Null until the first load is complete.
+   *
+   * @type {TreeEntry[] | null}
+   */
+  entries = null;
+  isTruncated = false;
+  /**
+   * The description of each live lease, by path.
+   *
+   * @type {Map<string, string>}
+   */
+  leases = new Map();
+  /**
+   * By cursor. A refresh transfers only the pages that have changed.
+   *
+   * @type {Map<string, {page: DirectoryPage, etag: string}>}
+   */
+  #pages = new Map();
+
+  /** @param {Route} route */
+  constructor(route) {
+    this.route = route;
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @param {(entryCount: number) => void} onProgress
+   */
+  async loadEntries(signal, onProgress) {
+    const { path, search, at, deleted } = this.route;
+    if (search) {
+      /** @type {SearchResult} */
+      const { entries, truncated } = await callApi(
+        "GET",
+        buildUrl("/v1/trees", path, { pattern: search, at, deleted }),
+        { signal },
+      );
+      [this.entries, this.isTruncated] = [entries, truncated];
+      return;
+    }
+    const pages = new Map();
+    const entries = [];
+    let cursor = "";
+    do {
+      const reply = await readWithOfflineFallback(
+        (query) => this.#loadPage(cursor, query, signal),
+        ({ page }) => page.entries.every((entry) => entry.available),
+      );
+      pages.set(cursor, reply);
+      entries.push(...reply.page.entries.map((entry) => ({ ...entry, path: joinPath(path, entry.name) })));
+      onProgress(entries.length);
+      cursor = reply.page.next_cursor ?? "";
+    } while (cursor !== "" && entries.length < MAX_LOADED_ENTRIES);
+    [this.entries, this.isTruncated, this.#pages] = [entries, cursor !== "", pages];
+  }
+
+  /**
+   * @param {string} cursor
+   * @param {Query} query
+   * @param {AbortSignal} signal
+   * @returns {Promise<{page: DirectoryPage, etag: string}>}
+   */
+  async #loadPage(cursor, query, signal) {
+    const { path, at, deleted } = this.route;
+    const cached = this.#pages.get(cursor);
+    const url = buildUrl("/v1/dirs", path, { ...query, cursor, at, deleted });
+    const request = await sendRequest("GET", url, { signal, headers: cached && { "If-None-Match": cached.etag } });
+    return cached && request.status === 304
+      ? cached
+      : { page: request.response, etag: request.getResponseHeader("ETag") ?? "" };
+  }
+
+  /**
+   * A listing names the last member who acquired a lease. Only a quorum knows whether it is still live.
+   *
+   * @param {AbortSignal} signal
+   */
+  async loadLeases(signal) {
+    /** @type {(entry: TreeEntry, index: number) => Promise<[string, string]>} */
+    const describeLease = async ({ path, lease_member }, index) => {
+      /** @type {LeaseState | null} */
+      const state =
+        index < MAX_LEASE_LOOKUPS
+          ? await callApi("GET", buildUrl("/v1/leases", path), { signal }).catch(() => null)
+          : null;
+      if (state === null) {
+        return [path, `perhaps locked by ${lease_member}`];
+      }
+      return [path, state.holder ? `locked by ${state.holder.member} on ${state.holder.peer}` : ""];
+    };
+    const leases = await Promise.all((this.entries ?? []).filter((entry) => entry.lease_member).map(describeLease));
+    signal.throwIfAborted();
+    this.leases = new Map(leases);
+  }
+}

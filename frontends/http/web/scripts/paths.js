@@ -1,0 +1,55 @@
+/** Paths on the drive. */
+
+/** @param {string} path */
+export function splitPath(path) {
+  return path === "" ? [] : path.split("/");
+}
+
+/**
+ * A browser resolves ".." in a URL, which would then name another route.
+ *
+ * @param {string} name
+ */
+export function validateName(name) {
+  if (["", ".", ".."].includes(name) || name.includes("/")) {
+    throw new Error(`"${name}" is not a valid name: a name cannot be empty, "." or "..", or contain "/".`);
+  }
+  return name;
+}
+
+/**
+ * @param {string} directory
+ * @param {string} relativePath
+ */
+export function joinPath(directory, relativePath) {
+  return directory === "" ? relativePath : `${directory}/${relativePath}`;
+}
+
+/** @param {string} path */
+export function getName(path) {
+  return splitPath(path).at(-1) ?? "";
+}
+
+/** @param {string} path */
+export function getParent(path) {
+  return splitPath(path).slice(0, -1).join("/");
+}
+
+/**
+ * Returns the form in which paths are compared.
+ *
+ * @param {string} path
+ */
+export function foldPath(path) {
+  return path.normalize().toLowerCase();
+}
+
+/**
+ * Returns whether `path` is `root` or below it.
+ *
+ * @param {string} path
+ * @param {string} root
+ */
+export function isInTree(path, root) {
+  return root === "" || `${foldPath(path)}/`.startsWith(`${foldPath(root)}/`);
+}

@@ -1,0 +1,190 @@
+/** The queue of uploads and its panel. */
+
+/** @import { UploadState } from "#scripts/upload.js" */
+import { createElement, getElement, renderList, setText } from "#scripts/dom.js";
+import { formatCount } from "#scripts/format.js";
+import { createButton, showMessage } from "#scripts/messages.js";
+import { joinPath } from "#scripts/paths.js";
+import { requestRefresh } from "#scripts/routes.js";
+import { Upload } from "#scripts/upload.js";
+
+/** A browser opens 6 connections to a host. The other half keeps the page responsive. */
+const MAX_CONCURRENT_UPLOADS = 3;
+const MAX_RENDERED_UPLOADS = 200;
+const RENDER_INTERVAL_MS = 100;
+/** A page cannot keep a file across a reload, so it keeps a reminder under this key. */
+const REMINDER_KEY = "meshdrive-unsaved-uploads";
+const MAX_REMINDED_PATHS = 10;
+/**
+ * In the order of the rows, so that those which need the user are in view.
+ *
+ * @type {Record<UploadState, string>}
+ */
+const STATE_CLASSES = {
+  undecided: "warning",
+  failed: "bad",
+  running: "muted",
+  interrupted: "muted",
+  queued: "muted",
+  cancelled: "muted",
+  saved: "good",
+};
+const BATCH_LABELS = {
+  "Keep both": "Keep both of each",
+  Replace: "Replace all",
+  Retry: "Retry all",
+  Skip: "Skip all",
+  Cancel: "Cancel all",
+};
+
+/** @type {Map<number, Upload>} */
+const uploads = new Map();
+let nextId = 0;
+let isRenderScheduled = false;
+let isDispatchScheduled = false;
+
+/** @param {UploadState[]} states */
+function listUploads(...states) {
+  return [...uploads.values()].filter((upload) => states.includes(upload.state));
+}
+
+/** @param {Upload} upload */
+function isFinished({ state }) {
+  return state === "saved" || state === "cancelled";
+}
+
+function handleChange() {
+  if (!isDispatchScheduled) {
+    queueMicrotask(dispatchUploads);
+  }
+  if (!isRenderScheduled) {
+    setTimeout(renderUploads, RENDER_INTERVAL_MS);
+  }
+  isDispatchScheduled = isRenderScheduled = true;
+}
+
+function dispatchUploads() {
+  for (const upload of listUploads("queued").slice(0, MAX_CONCURRENT_UPLOADS - listUploads("running").length)) {
+    void upload.runStep();
+  }
+  isDispatchScheduled = false;
+  if (listUploads("running").length === 0) {
+    requestRefresh();
+  }
+}
+
+function summarizeUploads() {
+  const undecidedCount = listUploads("undecided").length;
+  const counts = {
+    saved: listUploads("saved").length,
+    [undecidedCount === 1 ? "needs your decision" : "need your decision"]: undecidedCount,
+    failed: listUploads("failed").length,
+    cancelled: listUploads("cancelled").length,
+    "to go": listUploads("queued", "running", "interrupted").length,
+  };
+  return Object.entries(counts)
+    .flatMap(([label, count]) => (count > 0 ? [`${count} ${label}`] : []))
+    .join(", ");
+}
+
+function renderUploads() {
+  isRenderScheduled = false;
+  getElement("upload-panel").hidden = uploads.size === 0;
+  setText("upload-summary", summarizeUploads());
+  const rows = Object.keys(STATE_CLASSES)
+    .flatMap((state) => [...uploads].filter(([, upload]) => upload.state === state))
+    .slice(0, MAX_RENDERED_UPLOADS);
+  // The progress changes in place, because a click needs its button to last from press to release.
+  const items = rows.map(([id, { path, state, actions }]) => ({ id, path, state, labels: Object.keys(actions) }));
+  renderList("uploads", items, renderUpload, (item) => item.id);
+  for (const [id, { state, text, sentBytes, file }] of rows) {
+    setText(`upload-text-${id}`, text);
+    getElement(`upload-progress-${id}`, HTMLProgressElement).value =
+      state === "running" ? sentBytes / (file?.size || 1) : Number(state === "saved");
+  }
+  const unfinished = [...uploads.values()].filter((upload) => !isFinished(upload));
+  const batchActions = Object.entries(BATCH_LABELS).filter(
+    ([label]) => unfinished.filter((upload) => label in upload.actions).length > 1,
+  );
+  renderList("upload-actions", batchActions, ([label, batchLabel]) =>
+    createButton(batchLabel, () => uploads.forEach((upload) => upload.actions[label]?.())),
+  );
+}
+
+/** @param {{id: number, path: string, state: UploadState, labels: string[]}} row */
+function renderUpload({ id, path, state, labels }) {
+  const text = Object.assign(createElement("span", STATE_CLASSES[state]), { id: `upload-text-${id}` });
+  const buttons = labels.map((label) => createButton(label, () => uploads.get(id)?.actions[label]?.()));
+  return createElement(
+    "li",
+    "",
+    createElement("span", "", path),
+    Object.assign(createElement("progress", ""), { id: `upload-progress-${id}` }),
+    createElement("span", "", text, createElement("span", "actions", ...buttons)),
+  );
+}
+
+/**
+ * @param {string} path
+ * @param {File | null} file Null for an empty directory.
+ */
+export function addUpload(path, file) {
+  uploads.set(nextId++, new Upload(path, file, handleChange));
+}
+
+/**
+ * Uploads a dropped file or tree into `directory`. An unreadable entry does not stop the others.
+ *
+ * @param {string} directory
+ * @param {FileSystemEntry} entry
+ */
+export async function uploadEntry(directory, entry) {
+  const path = joinPath(directory, entry.name);
+  /** @type {<Result>(read: (resolve: (result: Result) => void, reject: ErrorCallback) => void) => Promise<Result>} */
+  const readEntry = (read) =>
+    new Promise((resolve, reject) =>
+      read(resolve, (error) => reject(new Error(`${path} is not uploaded: ${error.message}`))),
+    );
+  if (entry.isFile) {
+    return addUpload(
+      path,
+      await readEntry((resolve, reject) => /** @type {FileSystemFileEntry} */ (entry).file(resolve, reject)),
+    );
+  }
+  const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
+  /** @type {FileSystemEntry[][]} */
+  const batches = [];
+  while (batches.at(-1)?.length !== 0) {
+    batches.push(await readEntry((resolve, reject) => reader.readEntries(resolve, reject)));
+  }
+  if (batches.length === 1) {
+    addUpload(path, null);
+  }
+  await Promise.all(batches.flat().map((child) => uploadEntry(path, child)));
+}
+
+/** Connects the panel's controls. */
+export function initializeUploads() {
+  const listUnsavedPaths = () => [...uploads.values()].filter((upload) => !isFinished(upload)).map(({ path }) => path);
+  getElement("clear-uploads").onclick = () => {
+    uploads.forEach((upload, id) => isFinished(upload) && uploads.delete(id));
+    renderUploads();
+  };
+  window.addEventListener("beforeunload", (event) => {
+    if (listUnsavedPaths().length > 0) {
+      event.preventDefault();
+    }
+  });
+  window.addEventListener("pagehide", () => {
+    const paths = listUnsavedPaths();
+    const names = paths.slice(0, MAX_REMINDED_PATHS).join(", ") + (paths.length > MAX_REMINDED_PATHS ? ", …" : "");
+    sessionStorage.setItem(
+      REMINDER_KEY,
+      names && `The reload ended ${formatCount(paths.length, "unfinished upload")}. Upload again: ${names}`,
+    );
+  });
+  const reminder = sessionStorage.getItem(REMINDER_KEY);
+  if (reminder) {
+    showMessage("warning", reminder);
+  }
+}

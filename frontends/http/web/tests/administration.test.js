@@ -1,0 +1,162 @@
+/** Signing in, members, health, and a peer without a network. */
+
+import { execFileSync, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import { openThroughProxy } from "./proxy.js";
+import {
+  MESHDRIVE_BINARY,
+  answerQuestion,
+  clickButton,
+  createFiles,
+  directory,
+  downloadRow,
+  env,
+  findEntry,
+  page,
+  runAsColleague,
+  servePage,
+  spawnCommand,
+  startLocalDrive,
+  url,
+  waitForText,
+  waitUntil,
+} from "./support.js";
+
+before(startLocalDrive);
+
+/** Each process has its own loopback address. */
+function buildListenAddress(index) {
+  const { pid } = process;
+  return `127.${128 + (pid >> 16)}.${(pid >> 8) & 255}.${pid & 255}:${7500 + index}`;
+}
+
+test("the page needs the token, keeps it out of the address bar and shares it with new tabs", async () => {
+  assert.doesNotMatch(page.url(), /token/);
+  const tab = await page.context().newPage();
+  await tab.goto(await page.getByRole("link", { name: "Health" }).evaluate((link) => link.href));
+  await waitForText("6 of 6 peers shown", tab);
+  await tab.close();
+
+  for (const text of [url, url.split("=")[1]]) {
+    await page.evaluate(() => localStorage.clear());
+    assert.equal((await page.reload())?.status(), 401);
+    await page.getByLabel("API token").fill("wrong");
+    await page.keyboard.press("Enter");
+    await waitForText("does not accept this token");
+    await page.getByLabel("API token").fill(text);
+    await page.keyboard.press("Enter");
+    await waitForText("Upload files");
+  }
+  assert.equal(await page.evaluate(() => localStorage.length), 0);
+});
+
+test("another origin cannot call the API, even with the token", async () => {
+  const headers = { Authorization: `Bearer ${url.split("=")[1]}`, Origin: "http://localhost:1" };
+  const response = await fetch(new URL("/v1/status", url), { headers });
+  assert.equal(response.status, 403);
+  assert.equal(response.headers.get("access-control-allow-origin"), null);
+});
+
+test("the health view puts failures first among 2,400 peers", async (context) => {
+  const proxy = await openThroughProxy(context);
+  await page.getByRole("link", { name: "Health" }).click();
+  await page.getByText("6 of 6 peers shown").waitFor();
+
+  const peers = Array.from({ length: 2400 }, (_, index) => ({
+    name: `peer-${index}`,
+    member: `member-${index % 600}`,
+    site: `site-${index % 30}`,
+    kind: index < 120 ? "server" : "laptop",
+    live: index !== 77,
+    shard_count: 11,
+  }));
+  const sites = Array.from({ length: 30 }, (_, index) => ({
+    name: `site-${index}`,
+    link: "starlink",
+    server_count: 4,
+    live_server_count: index === 17 ? 3 : 4,
+    laptop_count: 76,
+  }));
+  const problems = [{ code: "unreachable", detail: "peer-77 is unreachable.", remedy: "Restart it." }];
+  const replies = {
+    "/v1/peers": { peers },
+    "/v1/status": { ...JSON.parse(runAsColleague(["status", "--json"])), sites, problems },
+  };
+  proxy.intercept = ({ url }, response) => url in replies && response.end(JSON.stringify(replies[url]));
+  await waitForText("peer-77 is unreachable.");
+  await page.getByText("100 of 2400 peers shown").waitFor();
+  assert.match(await page.locator("#sites li").first().innerText(), /site-17\s+3 of 4/);
+  assert.match(await page.locator("#peers tr").first().innerText(), /peer-77.*unreachable/);
+  await page.getByLabel("Filter peers").fill("PEER-2399");
+  await page.getByText("1 of 2400 peers shown").waitFor();
+});
+
+test("an admin invites, demotes and removes members, and a reader is offered no write", async () => {
+  createFiles("plan.dwg");
+  await page.getByRole("link", { name: "Members" }).click();
+  await page.getByLabel("Member to invite").fill("dora");
+  await clickButton("Invite");
+  await waitForText("one laptop of dora (writer)");
+  const ticket = (await page.locator("#ticket").innerText()).split(" ")[2];
+  const laptopArguments = ["--data-dir", join(directory, "dora")];
+  const joinArguments = ["join", ticket, "--site", "perth", "--name", "dora-1", "--listen", buildListenAddress(0)];
+  execFileSync(MESHDRIVE_BINARY, [...laptopArguments, ...joinArguments], { env });
+  const laptop = spawnCommand([...laptopArguments, "serve"], "ignore");
+  await page.getByLabel("Role of dora").selectOption("reader");
+  await answerQuestion();
+  await waitForText("dora now has the role reader");
+
+  await runUntilOutput([...laptopArguments, "member", "list"], "reader");
+  const tab = await page.context().newPage();
+  await tab.goto(await servePage(...laptopArguments));
+  await tab.getByLabel("Select plan.dwg").check();
+  await waitForText("Keep offline", tab);
+  assert.doesNotMatch(await tab.locator("main").innerText(), /Upload|New directory|Rename|Delete/);
+  await tab.getByRole("link", { name: "Members" }).click();
+  await waitForText("kiruna-1", tab);
+  assert.doesNotMatch(await tab.locator("main").innerText(), /Invite|Remove/);
+  await tab.close();
+  laptop.kill();
+
+  await clickButton("Remove member dora");
+  await answerQuestion();
+  await waitForText("The removal is complete");
+  assert.deepEqual(await page.locator("#member-rows a").allTextContents(), ["ana", "ben", "carla"]);
+});
+
+function runUntilOutput(args, expected = "") {
+  return waitUntil(() => {
+    const { status, stdout } = spawnSync(MESHDRIVE_BINARY, args, { env, input: "contours" });
+    return status === 0 && stdout.includes(expected);
+  });
+}
+
+test("a laptop that starts offline lists and downloads its pinned files", async () => {
+  const names = ["server-0", "server-1", "server-2", "server-3", "laptop"];
+  const peers = names.map(
+    (name, index) =>
+      `[[peer]]\nname = "${name}"\nmember = "ana"\nsite = "perth"\nkind = "${name.split("-")[0]}"\n` +
+      `listen = "${buildListenAddress(1 + index)}"\n`,
+  );
+  writeFileSync(join(directory, "field.toml"), `name = "field"\n${peers.join("")}`);
+  execFileSync(MESHDRIVE_BINARY, ["cluster", "init", "field.toml", "--output", "field"], { env, cwd: directory });
+  const startPeer = (name) => spawnCommand(["serve", "--data-dir", join(directory, "field", name)], "ignore");
+  const laptopArguments = ["--data-dir", join(directory, "field", "laptop")];
+  const processes = names.map(startPeer);
+  await runUntilOutput([...laptopArguments, "put", "--force", "-", "maps/north/map.txt"]);
+  await runUntilOutput([...laptopArguments, "pin", "maps/north"]);
+  await runUntilOutput([...laptopArguments, "pin", "--json"], '"complete":true');
+  await Promise.all(processes.map((child) => child.kill("SIGKILL") && once(child, "exit")));
+  startPeer("laptop");
+  await runUntilOutput([...laptopArguments, "pin", "--json"]);
+
+  await page.goto(await servePage(...laptopArguments));
+  for (const name of ["maps", "north"]) {
+    await findEntry(name).getByRole("link").click();
+  }
+  assert.equal((await downloadRow(findEntry("map.txt"))).content, "contours");
+});

@@ -1,0 +1,167 @@
+/** Browsing, searching and organizing. */
+
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import { openThroughProxy } from "./proxy.js";
+import {
+  answerQuestion,
+  catchUp,
+  clickButton,
+  createFiles,
+  downloadRow,
+  findEntry,
+  listLatest,
+  openDirectory,
+  page,
+  runAsColleague,
+  startCommand,
+  startLocalDrive,
+  waitForText,
+  waitUntil,
+  writeLocalFile,
+} from "./support.js";
+
+before(startLocalDrive);
+
+async function applyToEntries(label, ...names) {
+  for (const name of names) {
+    await page.getByLabel(`Select ${name}`, { exact: true }).check();
+  }
+  await clickButton(label, page.locator("#selection-actions"));
+}
+
+test("a directory of 5,000 files is complete, sorted, filtered and refreshed", async (context) => {
+  const names = Array.from({ length: 5000 }, (_, index) => `point-${index}`);
+  names.forEach((name) => writeLocalFile(`large/${name}`, ""));
+  runAsColleague(["put", "-r", "--jobs", "64", "local/large", "large"]);
+  const proxy = await openThroughProxy(context);
+  await openDirectory("large");
+  await waitForText(/^5,000 items$/);
+  await page.getByLabel("Filter names").fill("T-4999");
+  await waitForText("1 of 5,000 items");
+  runAsColleague(["append", "large/point-4999"], "new");
+  await waitForText("3 B", findEntry("point-4999"));
+  assert.ok(proxy.replies.filter(({ status }) => status === 304).length >= 4, "unchanged pages are transferred again");
+
+  await page.getByLabel("Filter names").fill("");
+  await waitUntil(() =>
+    page.evaluate(() => (scrollTo(0, 1e9), document.querySelectorAll("#entries tr").length === 5000)),
+  );
+  assert.deepEqual(await page.locator("#entries .primary-cell").allTextContents(), names);
+
+  const problem = JSON.stringify({ code: "unavailable", detail: "no holder answered" });
+  proxy.intercept = ({ url }, response) => url.startsWith("/v1/files/") && response.writeHead(503).end(problem);
+  await page.locator("#entries tr:last-child button").first().click();
+  const message = page.locator("#action-text", { hasText: "Cannot download large/point-4999: no holder answered" });
+  const { y, height } = await message.boundingBox();
+  assert.ok(y >= 0 && y + height <= page.viewportSize().height, `the message is at ${y}`);
+});
+
+test("a listing that is behind still downloads the newest version", async (context) => {
+  createFiles("behind/a");
+  const proxy = await openThroughProxy(context);
+  await openDirectory("behind");
+  proxy.intercept = ({ url }, response) => url.startsWith("/v1/dirs/") && response.writeHead(304).end();
+  const oldInfo = runAsColleague(["ls", "--json", "behind/a"]);
+  runAsColleague(["append", "behind/a"], "!");
+  await catchUp("behind");
+  assert.equal((await downloadRow(findEntry("a"))).content, "behind/a!");
+
+  // So does a peer that is behind.
+  proxy.intercept = ({ url }, response) =>
+    url.startsWith("/v1/info/") && !url.includes("latest") && response.end(oldInfo);
+  assert.equal((await downloadRow(findEntry("a"))).content, "behind/a!");
+});
+
+test("entries are renamed, moved, deleted and brought back", async () => {
+  createFiles("job/a.csv", "job/b.csv", "job/raw/day/c.las", "job/target/b.csv");
+  await openDirectory("job");
+  await applyToEntries("Rename", "a.csv");
+  await answerQuestion("first.csv");
+  await applyToEntries("Move", "first.csv", "b.csv", "raw");
+  await page.getByRole("link", { name: "target/" }).click();
+  await clickButton("Move 3 items here");
+  await waitForText("Moved 2 items. 1 failed: job/b.csv: job/target/b.csv exists");
+  const expected = ["b.csv", "first.csv", "raw/", "raw/day/", "raw/day/c.las"];
+  assert.deepEqual(listLatest("job/target"), expected);
+
+  await applyToEntries("Delete", "first.csv", "raw");
+  await answerQuestion();
+  await waitForText("Deleted 2 items");
+  assert.deepEqual(listLatest("job/target"), ["b.csv"]);
+  await page.getByLabel("Show deleted").check();
+  await waitForText("deleted", findEntry("raw"));
+  await applyToEntries("Restore deleted", "all");
+  await waitForText("Restored 2 items");
+  assert.deepEqual(listLatest("job/target"), expected);
+});
+
+test("a search finds names in subdirectories", async () => {
+  createFiles("search/north/Scan 1.LAS", "search/north/notes.txt", "search/scan 2.las");
+  await openDirectory("search");
+  await page.getByLabel("Filter names").fill("*.las");
+  await page.keyboard.press("Enter");
+  await waitForText("2 results");
+  assert.equal((await downloadRow(findEntry("Scan 1"))).content, "search/north/Scan 1.LAS");
+});
+
+test("a name that would leave its directory is refused", async () => {
+  for (const name of ["../../files/x", ".."]) {
+    await clickButton("New directory");
+    await answerQuestion(name);
+    await waitForText(`"${name}" is not a valid name`);
+  }
+  assert.doesNotMatch(runAsColleague(["ls", "--consistency", "latest"]), /^x/m);
+});
+
+test("a refresh keeps the keyboard focus, and a narrow window the author", async () => {
+  createFiles("focus/b.txt");
+  await page.setViewportSize({ width: 500, height: 720 });
+  await openDirectory("focus");
+  await findEntry("b.txt").getByText("History").focus();
+  createFiles("focus/a.txt");
+  runAsColleague(["append", "focus/b.txt"], "!");
+  await waitForText("12 B", findEntry("b.txt"));
+  await waitForText("ben", findEntry("a.txt"));
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  await page.keyboard.press("Enter");
+  await waitForText("History of focus/b.txt");
+  await clickButton("Close");
+});
+
+test("names stay text, a pin follows a rename, and an admin ends a lease", async () => {
+  const name = '<img src=x onerror="alert(1)">.las';
+  runAsColleague(["append", `pins/old/${name}`], "points");
+  await openDirectory("pins");
+  await applyToEntries("Keep offline", "old");
+  await waitForText("available offline", findEntry("old"));
+  runAsColleague(["mv", "pins/old", "pins/new"]);
+  await page.locator("#pins", { hasText: /^pins\/newAvailable offline6 BUnpin$/ }).waitFor();
+
+  await openDirectory("pins/new");
+  await startCommand(
+    "--peer",
+    "kiruna-1",
+    "lock",
+    "--ttl",
+    "1m",
+    `pins/new/${name}`,
+    "--",
+    "sh",
+    "-c",
+    "echo locked; exec cat",
+  );
+  await waitForText("locked by ben on kiruna-1", findEntry(name));
+  assert.equal(await page.locator("img").count(), 0);
+  await applyToEntries("Unlock", name);
+  await answerQuestion();
+  await waitForText("available offline", findEntry(name));
+});
+
+test("a pin that lacks a file has no full bar", async (context) => {
+  const proxy = await openThroughProxy(context);
+  const pins = [{ path: "maps", total_bytes: 6, local_bytes: 6, complete: false }];
+  proxy.intercept = ({ url }, response) => url === "/v1/pins" && response.end(JSON.stringify({ pins }));
+  await waitForText("Incomplete: some files");
+  assert.equal(await page.locator("#pins progress").getAttribute("value"), null);
+});

@@ -1,0 +1,87 @@
+/** Versions, changes and past trees. */
+
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import {
+  answerQuestion,
+  catchUp,
+  clickButton,
+  createFiles,
+  downloadRow,
+  findEntry,
+  openDirectory,
+  page,
+  readLatest,
+  runAsColleague,
+  startLocalDrive,
+  url,
+  waitForText,
+  writeLocalFile,
+} from "./support.js";
+
+before(startLocalDrive);
+
+test("a history of 1,100 versions opens at the newest, and is refreshed by a refused restore", async () => {
+  const headers = { Authorization: `Bearer ${url.split("=")[1]}` };
+  const appendLines = async () => {
+    for (let index = 0; index < 55; index++) {
+      const response = await fetch(new URL("/v1/files/gps.log?timeout_ms=60000", url), {
+        method: "POST",
+        headers,
+        body: "x",
+      });
+      assert.ok(response.ok, await response.text());
+    }
+  };
+  await Promise.all(Array.from({ length: 20 }, appendLines));
+  await clickButton("History", findEntry("gps.log"));
+  const rows = page.locator("#versions tr");
+  assert.match(await rows.first().innerText(), /^1100\s.*current/s);
+  await clickButton("Earlier versions");
+  assert.match(await rows.nth(100).innerText(), /^1000\s/);
+
+  runAsColleague(["append", "gps.log"], "y");
+  await clickButton("Restore", rows.nth(1));
+  await waitForText("Not restored: the base version is stale: ben saved version 1101");
+  await clickButton("Restore", rows.nth(2));
+  await waitForText("Restored version 1099 as version 1102");
+  assert.equal(readLatest("gps.log"), "x".repeat(1099));
+});
+
+test("a version from before a rename is downloaded and restored", async () => {
+  createFiles("old/plan.dwg");
+  runAsColleague(["put", "--force", "-", "old/plan.dwg"], "damaged");
+  runAsColleague(["mv", "old/plan.dwg", "new/plan.locked"]);
+  await openDirectory("new");
+  await clickButton("History", findEntry("plan.locked"));
+  await waitForText("Moved from old/plan.dwg");
+  const firstVersion = page.locator("#versions tr").last();
+  assert.deepEqual(await downloadRow(firstVersion), { name: "plan.dwg", content: "old/plan.dwg" });
+  await clickButton("Restore", firstVersion);
+  await waitForText("Restored version 1");
+  assert.equal(readLatest("new/plan.locked"), "old/plan.dwg");
+});
+
+test("a member's changes are listed, and the tree is restored to before the first", async () => {
+  await openDirectory("job");
+  await page.locator("#file-input").setInputFiles(["a", "b"].map((name) => writeLocalFile(`job/${name}`, name)));
+  await waitForText("2 saved");
+  runAsColleague(["put", "--force", "-", "job/a"], "damaged");
+  runAsColleague(["mv", "job/a", "job/a.locked"]);
+  runAsColleague(["rm", "job/b"]);
+  await catchUp("job");
+  await page.getByRole("link", { name: "Changes" }).click();
+  await waitForText(/^\d+ changes?$/);
+  await page.locator("#change-member").fill("ben");
+  await page.getByLabel("Since").evaluate((input) => (input.value = "2020-01-01T00:00"));
+  await clickButton("Show changes");
+  await waitForText("3 changes");
+  await clickButton("View before", page.locator("#change-rows tr").last());
+  await findEntry(/^b$/).waitFor();
+  assert.equal((await downloadRow(findEntry(/^a$/))).content, "a");
+  await clickButton("Restore to this time");
+  await waitForText("This restores 2 items and deletes 1");
+  await answerQuestion();
+  await waitForText("Restored 2 items and deleted 1");
+  runAsColleague(["check", "local/job", "job"]);
+});

@@ -1,0 +1,159 @@
+/** Uploads, and the rule of base versions. */
+
+import { mkdirSync, utimesSync } from "node:fs";
+import { dirname, join } from "node:path";
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import { openThroughProxy } from "./proxy.js";
+import {
+  answerQuestion,
+  catchUp,
+  chooseUpload,
+  clickButton,
+  createFiles,
+  downloadRow,
+  findEntry,
+  isFirefox,
+  listLatest,
+  openDirectory,
+  page,
+  readLatest,
+  runAsColleague,
+  startLocalDrive,
+  waitForText,
+  writeLocalFile,
+} from "./support.js";
+
+before(startLocalDrive);
+
+test("a file is uploaded with its date into a new directory, and downloaded", async () => {
+  await clickButton("New directory");
+  await answerQuestion("line #4");
+  await page.getByRole("link", { name: "line #4/" }).click();
+  await waitForText("This directory is empty");
+  const path = writeLocalFile("50% mätt.csv", "x,y\n");
+  utimesSync(path, 1e9, 1e9);
+  await page.locator("#file-input").setInputFiles(path);
+  await waitForText("Saved as version 1");
+  assert.equal(readLatest("line #4/50% mätt.csv"), "x,y\n");
+  assert.equal(JSON.parse(runAsColleague(["ls", "--json", "--consistency", "latest", "line #4"])).modified_ns, 1e18);
+  const { name, content } = await downloadRow(findEntry("mätt"));
+  assert.deepEqual([name, content], [isFirefox ? "50_ mätt.csv" : "50% mätt.csv", "x,y\n"]);
+});
+
+test("an edit of the newest version is saved, and one of a stale version is a conflict", async () => {
+  createFiles("turns/plan.dwg");
+  await openDirectory("turns");
+  await downloadRow(findEntry("plan.dwg"));
+  for (const version of [2, 3]) {
+    await chooseUpload("plan.dwg", `edit ${version}`);
+    await waitForText(`Saved as version ${version}`);
+  }
+  runAsColleague(["append", "turns/plan.dwg"], " and ben's");
+  await chooseUpload("plan.dwg", "stale edit");
+  await waitForText("Conflict: ben saved version 4");
+  await clickButton("Keep both");
+  await waitForText("3 saved");
+  assert.equal(readLatest("turns/plan.dwg"), "edit 3 and ben's");
+  assert.equal(readLatest("turns/plan (copy by ana).dwg"), "stale edit");
+
+  await downloadRow(findEntry("plan.dwg"));
+  await chooseUpload("plan.dwg", "merged");
+  await waitForText("Saved as version 5");
+  assert.equal(listLatest("turns").length, 2);
+});
+
+test("an upload after downloads of two versions keeps a copy of the colleague's", async () => {
+  createFiles("both/a.txt");
+  await openDirectory("both");
+  await downloadRow(findEntry("a.txt"));
+  runAsColleague(["append", "both/a.txt"], "!");
+  await catchUp("both");
+  await downloadRow(findEntry("a.txt"));
+  const path = writeLocalFile("a.txt", "older than both downloads");
+  utimesSync(path, 1e9, 1e9);
+  await page.locator("#file-input").setInputFiles(path);
+  await clickButton("Skip");
+  await chooseUpload("a.txt", "edit");
+  await waitForText("Saved as version 3");
+  assert.equal(readLatest("both/a (version 2 by ben).txt"), "both/a.txt!");
+});
+
+test("an upload replaces only the version that the user confirmed", async () => {
+  runAsColleague(["append", "plan.dwg"], "first");
+  await chooseUpload("plan.dwg", "mine");
+  await waitForText("This name exists: ben saved version 1");
+  runAsColleague(["append", "plan.dwg"], " second");
+  await clickButton("Replace");
+  await waitForText("ben saved version 2");
+  assert.equal(readLatest("plan.dwg"), "first second");
+  await clickButton("Replace");
+  await waitForText("Saved as version 3");
+  assert.equal(readLatest("plan.dwg"), "mine");
+});
+
+test("one undecided upload among 21 stays in view", async () => {
+  createFiles("batch/0.csv");
+  await openDirectory("batch");
+  await page
+    .locator("#file-input")
+    .setInputFiles(Array.from({ length: 21 }, (_, index) => writeLocalFile(`${index}.csv`, "new")));
+  await waitForText("20 saved, 1 needs your decision");
+  assert.match(await page.locator("#uploads li").first().innerText(), /batch\/0.csv.*Keep both/s);
+  await clickButton("Clear finished");
+  assert.equal(await page.locator("#upload-summary").innerText(), "1 needs your decision");
+  assert.equal(await page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true }))), false);
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.reload();
+  await waitForText("Upload again: batch/0.csv");
+});
+
+test("a long upload continues by itself after an outage", async (context) => {
+  const proxy = await openThroughProxy(context);
+  proxy.intercept = (request) => request.method === "PUT" && request.destroy();
+  await chooseUpload("scan.las", "point\n".repeat(1 << 20));
+  await waitForText("Interrupted, will continue");
+  proxy.intercept = () => false;
+  await waitForText("Saved as version 1");
+  assert.equal(readLatest("scan.las").length, 6 << 20);
+});
+
+test("cancelled uploads save nothing", async (context) => {
+  const proxy = await openThroughProxy(context);
+  await openDirectory("cancelled");
+  const isStalled = new Promise((resolve) => (proxy.intercept = ({ method }) => method === "PUT" && !resolve()));
+  const paths = ["a", "b", "c", "d"].map((name) => writeLocalFile(name, Buffer.alloc(32 << 20)));
+  await page.locator("#file-input").setInputFiles(paths);
+  await isStalled;
+  await clickButton("Cancel all");
+  await waitForText("4 cancelled");
+  assert.deepEqual(listLatest("cancelled"), []);
+});
+
+test(
+  "a chosen and a dropped directory are uploaded",
+  { skip: isFirefox && "its driver cannot supply directories" },
+  async () => {
+    // A browser reads a directory 100 entries at a time.
+    const paths = Array.from({ length: 101 }, (_, index) => writeLocalFile(`day 1/raw/${index}`, String(index)));
+    const root = dirname(dirname(paths[0]));
+    await openDirectory("chosen");
+    await page.locator("#directory-input").setInputFiles(root);
+    await waitForText("101 saved");
+    runAsColleague(["check", root, "chosen/day 1"]);
+
+    mkdirSync(join(root, "empty"));
+    await openDirectory("dropped");
+    const session = await page.context().newCDPSession(page);
+    for (const type of ["dragEnter", "dragOver", "drop"]) {
+      await session.send("Input.dispatchDragEvent", {
+        type,
+        x: 500,
+        y: 600,
+        data: { items: [], files: [root], dragOperationsMask: 1 },
+      });
+    }
+    await waitForText("203 saved");
+    runAsColleague(["check", root, "dropped/day 1"]);
+  },
+);

@@ -1,0 +1,97 @@
+//! Reads saved versions in blocks, ahead of a sequential reader.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use hashlink::LruCache;
+use meshdrive_client::{HttpDrive, retry_during_outage};
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The default chunk size, so that a small read fetches one chunk.
+const BLOCK_BYTES: u64 = 1 << 20;
+/// Covers a round trip of 300 ms at 50 MB/s.
+const MAX_READ_AHEAD_BLOCKS: u64 = 16;
+/// A reader that has read this many consecutive blocks is copying the file, and waits for the end of an outage.
+const MIN_COPIED_BLOCKS: u64 = 6;
+/// Enough for four sequential readers. The kernel's page cache keeps what has been read.
+const CACHED_BLOCK_COUNT: usize = 96;
+
+type Block = Shared<BoxFuture<'static, DriveResult<Bytes>>>;
+
+pub struct BlockCache {
+    drive: HttpDrive,
+    timeout: Duration,
+    /// By etag and block index. Evicting a block that no one waits for cancels its fetch.
+    blocks: Mutex<LruCache<(String, u64), Block>>,
+}
+
+impl BlockCache {
+    pub fn new(drive: HttpDrive, timeout: Duration) -> Self {
+        Self { drive, timeout, blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)) }
+    }
+
+    /// Returns `range` of `version`, clipped to its size.
+    pub async fn read_range(&self, version: &VersionInfo, range: Range<u64>) -> DriveResult<Bytes> {
+        let (mut offset, end) = (range.start, range.end.min(version.size));
+        let mut parts = Vec::new();
+        while offset < end {
+            let (index, start) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES);
+            let block = self.request_block(version, index);
+            if start == 0 {
+                self.read_ahead(version, index);
+            }
+            let length = (end - offset).min(BLOCK_BYTES - start);
+            let block = block.or_else(|error| self.retry_block(version, index, error)).await?;
+            parts.push(block.slice(start as usize..(start + length) as usize));
+            offset += length;
+        }
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+    }
+
+    /// Requests the block at `index`, which has failed with `error`, again if it continues a copy.
+    async fn retry_block(&self, version: &VersionInfo, index: u64, error: DriveError) -> DriveResult<Bytes> {
+        let is_read = |index| {
+            let block = self.blocks.lock().peek(&(version.etag.clone(), index)).cloned();
+            block.is_some_and(|block| matches!(block.peek(), Some(Ok(_))))
+        };
+        if index < MIN_COPIED_BLOCKS || !(index - MIN_COPIED_BLOCKS..index).all(is_read) {
+            return Err(error);
+        }
+        let result = retry_during_outage(error, self.timeout, || self.request_block(version, index)).await;
+        // The kernel repeats a failed read, which must not wait again.
+        result.inspect_err(|_| _ = self.blocks.lock().remove(&(version.etag.clone(), index - 1)))
+    }
+
+    /// The window doubles with each consecutive block, so a random read fetches nothing extra.
+    fn read_ahead(&self, version: &VersionInfo, index: u64) {
+        let is_cached = |index: &u64| self.blocks.lock().contains_key(&(version.etag.clone(), *index));
+        let run_length = (0..index).rev().take(MAX_READ_AHEAD_BLOCKS.ilog2() as usize).take_while(is_cached).count();
+        for next_index in index + 1..version.size.div_ceil(BLOCK_BYTES).min(index + (1 << run_length)) {
+            drop(self.request_block(version, next_index));
+        }
+    }
+
+    fn request_block(&self, version: &VersionInfo, index: u64) -> Block {
+        let key = (version.etag.clone(), index);
+        let mut blocks = self.blocks.lock();
+        if let Some(block) = blocks.get(&key)
+            && !matches!(block.clone().now_or_never(), Some(Err(_)))
+        {
+            return block.clone();
+        }
+        let (reader, timeout) = (self.drive.open_version(version.clone()), self.timeout);
+        let fetch = AbortOnDropHandle::new(tokio::spawn(async move {
+            let frames = reader.read_range(index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES, timeout).await?;
+            Ok(Bytes::from(frames.try_collect::<Vec<_>>().await?.concat()))
+        }));
+        let block = fetch.map(|result| result.map_err(|error| DriveError::Unavailable(error.to_string()))?);
+        let block = block.boxed().shared();
+        blocks.insert(key, block.clone());
+        block
+    }
+}

@@ -1,0 +1,172 @@
+//! The changes to an open file: a sparse, encrypted local file that overlays the saved version.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use meshdrive_core::interface::{Body, DriveError, WriteMode};
+use rangemap::RangeSet;
+
+use crate::encrypted_file::EncryptedFile;
+
+/// The size of one read of the local file.
+const BLOCK_BYTES: u64 = 1 << 20;
+/// How many blocks are read ahead of the connection.
+const READ_AHEAD_BLOCKS: usize = 2;
+
+/// Clones share the local file.
+#[derive(Clone)]
+pub struct Draft {
+    file: Arc<EncryptedFile>,
+    size: u64,
+    /// Where `file` has the content. Elsewhere the saved version has it.
+    local_ranges: RangeSet<u64>,
+    /// The part of `local_ranges` that is not saved.
+    dirty_ranges: RangeSet<u64>,
+}
+
+impl Draft {
+    /// Starts a draft in the empty `file`, over a saved version of `size` bytes.
+    pub fn new(file: File, size: u64) -> Self {
+        Self {
+            file: Arc::new(EncryptedFile::create_temporary(file)),
+            size,
+            local_ranges: RangeSet::new(),
+            dirty_ranges: RangeSet::new(),
+        }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    /// Truncates the content, or extends it with zeros.
+    pub fn set_size(&mut self, size: u64) -> io::Result<()> {
+        self.file.set_size(size)?;
+        self.local_ranges.remove(size..u64::MAX);
+        self.dirty_ranges.remove(size..u64::MAX);
+        self.mark_dirty(self.size..size);
+        self.size = size;
+        Ok(())
+    }
+
+    pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if offset > self.size {
+            self.set_size(offset)?;
+        }
+        self.file.write_at(bytes, offset)?;
+        let end = offset + bytes.len() as u64;
+        self.mark_dirty(offset..end);
+        self.size = self.size.max(end);
+        Ok(())
+    }
+
+    fn mark_dirty(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.local_ranges.insert(range.clone());
+            self.dirty_ranges.insert(range);
+        }
+    }
+
+    /// Returns `range`, clipped to the size, and the file offsets in it to fill from the saved version.
+    pub fn read_range(&self, range: Range<u64>) -> io::Result<(Vec<u8>, Vec<Range<u64>>)> {
+        let range = range.start.min(self.size)..range.end.min(self.size);
+        Ok((self.file.read_range(range.clone())?, self.local_ranges.gaps(&range).collect()))
+    }
+
+    /// Copies the local bytes to the same offsets of `destination`, and returns the ranges that remain to be filled.
+    pub fn copy_to(&self, destination: &EncryptedFile) -> io::Result<Vec<Range<u64>>> {
+        for block in split_into_blocks(self.local_ranges.iter().cloned()) {
+            destination.fill_range(&self.file.read_range(block.clone())?, block.start)?;
+        }
+        Ok(self.local_ranges.gaps(&(0..self.size)).collect())
+    }
+
+    /// Returns the write that turns the saved version into this draft. It carries only the bytes that changed.
+    pub fn create_write(&self) -> (WriteMode, Body) {
+        let ranges: Vec<_> = self.dirty_ranges.iter().cloned().collect();
+        let body = create_body(Arc::clone(&self.file), ranges.clone());
+        let is_whole_file = body.length == Some(self.size);
+        (if is_whole_file { WriteMode::Replace } else { WriteMode::Edit { ranges, size: self.size } }, body)
+    }
+
+    pub fn mark_saved(&mut self) {
+        self.dirty_ranges.clear();
+    }
+}
+
+pub fn split_into_blocks(ranges: impl Iterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
+    ranges.flat_map(|Range { start, end }| {
+        (start..end).step_by(BLOCK_BYTES as usize).map(move |offset| offset..end.min(offset + BLOCK_BYTES))
+    })
+}
+
+/// Streams the concatenation of `ranges` of `file`.
+pub fn create_body(file: Arc<EncryptedFile>, ranges: Vec<Range<u64>>) -> Body {
+    let length = Some(ranges.iter().map(|range| range.end - range.start).sum());
+    let reads = stream::iter(split_into_blocks(ranges.into_iter())).map(move |block| {
+        let file = Arc::clone(&file);
+        async move { tokio::task::spawn_blocking(move || file.read_range(block).map(Bytes::from)).await? }
+    });
+    let describe_error = |error| DriveError::Unavailable(format!("cannot read the local copy: {error}"));
+    Body { stream: reads.buffered(READ_AHEAD_BLOCKS).map(move |block| block.map_err(describe_error)).boxed(), length }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    async fn apply_write(saved: &mut Vec<u8>, (mode, body): (WriteMode, Body)) {
+        let bytes = body.stream.try_collect::<Vec<_>>().await.unwrap().concat();
+        let WriteMode::Edit { ranges, size } = mode else {
+            *saved = bytes;
+            return;
+        };
+        // The filler shows a byte past the old end that the edit fails to cover.
+        saved.resize(size as usize, u8::MAX);
+        for (offset, byte) in ranges.into_iter().flatten().zip(bytes) {
+            saved[offset as usize] = byte;
+        }
+    }
+
+    #[tokio::test]
+    async fn random_edits_read_and_save_like_a_plain_file() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut saved = vec![7; 100];
+        for _ in 0..200 {
+            let mut draft = Draft::new(tempfile::tempfile().unwrap(), saved.len() as u64);
+            let mut expected = saved.clone();
+            for step in 1..12 {
+                let (offset, length) = (random.random_range(0..150), random.random_range(1..30));
+                match random.random_range(0..4) {
+                    0 => {
+                        draft.set_size(offset as u64).unwrap();
+                        expected.resize(offset, 0);
+                    }
+                    1 => {
+                        apply_write(&mut saved, draft.create_write()).await;
+                        draft.mark_saved();
+                        assert_eq!(saved, expected);
+                    }
+                    _ => {
+                        draft.write_at(&vec![step; length], offset as u64).unwrap();
+                        expected.resize(expected.len().max(offset + length), 0);
+                        expected[offset..offset + length].fill(step);
+                    }
+                }
+                let (mut content, gaps) = draft.read_range(length as u64..1000).unwrap();
+                for offset in gaps.into_iter().flatten() {
+                    content[offset as usize - length] = saved[offset as usize];
+                }
+                assert_eq!(content, expected.get(length..).unwrap_or_default());
+            }
+        }
+    }
+}

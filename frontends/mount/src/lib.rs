@@ -1,0 +1,93 @@
+//! A drive as a FUSE file system, on top of a peer's HTTP API. docs/mount.md describes its behaviour.
+//!
+//! `fuse` translates the kernel's requests into calls of `volume`, which holds the rules. An inode stands for one
+//! version and this mount's own changes to it, so a colleague's save never changes an open file. Writes collect in a
+//! `draft` until `close` or `fsync` saves them, and what cannot be saved goes to the [`UnsavedStore`].
+#![cfg(target_os = "linux")]
+
+mod base_store;
+mod block_cache;
+mod draft;
+mod encrypted_file;
+mod error;
+mod fuse;
+mod inodes;
+mod kernel_entries;
+mod lease_records;
+mod listed_versions;
+mod locks;
+mod metadata_cache;
+mod peer_view;
+mod processes;
+mod recent_drafts;
+mod sqlite;
+mod unsaved;
+mod volume;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fuser::asynchronous::AsyncAdapter;
+use fuser::{Config, MountOption, Session, SessionUnmounter};
+use meshdrive_client::HttpDrive;
+use meshdrive_core::interface::Administration;
+use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
+pub use unsaved::units::RetryBase;
+pub use unsaved::{UnsavedEdit, UnsavedStore};
+
+/// A mounted drive.
+pub struct Mount {
+    unmounter: SessionUnmounter,
+    session: JoinHandle<std::io::Result<()>>,
+    _cache_invalidation: AbortOnDropHandle<()>,
+}
+
+impl Mount {
+    /// Mounts `drive` on the empty directory `mount_point`. Requests run on the current tokio runtime.
+    pub async fn start(drive: HttpDrive, mount_point: &Path, unsaved: UnsavedStore, timeout: Duration) -> Result<Self> {
+        let describe_failure = || format!("cannot mount on {}", mount_point.display());
+        let mount_point = mount_point.canonicalize().with_context(describe_failure)?;
+        // Mounting would hide the directory's files, which may include the peer's own.
+        let is_empty = mount_point.read_dir().with_context(describe_failure)?.next().is_none();
+        ensure!(is_empty, "{}: the directory is not empty", describe_failure());
+        for edit in unsaved.list_edits()? {
+            unsaved.complete_in_background(edit);
+        }
+        let status = drive.get_status().await?;
+        let bases = base_store::BaseStore::open(unsaved.get_directory(), &status, &mount_point)?;
+        let lease_records = lease_records::LeaseRecords::open(unsaved.clone(), status.peer.clone())
+            .with_context(|| format!("cannot open the lease records in {}", unsaved.get_directory().display()))?;
+        let volume = volume::Volume::new(drive, mount_point.clone(), unsaved, bases.into(), lease_records, timeout);
+        let adapter = AsyncAdapter::with_runtime(fuse::FuseAdapter(volume.clone()), tokio::runtime::Handle::current());
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName("meshdrive".to_owned()),
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+            MountOption::NoDev,
+            MountOption::NoSuid,
+        ];
+        let mut session = Session::new(adapter, &mount_point, &config).with_context(describe_failure)?;
+        let notifier = volume.notifier.get_or_init(|| session.notifier()).clone();
+        let cache_invalidation = tokio::spawn(async move {
+            tokio::join!(volume.watch_drive(&status.peer), volume.kernel_entries.send_expiries(notifier));
+        });
+        Ok(Self {
+            unmounter: session.unmount_callable(),
+            session: tokio::task::spawn_blocking(|| session.run()),
+            _cache_invalidation: AbortOnDropHandle::new(cache_invalidation),
+        })
+    }
+
+    /// Detaches the mount. Files that are open keep working until they are closed.
+    pub fn unmount(&mut self) -> Result<()> {
+        self.unmounter.unmount().context("cannot unmount")
+    }
+
+    /// Waits until the drive is unmounted and its last file is closed.
+    pub async fn wait_until_closed(&mut self) -> Result<()> {
+        Ok((&mut self.session).await??)
+    }
+}

@@ -1,0 +1,147 @@
+//! What the mount reads from its peer: local data while the peer is offline, and never an older version than before.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hashlink::LruCache;
+use meshdrive_client::HttpDrive;
+use meshdrive_core::interface::{
+    Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo,
+};
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
+
+use crate::base_store::BaseStore;
+
+/// A call that takes longer starts to poll the peer's status.
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A peer that has just started needs a moment to reach its servers.
+const MIN_OFFLINE_DURATION: Duration = Duration::from_secs(1);
+/// The codes of the problems that a peer reports while it reaches too few servers to save.
+const OFFLINE_PROBLEM_CODES: [&str; 2] = ["too_few_servers", "removed"];
+/// An entry takes about 250 bytes.
+const MAX_MIN_VERSION_COUNT: usize = 262_144;
+
+pub struct PeerView {
+    drive: HttpDrive,
+    /// Has the versions that the user read or saved in earlier mounts, and through other peers.
+    bases: Arc<BaseStore>,
+    timeout: Duration,
+    /// When the first of the latest consecutive status replies that say "offline" arrived.
+    offline_start_time: Mutex<Option<Instant>>,
+    /// The file ID and the newest version that this mount has shown or saved, by folded path.
+    min_versions: Mutex<LruCache<String, (String, u64)>>,
+}
+
+impl PeerView {
+    pub fn new(drive: HttpDrive, bases: Arc<BaseStore>, timeout: Duration) -> Self {
+        let min_versions = Mutex::new(LruCache::new(MAX_MIN_VERSION_COUNT));
+        Self { drive, bases, timeout, offline_start_time: Mutex::default(), min_versions }
+    }
+
+    /// Returns the result of `call`, or `None` as soon as the peer is known to be offline.
+    pub async fn run_unless_offline<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            result = call => Some(result),
+            () = self.wait_until_offline() => None,
+        }
+    }
+
+    async fn wait_until_offline(&self) {
+        if self.offline_start_time.lock().is_none() {
+            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        }
+        loop {
+            let problems = self.drive.get_status().await.map(|status| status.problems).unwrap_or_default();
+            if !problems.iter().any(|problem| OFFLINE_PROBLEM_CODES.contains(&problem.code.as_str())) {
+                *self.offline_start_time.lock() = None;
+            } else if self.offline_start_time.lock().get_or_insert_with(Instant::now).elapsed() >= MIN_OFFLINE_DURATION
+            {
+                return;
+            }
+            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Calls `read` with local consistency, and with offline consistency if the peer cannot catch up.
+    async fn run_read<T, F>(&self, options: ReadOptions, read: impl Fn(ReadOptions) -> F) -> DriveResult<T>
+    where
+        F: Future<Output = DriveResult<T>>,
+    {
+        let options = ReadOptions { timeout: self.timeout, ..options };
+        match self.run_unless_offline(read(options)).await {
+            None | Some(Err(DriveError::CatchingUp(_))) => {
+                read(ReadOptions { consistency: Consistency::Offline, ..options }).await
+            }
+            Some(result) => result,
+        }
+    }
+
+    /// Returns the newest version of `path`, or with `prefer_pinned` the newest that is completely on the peer.
+    pub async fn get_info(&self, path: &DrivePath, prefer_pinned: bool) -> DriveResult<VersionInfo> {
+        let key = path.fold();
+        let (file_id, min_version) = self.min_versions.lock().get(&key).cloned().unwrap_or_default();
+        let read = |options: ReadOptions| {
+            let file_id = &file_id;
+            async move {
+                let result = self.drive.get_info(path, options).await;
+                let min_version = result.as_ref().map_or(min_version, |info| {
+                    self.bases.get_min_version(&info.file_id).max(if info.file_id == *file_id {
+                        min_version
+                    } else {
+                        0
+                    })
+                });
+                let is_backward = match &result {
+                    Ok(info) => info.version < min_version,
+                    // A peer that has caught up is right: a directory above the path may have been replaced.
+                    Err(DriveError::NotFound { version, .. }) => {
+                        options.consistency == Consistency::Offline && version.unwrap_or(0) < min_version
+                    }
+                    Err(_) => false,
+                };
+                if is_backward {
+                    self.drive.get_info(path, ReadOptions { min_version, ..options }).await
+                } else {
+                    result
+                }
+            }
+        };
+        let result = self.run_read(ReadOptions { prefer_pinned, ..ReadOptions::default() }, read).await;
+        match &result {
+            Ok(info) => self.raise_min_version(path, &info.file_id, info.version),
+            Err(DriveError::NotFound { version: Some(version), .. }) if *version >= min_version && min_version > 0 => {
+                self.raise_min_version(path, &file_id, *version);
+            }
+            Err(DriveError::NotFound { .. }) => drop(self.min_versions.lock().remove(&key)),
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// As [`Self::get_info`], with `None` for a path that does not exist.
+    pub async fn find_info(&self, path: &DrivePath) -> DriveResult<Option<VersionInfo>> {
+        match self.get_info(path, false).await {
+            Err(DriveError::NotFound { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    pub async fn list_directory(&self, path: &DrivePath, page: PageRequest) -> DriveResult<DirectoryPage> {
+        let options = ReadOptions { prefer_pinned: true, ..ReadOptions::default() };
+        self.run_read(options, |options| self.drive.list_directory(path, page.clone(), options)).await
+    }
+
+    /// Records a version from a listing or a save. Returns false if the mount has shown a newer one.
+    pub fn record_version(&self, info: &VersionInfo) -> bool {
+        self.raise_min_version(&info.path, &info.file_id, info.version);
+        self.min_versions.lock().get(&info.path.fold()).is_none_or(|(_, min_version)| *min_version == info.version)
+    }
+
+    fn raise_min_version(&self, path: &DrivePath, file_id: &str, version: u64) {
+        let (key, mut min_versions) = (path.fold(), self.min_versions.lock());
+        if min_versions.get(&key).is_none_or(|(known_id, min_version)| known_id != file_id || *min_version < version) {
+            min_versions.insert(key, (file_id.to_owned(), version));
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! The edits that the drive refused or could not take, kept on the local disk.
+//!
+//! Each edit is a directory with its content and, written last, its record. Both are encrypted under keys that derive from
+//! the user's key file, which is independent of any peer, so that an edit outlives a lost data directory.
+
+pub(crate) mod units;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures::TryStreamExt;
+use meshdrive_client::{HttpDrive, find_moved_path};
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::interface::{Attributes, Body, DriveError, VersionInfo};
+use meshdrive_core::path::DrivePath;
+use serde::{Deserialize, Serialize};
+
+use self::units::KeptUnit;
+use crate::draft::{Draft, create_body};
+use crate::encrypted_file::EncryptedFile;
+
+const CONTENT_FILE: &str = "content-v2";
+/// Holds the encrypted JSON of an [`UnsavedEdit`].
+const RECORD_FILE: &str = "edit-v2";
+const RECORD_DOMAIN: &str = "unsaved record";
+const COMPLETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A version of a file that exists only on this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnsavedEdit {
+    /// Names the edit in commands.
+    pub id: String,
+    /// Where it was to be saved.
+    pub path: DrivePath,
+    /// Its length in bytes.
+    pub size: u64,
+    /// When the save failed, in nanoseconds since 1970.
+    pub failed_ns: i64,
+    /// Why the save failed.
+    pub reason: String,
+    pub(crate) base_etag: Option<String>,
+    pub(crate) attributes: Attributes,
+    /// That of the failed save, which may have been applied after all.
+    pub(crate) idempotency_key: String,
+    /// The parts of the content that are still to be copied from `source`.
+    pub(crate) missing_ranges: Vec<Range<u64>>,
+    pub(crate) source: Option<VersionInfo>,
+    /// Finds the directory of `path` after a move.
+    #[serde(default)]
+    pub(crate) file_id: Option<String>,
+    /// The shapefile that this edit is one part of.
+    #[serde(default)]
+    pub(crate) unit: Option<KeptUnit>,
+}
+
+impl UnsavedEdit {
+    /// An edit in format 2 names its file only in its source, which may be a temporary file in the same directory.
+    pub(crate) fn get_file_id(&self) -> Option<&String> {
+        self.file_id.as_ref().or(self.source.as_ref().map(|source| &source.file_id))
+    }
+}
+
+/// One user's unsaved edits of one drive.
+#[derive(Clone)]
+pub struct UnsavedStore {
+    directory: PathBuf,
+    pub(crate) key: SecretKey,
+    pub(crate) drive: HttpDrive,
+    pub(crate) timeout: Duration,
+}
+
+impl UnsavedStore {
+    /// Opens the store in `directory` with the key in `key_path`. Both are created with access for the user alone.
+    pub fn open(directory: PathBuf, key_path: &Path, drive: HttpDrive, timeout: Duration) -> Result<Self> {
+        let creation = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+        creation.with_context(|| format!("cannot create {}", directory.display()))?;
+        let key = load_or_create_key(key_path).with_context(|| format!("cannot load {}", key_path.display()))?;
+        Ok(Self { directory, key, drive, timeout })
+    }
+
+    pub(crate) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Stores `edit` with the local bytes of `draft` durably. The other bytes are fetched in the background, so that
+    /// the edit outlives the retention of its source.
+    pub(crate) fn add_edit(&self, mut edit: UnsavedEdit, draft: &Draft) -> io::Result<()> {
+        fs::create_dir(self.directory.join(&edit.id))?;
+        let content = self.open_content_file(&edit, true)?;
+        edit.missing_ranges = tokio::task::block_in_place(|| draft.copy_to(&content))?;
+        self.write_record(&edit, &content)?;
+        self.complete_in_background(edit);
+        Ok(())
+    }
+
+    /// Fetches the missing parts of `edit`, and tries again until that succeeds or the edit is removed.
+    pub(crate) fn complete_in_background(&self, edit: UnsavedEdit) {
+        let store = self.clone();
+        tokio::spawn(async move {
+            while store.complete_content(&edit).await.is_err() && store.get_content_path(&edit).exists() {
+                tokio::time::sleep(COMPLETION_RETRY_INTERVAL).await;
+            }
+        });
+    }
+
+    fn get_content_path(&self, edit: &UnsavedEdit) -> PathBuf {
+        self.directory.join(&edit.id).join(CONTENT_FILE)
+    }
+
+    fn open_content_file(&self, edit: &UnsavedEdit, may_create: bool) -> io::Result<EncryptedFile> {
+        let file = File::options().read(true).write(true).create(may_create).open(self.get_content_path(edit))?;
+        let key = self.key.derive_key("unsaved content", &(&edit.id, &edit.idempotency_key));
+        Ok(EncryptedFile::open_persistent(file, &key, edit.size))
+    }
+
+    fn read_record(&self, record_path: &Path) -> Result<UnsavedEdit> {
+        let json = self.key.open_bytes(RECORD_DOMAIN, &fs::read(record_path)?);
+        Ok(serde_json::from_slice(&json.context("it is corrupt, or the key file was replaced")?)?)
+    }
+
+    fn write_record(&self, edit: &UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
+        let edit_directory = self.directory.join(&edit.id);
+        tokio::task::block_in_place(|| {
+            content.sync_all()?;
+            let record = tempfile::NamedTempFile::new_in(&edit_directory)?;
+            fs::write(&record, self.key.seal_bytes(RECORD_DOMAIN, serde_json::to_vec(edit)?))?;
+            record.as_file().sync_all()?;
+            record.persist(edit_directory.join(RECORD_FILE))?;
+            [&edit_directory, &self.directory].into_iter().try_for_each(|directory| File::open(directory)?.sync_all())
+        })
+    }
+
+    fn list_record_paths(&self) -> io::Result<Vec<PathBuf>> {
+        let paths = fs::read_dir(&self.directory)?.map(|entry| Ok(entry?.path().join(RECORD_FILE)));
+        paths.filter(|path| !matches!(path, Ok(path) if !Path::exists(path))).collect()
+    }
+
+    /// Returns the number of edits in the store in `directory`, without creating the store or reading its key.
+    pub fn count_edits(directory: &Path) -> usize {
+        let has_record = |path: PathBuf| path.join(RECORD_FILE).exists();
+        fs::read_dir(directory).into_iter().flatten().flatten().filter(|entry| has_record(entry.path())).count()
+    }
+
+    /// Returns the edits, oldest first.
+    pub fn list_edits(&self) -> Result<Vec<UnsavedEdit>> {
+        let read_edit =
+            |path: &PathBuf| self.read_record(path).with_context(|| format!("cannot read {}", path.display()));
+        let mut edits = self.list_record_paths()?.iter().map(read_edit).collect::<Result<Vec<_>>>()?;
+        edits.sort_by_key(|edit| edit.failed_ns);
+        Ok(edits)
+    }
+
+    /// Streams the whole content of `edit`, after fetching any part of it that the edit did not change.
+    pub async fn read_content(&self, edit: &UnsavedEdit) -> Result<Body> {
+        Ok(stream_content(Arc::new(self.complete_content(edit).await?), edit))
+    }
+
+    /// Streams the content of `edit` with zeros for the parts that have not been fetched.
+    pub fn read_partial_content(&self, edit: &UnsavedEdit) -> Result<Body> {
+        let content = self.open_content_file(edit, false)?;
+        edit.missing_ranges.iter().for_each(|range| content.clear_range(range.clone()));
+        Ok(stream_content(Arc::new(content), edit))
+    }
+
+    pub(crate) async fn complete_content(&self, edit: &UnsavedEdit) -> Result<EncryptedFile> {
+        let content = self.open_content_file(edit, false)?;
+        let Some(source) = edit.source.as_ref().filter(|_| !edit.missing_ranges.is_empty()) else { return Ok(content) };
+        let mut source = source.clone();
+        for range in &edit.missing_ranges {
+            let mut blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;
+            if matches!(blocks, Err(DriveError::NotFound { .. }))
+                && let Some(path) = find_moved_path(&self.drive, &source.file_id, &source.path, self.timeout).await
+            {
+                source.path = path;
+                blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;
+            }
+            let mut blocks = blocks.with_context(|| format!("cannot fetch the unchanged parts of {}", source.path))?;
+            let mut offset = range.start;
+            while let Some(block) = blocks.try_next().await? {
+                content.fill_range(&block, offset)?;
+                offset += block.len() as u64;
+            }
+        }
+        let file_id = edit.get_file_id().cloned();
+        self.write_record(
+            &UnsavedEdit { missing_ranges: Vec::new(), source: None, file_id, ..edit.clone() },
+            &content,
+        )?;
+        Ok(content)
+    }
+
+    /// Deletes the edit with `id`, which must come from [`UnsavedEdit::id`].
+    pub fn remove_edit(&self, id: &str) -> io::Result<()> {
+        let edit_directory = self.directory.join(id);
+        fs::remove_file(edit_directory.join(RECORD_FILE))?;
+        fs::remove_dir_all(edit_directory)
+    }
+}
+
+pub(crate) fn stream_content(content: Arc<EncryptedFile>, edit: &UnsavedEdit) -> Body {
+    create_body(content, std::iter::once(0..edit.size).collect())
+}
+
+fn load_or_create_key(key_path: &Path) -> Result<SecretKey> {
+    let directory = key_path.parent().context("the path has no parent directory")?;
+    if !fs::exists(key_path)? {
+        let mut key_file = tempfile::NamedTempFile::new_in(directory)?;
+        key_file.write_all(SecretKey::generate().as_bytes())?;
+        key_file.as_file().sync_all()?;
+        match key_file.persist_noclobber(key_path) {
+            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => return Err(failure.error.into()),
+            _ => File::open(directory)?.sync_all()?,
+        }
+    }
+    let bytes = <[u8; 32]>::try_from(fs::read(key_path)?);
+    Ok(SecretKey::from_bytes(bytes.map_err(|bytes| anyhow!("the key has {} bytes instead of 32", bytes.len()))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open_store(directory: &Path) -> UnsavedStore {
+        let drive = HttpDrive::from_data_directory(directory).unwrap();
+        UnsavedStore::open(directory.join("edits"), &directory.join("key"), drive, Duration::ZERO).unwrap()
+    }
+
+    fn create_edit(id: &str) -> UnsavedEdit {
+        UnsavedEdit {
+            id: id.to_owned(),
+            path: "secret.txt".parse().unwrap(),
+            size: 6,
+            failed_ns: 0,
+            reason: String::new(),
+            base_etag: None,
+            attributes: Attributes::default(),
+            idempotency_key: String::new(),
+            missing_ranges: Vec::new(),
+            source: None,
+            file_id: None,
+            unit: None,
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn files_that_format_2_kept_apart_form_units_and_a_journal_is_never_saved() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path());
+        for (failed_ns, path) in (0..).zip(["a.db-journal", "a.db", "b.shp", "c.txt", "b.dbf", "c.txt"]) {
+            let mut draft = Draft::new(tempfile::tempfile().unwrap(), 0);
+            draft.set_size(6).unwrap();
+            let edit = UnsavedEdit { path: path.parse().unwrap(), failed_ns, ..create_edit(&failed_ns.to_string()) };
+            store.add_edit(edit, &draft).unwrap();
+        }
+        let units = store.list_units().unwrap();
+        let list_paths = |unit: &Vec<UnsavedEdit>| Vec::from_iter(unit.iter().map(|edit| edit.path.as_str())).join(" ");
+        assert_eq!(
+            Vec::from_iter(units.iter().map(list_paths)),
+            ["c.txt", "b.shp b.dbf", "c.txt", "a.db a.db-journal"]
+        );
+        let error = store.retry_unit(&units[3], crate::RetryBase::Original).await.unwrap_err();
+        assert!(error.to_string().contains("one state of its database"), "{error}");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn edits_have_no_plaintext_on_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut draft = Draft::new(tempfile::tempfile().unwrap(), 0);
+        draft.write_at(b"secret", 0).unwrap();
+        open_store(directory.path()).add_edit(create_edit("new"), &draft).unwrap();
+
+        let store = open_store(directory.path());
+        let edits = store.list_edits().unwrap();
+        assert_eq!(edits.len(), 1);
+        for edit in edits {
+            let blocks: Vec<_> = store.read_content(&edit).await.unwrap().stream.try_collect().await.unwrap();
+            assert_eq!((edit.path.as_str(), &blocks.concat()[..]), ("secret.txt", &b"secret"[..]));
+            for entry in fs::read_dir(store.directory.join(&edit.id)).unwrap() {
+                assert!(!String::from_utf8_lossy(&fs::read(entry.unwrap().path()).unwrap()).contains("secret"));
+            }
+        }
+        let partial_edit = UnsavedEdit { missing_ranges: vec![0..1, 4..6], ..create_edit("new") };
+        let blocks: Vec<_> = store.read_partial_content(&partial_edit).unwrap().stream.try_collect().await.unwrap();
+        assert_eq!(blocks.concat(), b"\0ecr\0\0");
+        fs::remove_file(directory.path().join("key")).unwrap();
+        assert!(format!("{:#}", open_store(directory.path()).list_edits().unwrap_err()).contains("key file"));
+    }
+}

@@ -1,0 +1,202 @@
+//! Saves kept edits. Those that only make sense together are saved together, or not at all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::shapefile::{FIRST_INDEX_PART, PART_COUNT, PartName};
+use meshdrive_client::{find_moved_path, retry_write, write_on_same_content};
+use meshdrive_core::interface::{
+    Attributes, Consistency, Drive, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo,
+    WriteMode, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+use serde::{Deserialize, Serialize};
+
+use crate::sqlite::{Sidecar, has_sidecar_prefix};
+use crate::unsaved::stream_content;
+use crate::{UnsavedEdit, UnsavedStore};
+
+/// Format 2 kept each file of a unit apart. Those that failed within this time of each other belong together.
+const MAX_FAILURE_DISTANCE: Duration = Duration::from_secs(300);
+
+/// The shapefile that an edit is one part of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptUnit {
+    pub id: String,
+    pub part_count: usize,
+    /// Whether the program was interrupted before all parts had a common state.
+    pub is_incomplete: bool,
+}
+
+/// The version that a retry replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetryBase {
+    /// The one that the edit was made from.
+    Original,
+    /// Whichever is the newest.
+    Newest,
+    /// This version of the file, or of a shapefile's `.shp`.
+    Version(u64),
+}
+
+/// Returns the path of the main file of the unit that a file at `path` would belong to.
+fn get_unit_key(path: &DrivePath) -> String {
+    let sidecar_key = || Sidecar::parse_path(path).map(|(main_path, _)| main_path.fold());
+    PartName::parse(path).map(|name| name.key).or_else(sidecar_key).unwrap_or_else(|| path.fold())
+}
+
+fn belongs_to_unit(edit: &UnsavedEdit, unit: &[UnsavedEdit]) -> bool {
+    unit.iter().all(|other| match (&edit.unit, &other.unit) {
+        (Some(own_unit), Some(other_unit)) => own_unit.id == other_unit.id,
+        (None, None) => {
+            get_unit_key(&edit.path) == get_unit_key(&other.path)
+                && edit.path.fold() != other.path.fold()
+                && Duration::from_nanos(edit.failed_ns.abs_diff(other.failed_ns)) < MAX_FAILURE_DISTANCE
+        }
+        _ => false,
+    })
+}
+
+impl UnsavedStore {
+    /// Returns the edits in units, newest first. The main file is the first of its unit.
+    pub fn list_units(&self) -> Result<Vec<Vec<UnsavedEdit>>> {
+        let mut units: Vec<Vec<UnsavedEdit>> = Vec::new();
+        for edit in self.list_edits()?.into_iter().rev() {
+            match units.iter_mut().find(|unit| belongs_to_unit(&edit, unit)) {
+                Some(unit) => unit.push(edit),
+                None => units.push(vec![edit]),
+            }
+        }
+        units.iter_mut().for_each(|unit| unit.sort_by_key(|edit| edit.path.fold() != get_unit_key(&edit.path)));
+        Ok(units)
+    }
+
+    /// Saves one of [`Self::list_units`] in one transaction, and removes its edits from the store.
+    pub async fn retry_unit(&self, unit: &[UnsavedEdit], base: RetryBase) -> Result<Vec<VersionInfo>> {
+        let mut edits = Vec::new();
+        for (index, edit) in unit.iter().enumerate() {
+            let base = if index > 0 && base != RetryBase::Original { RetryBase::Newest } else { base };
+            self.check_retry(edit, unit.len()).await?;
+            edits.push(self.rebase_edit(edit, base).await?);
+        }
+        let result = match &edits[..] {
+            [edit] if edit.unit.is_none() => self.save_file(edit).await,
+            edits => self.save_file_set(edits).await,
+        };
+        let versions = match result {
+            // Each change has its own key, so the save that seemed to fail was applied.
+            Err(error) if matches!(error.downcast_ref(), Some(DriveError::InvalidRequest(detail)) if detail.contains("another method or body")) => {
+                Vec::from_iter(self.find_version(&edits[0].path, None).await?)
+            }
+            result => result?,
+        };
+        unit.iter().try_for_each(|edit| self.remove_edit(&edit.id))?;
+        Ok(versions)
+    }
+
+    /// Refuses an edit that would leave a unit on the drive in a state that no program committed.
+    async fn check_retry(&self, edit: &UnsavedEdit, part_count: usize) -> Result<()> {
+        let is_complete = edit.unit.as_ref().is_none_or(|unit| !unit.is_incomplete && unit.part_count == part_count);
+        ensure!(
+            is_complete,
+            "the parts of this shapefile are incomplete; export them, check them, and save them with `put`"
+        );
+        if Sidecar::parse_path(&edit.path).is_some() {
+            let block = self.read_partial_content(edit)?.stream.try_next().await?.unwrap_or_default();
+            if has_sidecar_prefix(&block[..block.len().min(8)]) {
+                bail!(
+                    "{} belongs to one state of its database; export the database's edits under their own names, open \
+                     it with SQLite, and save it with `put`",
+                    edit.path
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `edit` with its current path and the etag of `base`.
+    async fn rebase_edit(&self, edit: &UnsavedEdit, base: RetryBase) -> Result<UnsavedEdit> {
+        self.complete_content(edit).await?;
+        let mut edit = edit.clone();
+        if let Some(file_id) = edit.get_file_id()
+            && let Some(path) = find_moved_path(&self.drive, file_id, &edit.path, self.timeout).await
+        {
+            edit.path = path;
+        }
+        edit.missing_ranges.clear();
+        edit.base_etag = match base {
+            RetryBase::Original => edit.base_etag,
+            RetryBase::Newest => self.find_version(&edit.path, None).await?.map(|info| info.etag),
+            RetryBase::Version(number) => self.find_version(&edit.path, Some(number)).await?.map(|info| info.etag),
+        };
+        Ok(edit)
+    }
+
+    async fn find_version(&self, path: &DrivePath, version: Option<u64>) -> DriveResult<Option<VersionInfo>> {
+        let options =
+            ReadOptions { consistency: Consistency::Latest, version, timeout: self.timeout, ..ReadOptions::default() };
+        match self.drive.get_info(path, options).await {
+            Err(DriveError::NotFound { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    fn create_options(&self, edit: &UnsavedEdit) -> WriteOptions {
+        WriteOptions {
+            idempotency_key: Some(edit.idempotency_key.clone()),
+            timeout: self.timeout,
+            ..WriteOptions::default()
+        }
+    }
+
+    async fn save_file(&self, edit: &UnsavedEdit) -> Result<Vec<VersionInfo>> {
+        let content = Arc::new(self.complete_content(edit).await?);
+        let options = WriteOptions {
+            base_etag: edit.base_etag.clone(),
+            attributes: edit.attributes,
+            ..self.create_options(edit)
+        };
+        let save = write_on_same_content(&self.drive, options, |options| {
+            self.drive.write_file(&edit.path, WriteMode::Replace, stream_content(Arc::clone(&content), edit), options)
+        });
+        Ok(vec![save.await?])
+    }
+
+    /// Saves `edits`, and deletes the spatial indexes that describe another state of their shapefile.
+    async fn save_file_set(&self, edits: &[UnsavedEdit]) -> Result<Vec<VersionInfo>> {
+        let (mut contents, mut old_indexes) = (Vec::new(), Vec::new());
+        for edit in edits {
+            contents.push(Arc::new(self.complete_content(edit).await?));
+        }
+        if let Some(name) = PartName::parse(&edits[0].path).filter(|_| edits[0].unit.is_some()) {
+            for path in (FIRST_INDEX_PART..PART_COUNT).map(|index| name.create_path(index)) {
+                if edits.iter().all(|edit| edit.path.fold() != path.fold()) {
+                    old_indexes.extend(self.find_version(&path, None).await?);
+                }
+            }
+        }
+        let save = retry_write(self.create_options(&edits[0]), |options| {
+            let create_part = |path: &DrivePath, base_etag, attributes, change, body| {
+                Ok(FileSetPart { path: path.clone(), base_etag, lease_epoch: None, attributes, change, body })
+            };
+            let writes = edits.iter().zip(&contents).map(|(edit, content)| {
+                let body = stream_content(Arc::clone(content), edit);
+                create_part(&edit.path, edit.base_etag.clone(), edit.attributes, PartChange::Replace, body)
+            });
+            let deletions = old_indexes.iter().map(|info| {
+                create_part(
+                    &info.path,
+                    Some(info.etag.clone()),
+                    Attributes::default(),
+                    PartChange::Delete,
+                    Bytes::new().into(),
+                )
+            });
+            self.drive.write_file_set(stream::iter(Vec::from_iter(writes.chain(deletions))).boxed(), options)
+        });
+        Ok(save.await?.into_iter().filter(|info| !info.deleted).collect())
+    }
+}

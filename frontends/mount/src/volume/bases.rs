@@ -1,0 +1,219 @@
+//! Applies the rule of [`FileBases`] to the reads, saves and removals of processes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::{ConflictCopy, FileBases};
+use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, ReadOptions, VersionInfo};
+use meshdrive_core::path::DrivePath;
+use rustix::fs::OFlags;
+
+use super::saving::NewContent;
+use super::{OpenFile, Removal, Volume};
+use crate::draft::{Draft, split_into_blocks};
+use crate::error::MountResult;
+use crate::inodes::{Inode, Writer};
+use crate::processes::Caller;
+
+impl Volume {
+    pub(super) fn record_first_read(&self, file: &OpenFile) {
+        if !file.has_been_read.swap(true, Ordering::Relaxed)
+            && let Some(version) = file.inode.get_saved_version()
+        {
+            self.bases.update_bases(file.opener.process, &version.file_id, |bases| bases.record_read(&version.etag));
+        }
+    }
+
+    /// Returns whether `file` may be read from the kernel's cache, which hides its reads from the mount.
+    pub fn may_keep_cache(&self, file: &OpenFile) -> bool {
+        let is_recorded = |version: Arc<VersionInfo>| {
+            let FileBases { user, program } = self.bases.get_bases(file.opener.process, &version.file_id);
+            user.has_read_version(&version.etag) && program.has_read_version(&version.etag)
+        };
+        file.inode.is_sidecar()
+            || !file.flags.contains(OFlags::RDWR)
+                && (file.flags.contains(OFlags::WRONLY) || file.inode.get_saved_version().is_none_or(is_recorded))
+    }
+
+    /// Refuses to let `caller` overwrite the file if its edit rests on older content.
+    pub(super) async fn check_opened_version(&self, caller: Caller, inode: &Inode) -> MountResult<()> {
+        let Some(current) = inode.get_saved_version() else { return Ok(()) };
+        Ok(self.check_replacement(caller, &current).await?)
+    }
+
+    /// Refuses to let `caller` replace `current` if its edit rests on older content.
+    pub(super) async fn check_replacement(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
+        let bases = self.bases.get_bases(caller.process, &current.file_id);
+        if is_repository_change(caller, &current.path) {
+            bases.check_removal(&self.drive, current, self.timeout).await
+        } else {
+            bases.check_replacement(&self.drive, current, self.timeout).await
+        }
+    }
+
+    /// Marks the changes of `writer` as an overwrite that rests on no read under its lease, so that their save is judged.
+    pub(super) async fn begin_replacement(
+        &self,
+        caller: Caller,
+        inode: &Inode,
+        writer: &mut Writer,
+    ) -> MountResult<()> {
+        if writer.replacing_caller.is_none_or(|earlier_caller| earlier_caller.process != caller.process) {
+            self.check_opened_version(caller, inode).await?;
+            writer.replacing_caller = Some(caller);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `caller` has read `inode` through a handle that holds its lease.
+    pub(super) fn has_read_under_lease(&self, caller: Caller, inode: &Inode) -> bool {
+        self.open_files.lock().values().any(|file| {
+            (file.inode.number, file.opener.process) == (inode.number, caller.process)
+                && file.flags.contains(OFlags::RDWR)
+                && file.has_been_read.load(Ordering::Relaxed)
+        })
+    }
+
+    /// Judges a save of `content` at `path` in place of `current`. Returns the copy that must be saved with it.
+    pub(super) async fn judge_save(
+        &self,
+        caller: Caller,
+        path: &DrivePath,
+        current: Option<&VersionInfo>,
+        content: &NewContent,
+    ) -> DriveResult<Option<ConflictCopy>> {
+        if is_repository_change(caller, path) {
+            return OptionFuture::from(current.map(|current| self.check_replacement(caller, current)))
+                .await
+                .transpose()
+                .map(|_| None);
+        }
+        let removed_file_id = || self.removed_files.lock().get(&path.fold()).map(|removal| removal.file_id.clone());
+        let file_id = match current.map(|current| current.file_id.clone()).or_else(removed_file_id) {
+            Some(file_id) => file_id,
+            // A colleague may have removed a file that this user has read.
+            None => match self
+                .drive
+                .get_info(path, ReadOptions { deleted: true, timeout: self.timeout, ..ReadOptions::default() })
+                .await
+            {
+                Err(DriveError::NotFound { .. }) => return Ok(None),
+                result => result?.file_id,
+            },
+        };
+        let bases = self.bases.get_bases(caller.process, &file_id);
+        let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
+        if let Some(etag) = self.get_loaded_etag(caller, &file_id).filter(|etag| bases.is_known_to_program(etag)) {
+            verdict.record_load(&etag);
+        }
+        verdict.plan_conflict_copy(&self.drive, path, &mut self.create_whole_body(content.clone()), self.timeout).await
+    }
+
+    /// As [`Self::judge_save`], for changes through a handle that has read `current` under its lease.
+    pub(super) async fn judge_update(
+        &self,
+        caller: Caller,
+        current: &VersionInfo,
+        content: &NewContent,
+    ) -> DriveResult<Option<ConflictCopy>> {
+        let verdict = self.bases.get_bases(caller.process, &current.file_id).judge_update(current);
+        let body = &mut self.create_whole_body(content.clone());
+        verdict.plan_conflict_copy(&self.drive, &current.path, body, self.timeout).await
+    }
+
+    /// Returns the base with which a failed replacement of `current` is kept. If it may rest on an older version, a retry
+    /// must be refused.
+    pub(super) fn select_kept_base(&self, caller: Caller, current: &VersionInfo) -> String {
+        let bases = self.bases.get_bases(caller.process, &current.file_id);
+        bases.find_older_base(&current.etag).unwrap_or(&current.etag).clone()
+    }
+
+    /// Records that `caller` saved `version` in place of `replaced`. An append to unread content is only a change.
+    pub(super) fn record_save(
+        &self,
+        caller: Caller,
+        replaced: Option<&VersionInfo>,
+        version: &VersionInfo,
+        is_replacement: bool,
+    ) {
+        self.record_document_save(caller, version);
+        let replaced_etag = replaced.map(|replaced| replaced.etag.as_str());
+        self.bases.update_bases(caller.process, &version.file_id, |bases| {
+            if is_replacement || replaced_etag.is_none_or(|etag| bases.is_known_to_program(etag)) {
+                bases.record_save(replaced_etag, &version.etag);
+            }
+        });
+    }
+
+    /// Records that `caller` deleted `version` or renamed it away.
+    pub(super) fn record_removal(&self, caller: Caller, version: &VersionInfo) {
+        self.bases.update_bases(caller.process, &version.file_id, |bases| bases.record_removal(&version.etag));
+        let removal = Removal { file_id: version.file_id.clone(), process: caller.process, time: Instant::now() };
+        self.removed_files.lock().insert(version.path.fold(), removal);
+        let document = find_locked_path(&version.path).and_then(|path| self.inodes.lock().find_inode(&path));
+        if let Some(document) = document.and_then(|inode| inode.get_saved_version()) {
+            self.bases.update_bases(caller.process, &document.file_id, FileBases::record_unlock);
+        }
+    }
+
+    /// Records that `caller` renamed `moved` over `replaced`, where it became `version`.
+    pub(super) fn record_move(
+        &self,
+        caller: Caller,
+        moved: &VersionInfo,
+        replaced: Option<&VersionInfo>,
+        version: &VersionInfo,
+    ) {
+        if moved.file_id == version.file_id {
+            return self
+                .bases
+                .update_user_bases(&moved.file_id, |bases| bases.record_own_change(&moved.etag, &version.etag));
+        }
+        let source_bases = self.bases.get_bases(caller.process, &moved.file_id);
+        self.record_removal(caller, moved);
+        self.bases.update_bases(caller.process, &version.file_id, |bases| {
+            bases.record_move(&source_bases, replaced.map(|replaced| replaced.etag.as_str()), &version.etag);
+        });
+    }
+
+    /// Streams all of `content`. The parts that only the saved version has are fetched from the peer.
+    pub(super) fn create_whole_body(&self, NewContent { draft, saved }: NewContent) -> Body {
+        let size = draft.as_ref().map(Draft::get_size).or(saved.as_ref().map(|saved| saved.size)).unwrap_or(0);
+        let reader = saved.map(|saved| self.drive.open_version(Arc::unwrap_or_clone(saved)));
+        let timeout = self.timeout;
+        let blocks = stream::iter(split_into_blocks(std::iter::once(0..size))).then(move |block| {
+            let (draft, reader) = (draft.clone(), reader.clone());
+            async move {
+                let describe_error = |error| DriveError::Unavailable(format!("cannot read the local copy: {error}"));
+                let (mut buffer, missing_ranges) = match draft {
+                    Some(draft) => draft.read_range(block.clone()).map_err(describe_error)?,
+                    None => (vec![0; (block.end - block.start) as usize], vec![block.clone()]),
+                };
+                for range in missing_ranges {
+                    let reader = reader.as_ref().ok_or(DriveError::StaleVersion(None))?;
+                    let start = (range.start - block.start) as usize;
+                    let bytes = reader.read_range(range, timeout).await?.try_collect::<Vec<_>>().await?.concat();
+                    buffer[start..start + bytes.len()].copy_from_slice(&bytes);
+                }
+                Ok(Bytes::from(buffer))
+            }
+        });
+        Body { stream: blocks.boxed(), length: Some(size) }
+    }
+}
+
+/// Returns whether git changes one of its own files. It reads them under its lock files and keeps no copy between runs,
+/// so only the process's reads count. It would take a conflict copy for a broken reference.
+fn is_repository_change(caller: Caller, path: &DrivePath) -> bool {
+    caller.is_git && path.iterate_names().any(|name| name.ends_with(".git") || ["refs", "packed-refs"].contains(&name))
+}
+
+/// Returns the document of a lock file of LibreOffice, which deletes that file when it closes the document.
+fn find_locked_path(lock_path: &DrivePath) -> Option<DrivePath> {
+    let (directory, name) = lock_path.split_last()?;
+    directory.join(name.strip_prefix(".~lock.")?.strip_suffix('#')?).ok()
+}

@@ -1,0 +1,109 @@
+//! Reading and writing the bytes of open files.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::Errno;
+use meshdrive_core::interface::{DriveError, VersionInfo};
+use rustix::fs::OFlags;
+
+use super::{OpenFile, Volume};
+use crate::draft::Draft;
+use crate::error::MountResult;
+use crate::inodes::Inode;
+
+/// A change of the bytes of a file.
+#[derive(Clone, Copy)]
+pub enum ContentChange<'a> {
+    Write { offset: u64, bytes: &'a [u8] },
+    Resize { size: u64 },
+}
+
+impl ContentChange<'_> {
+    pub fn get_end_offset(self) -> u64 {
+        match self {
+            Self::Write { offset, bytes } => offset.saturating_add(bytes.len() as u64),
+            Self::Resize { size } => size,
+        }
+    }
+
+    pub fn apply_to(self, draft: &mut Draft) -> io::Result<()> {
+        match self {
+            Self::Write { offset, bytes } => draft.write_at(bytes, offset),
+            Self::Resize { size } => draft.set_size(size),
+        }
+    }
+}
+
+impl Volume {
+    pub async fn read_file(&self, file: &OpenFile, range: Range<u64>) -> MountResult<Bytes> {
+        if file.is_writer {
+            self.check_edit_read(file).await?;
+        }
+        // What a program has written over the saved version tells it nothing of that version.
+        if file.inode.writer.read().await.as_ref().is_none_or(|writer| writer.replacing_caller.is_none()) {
+            self.record_first_read(file);
+        }
+        let result = self.read_content(&file.inode, range).await;
+        if let Some(database) = file.inode.get_database().filter(|_| result.is_err())
+            && let Some(writer) = file.inode.writer.write().await.as_mut()
+        {
+            self.abandon_transaction(&database, &file.inode, writer).await;
+        }
+        result
+    }
+
+    pub async fn read_content(&self, inode: &Inode, range: Range<u64>) -> MountResult<Bytes> {
+        let writer_slot = inode.writer.read().await;
+        let Some(writer) = &*writer_slot else {
+            return self.read_version(inode, &*inode.get_saved_version().ok_or(Errno::ESTALE)?, range).await;
+        };
+        let (draft, base) = match &writer.checkpointed_file {
+            Some(file) => (&file.draft, Some(Arc::clone(&file.base))),
+            None => (&writer.draft, inode.get_saved_version()),
+        };
+        let (mut buffer, missing_ranges) = draft.read_range(range.clone())?;
+        for missing_range in missing_ranges {
+            let start = (missing_range.start - range.start) as usize;
+            let bytes = self.read_version(inode, base.as_deref().ok_or(Errno::ESTALE)?, missing_range).await?;
+            buffer[start..start + bytes.len()].copy_from_slice(&bytes);
+        }
+        Ok(buffer.into())
+    }
+
+    /// Reads `version` of the file of `inode`, also after a directory above it was moved.
+    async fn read_version(&self, inode: &Inode, version: &VersionInfo, range: Range<u64>) -> MountResult<Bytes> {
+        let saved = inode.get_saved_version().filter(|saved| saved.file_id == version.file_id);
+        let mut version = VersionInfo { path: saved.as_deref().unwrap_or(version).path.clone(), ..version.clone() };
+        loop {
+            match self.blocks.read_range(&version, range.clone()).await {
+                Err(DriveError::NotFound { .. })
+                    if self.follow_move(&mut version.path, Some(version.file_id.clone())).await =>
+                {
+                    saved.as_ref().inspect(|_| self.update_path(inode, version.path.clone()));
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    pub async fn write_file(&self, file: &OpenFile, offset: u64, bytes: &[u8]) -> MountResult<()> {
+        let change = ContentChange::Write { offset, bytes };
+        if file.inode.is_database_file() {
+            return self.change_database_file(&file.inode, Some(file), change).await;
+        }
+        // A refused write still reaches the draft, so that the edit can be kept.
+        let edit_result = self.check_edit(&file.inode).await;
+        let mut writer_slot = file.inode.writer.write().await;
+        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+        if file.is_blind_write() {
+            self.begin_replacement(file.opener, &file.inode, writer).await?;
+        } else if !file.flags.contains(OFlags::APPEND) {
+            writer.updating_caller = Some(file.opener);
+        }
+        self.edit_content(&file.inode, writer, change.get_end_offset(), |draft| change.apply_to(draft))?;
+        edit_result
+    }
+}

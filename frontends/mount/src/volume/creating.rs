@@ -1,0 +1,167 @@
+//! Creating files.
+//!
+//! The kernel locks a directory while it creates a file there, so waiting for the lease would delay every other creation
+//! and lookup in it by a round trip. Instead the first attempt starts the acquisition and fails with `ESTALE`. The kernel
+//! then resolves the path again without that lock, and the mount makes this step wait for the lease.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, FileHandle, INodeNo};
+use hashlink::LruCache;
+use meshdrive_client::shapefile::PartName;
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, FileKind};
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+use super::{MAX_RECENT_CALLERS, OpenFile, Volume, create_metadata};
+use crate::error::{MountError, MountResult};
+use crate::inodes::{Inode, Writer};
+use crate::lease_records::RecordedLease;
+use crate::processes::{Caller, identify_caller};
+use crate::sqlite::Sidecar;
+
+pub(super) const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A lease that no creation has taken within this time is released.
+const UNCLAIMED_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Locked until the acquisition has ended. It is empty if the file exists, or once a creation has taken the result.
+type Acquisition = Arc<tokio::sync::Mutex<Option<MountResult<RecordedLease>>>>;
+
+pub struct Creations {
+    acquisitions: Mutex<HashMap<DrivePath, Acquisition>>,
+    /// The threads that got `ESTALE` since their last creation, with the directory and the acquisition that they wait
+    /// for. The kernel repeats a call only once.
+    repeating_threads: Mutex<LruCache<u32, Option<(INodeNo, Acquisition)>>>,
+}
+
+impl Creations {
+    pub fn new() -> Self {
+        Self { acquisitions: Mutex::default(), repeating_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)) }
+    }
+
+    pub fn record_repetition(&self, thread_id: u32) {
+        self.repeating_threads.lock().insert(thread_id, None);
+    }
+
+    /// Waits for the lease of the file that the thread is creating, if that is in `directory`.
+    pub async fn wait_for_acquisition(&self, thread_id: u32, directory: INodeNo) {
+        let creation = self.repeating_threads.lock().get(&thread_id).cloned().flatten();
+        if let Some((_, acquisition)) = creation.filter(|(parent, _)| *parent == directory) {
+            drop(acquisition.lock().await);
+        }
+    }
+}
+
+impl Volume {
+    /// Starts to acquire the lease of `path`, and returns the error that makes the kernel repeat its creation.
+    fn begin_acquisition(&self, thread_id: u32, caller: Caller, parent: INodeNo, path: DrivePath) -> MountError {
+        let (volume, acquisition) = (self.get_shared(), Acquisition::default());
+        let mut guard = Arc::clone(&acquisition).try_lock_owned().expect("nobody else has the new mutex");
+        self.creations.acquisitions.lock().insert(path.clone(), Arc::clone(&acquisition));
+        self.creations.repeating_threads.lock().insert(thread_id, Some((parent, Arc::clone(&acquisition))));
+        tokio::spawn(async move {
+            match volume.acquire_lease_to_create(caller, &path).await {
+                // The kernel's lookup finds the file, and for `O_EXCL` no further request follows.
+                Ok(lease) if lease.grant.etag.is_some() => {
+                    volume.invalidate_listing_of(&path);
+                    volume.listed_versions.lock().invalidate_all();
+                    lease.release_lease().await;
+                }
+                result => *guard = Some(result),
+            }
+            drop(guard);
+            tokio::time::sleep(UNCLAIMED_LEASE_TIMEOUT).await;
+            acquisition.lock().await.take();
+            let mut acquisitions = volume.creations.acquisitions.lock();
+            if acquisitions.get(&path).is_some_and(|current| Arc::ptr_eq(current, &acquisition)) {
+                acquisitions.remove(&path);
+            }
+        });
+        // If the path names no directory on the mount, the kernel's check of permissions is the request that waits.
+        if let Some(Err(error)) = self.notifier.get().map(|notifier| notifier.inval_inode(parent, -1, 0)) {
+            tracing::debug!(%error, "cannot invalidate the attributes of a directory");
+        }
+        self.request_reopening(thread_id, None)
+    }
+
+    /// Returns the result of the acquisition that any thread has begun for `path`.
+    async fn take_acquisition(&self, path: &DrivePath) -> Option<MountResult<RecordedLease>> {
+        let acquisition = self.creations.acquisitions.lock().remove(path)?;
+        acquisition.lock().await.take()
+    }
+
+    /// A program that has just removed the file would leave none if it failed now. So it waits for a colleague's lease
+    /// or an outage to end.
+    async fn acquire_lease_to_create(&self, caller: Caller, path: &DrivePath) -> MountResult<RecordedLease> {
+        let is_replacement = self
+            .removed_files
+            .lock()
+            .get(&path.fold())
+            .is_some_and(|removal| removal.process == caller.process && removal.time.elapsed() < self.timeout);
+        let deadline = Instant::now() + DEFAULT_LEASE_TTL + self.timeout;
+        loop {
+            match self.acquire_new_lease(path).await {
+                Err(MountError::Posix(Errno::EBUSY | Errno::EROFS)) if is_replacement && Instant::now() < deadline => {
+                    tokio::time::sleep(LEASE_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Creates a file that other peers see from its first save. Until then its lease reserves the name.
+    pub async fn create_file(
+        &self,
+        thread_id: u32,
+        parent: INodeNo,
+        path: DrivePath,
+        mode: u32,
+        flags: OFlags,
+    ) -> MountResult<(Arc<Inode>, FileHandle)> {
+        let is_repetition = self.creations.repeating_threads.lock().remove(&thread_id).is_some();
+        if let Some(created) = self.create_sidecar(thread_id, &path, mode, flags).await? {
+            return Ok(created);
+        }
+        if let Some(created) = self.create_part(thread_id, &path, mode, flags).await? {
+            return Ok(created);
+        }
+        let opener = identify_caller(thread_id).await;
+        let lease = match self.take_earlier_lease(thread_id, &path).map(Ok).or(self.take_acquisition(&path).await) {
+            Some(result) => result?,
+            // The next attempt may find that such a name belongs to a unit.
+            None if is_repetition || PartName::parse(&path).is_some() || Sidecar::parse_path(&path).is_some() => {
+                self.acquire_lease_to_create(opener, &path).await?
+            }
+            None => return Err(self.begin_acquisition(thread_id, opener, parent, path)),
+        };
+        let mut writer = Box::new(Writer::new(self.create_draft(0)?));
+        let exists = lease.grant.etag.is_some();
+        if exists && !flags.contains(OFlags::EXCL) {
+            self.creations.record_repetition(thread_id);
+            return Err(self.request_reopening(thread_id, Some(lease)));
+        }
+        self.hold_lease(&mut writer, lease);
+        if exists {
+            self.release_lease(&mut writer).await;
+            return Err(Errno::EEXIST.into());
+        }
+        writer.handle_count = 1;
+        writer.replacing_caller = Some(opener);
+        writer.mark_changed();
+        let inode = self.inodes.lock().insert_inode(path, create_metadata(FileKind::File, mode));
+        *inode.writer.write().await = Some(writer);
+        self.last_created_files.lock().insert(opener.process, Arc::downgrade(&inode));
+        let file = OpenFile {
+            inode: Arc::clone(&inode),
+            opener,
+            flags,
+            is_writer: true,
+            is_layer: false,
+            has_been_read: true.into(),
+        };
+        Ok((inode, self.register_open_file(file)))
+    }
+}

@@ -1,0 +1,114 @@
+//! Creating directories and symbolic links, and removing entries.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use fuser::Errno;
+use meshdrive_client::retry_write;
+use meshdrive_core::interface::{Attributes, Drive, DriveError, WriteMode, WriteOptions};
+use meshdrive_core::path::DrivePath;
+
+use super::{Volume, get_current_time};
+use crate::error::MountResult;
+use crate::inodes::Inode;
+use crate::processes::{Caller, has_loaded_library, identify_caller};
+
+/// Each of the calls between a failed read and a deletion may wait for one timeout.
+const READ_FAILURE_DURATION_IN_TIMEOUTS: u32 = 3;
+
+impl Volume {
+    pub async fn create_directory(&self, path: DrivePath, mode: u32) -> MountResult<Arc<Inode>> {
+        let modified_ns = get_current_time();
+        let attributes = Attributes { mode: Some(mode), modified_ns: Some(modified_ns), symlink: None };
+        let options = WriteOptions { attributes, ..self.create_write_options(None) };
+        let version = retry_write(options, |options| self.drive.create_directory(&path, options)).await?;
+        // The drive returns a directory that exists already, and that has another time.
+        if version.modified_ns != modified_ns {
+            self.peer_view.record_version(&version);
+            return Err(Errno::EEXIST.into());
+        }
+        Ok(self.inodes.lock().resolve_version(path, version))
+    }
+
+    pub async fn create_symlink(&self, thread_id: u32, path: DrivePath, target: Bytes) -> MountResult<Arc<Inode>> {
+        let attributes = Attributes { mode: Some(0o777), symlink: Some(true), modified_ns: None };
+        let options = WriteOptions { attributes, ..self.create_write_options(None) };
+        let write = |options| self.drive.write_file(&path, WriteMode::Replace, target.clone().into(), options);
+        let version = retry_write(options, write).await?;
+        self.record_save(identify_caller(thread_id).await, None, &version, true);
+        Ok(self.inodes.lock().resolve_version(path, version))
+    }
+
+    /// Converts the `result` of a lookup, an `open` or a read, and records the failures that affect later calls.
+    pub async fn record_read_result<T>(&self, thread_id: u32, result: MountResult<T>) -> Result<T, Errno> {
+        let result = result.map_err(Errno::from);
+        if result.as_ref().is_err_and(|errno| *errno == Errno::ESTALE) {
+            self.creations.record_repetition(thread_id);
+        } else if result.as_ref().is_err_and(|errno| *errno == Errno::EIO) {
+            let process = identify_caller(thread_id).await.process;
+            self.read_failure_times.lock().insert(process, Instant::now());
+            self.fail_edits_of(process).await;
+        }
+        result
+    }
+
+    /// GDAL takes a dataset that it cannot open for a missing one. `ogr2ogr -append` then deletes it and creates another,
+    /// which would succeed if the drive has become reachable in between.
+    async fn check_read_failures(&self, caller: Caller, path: &DrivePath) -> MountResult<()> {
+        let failure_time = self.read_failure_times.lock().get(&caller.process).copied();
+        if failure_time.is_some_and(|time| time.elapsed() < self.timeout * READ_FAILURE_DURATION_IN_TIMEOUTS)
+            && !self.is_editing_shapefile(caller.process, path).await
+            && has_loaded_library(caller.process, "libgdal").await
+        {
+            tracing::warn!("{:?} is not deleted, because GDAL has just failed to read from the drive", path.as_str());
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
+    }
+
+    pub async fn remove_file(&self, thread_id: u32, path: DrivePath) -> MountResult<()> {
+        if self.remove_sidecar(thread_id, &path).await? {
+            return Ok(());
+        }
+        let caller = identify_caller(thread_id).await;
+        self.check_read_failures(caller, &path).await?;
+        if self.remove_part(thread_id, &path).await? {
+            return Ok(());
+        }
+        let inode = self.inodes.lock().find_inode(&path).ok_or(Errno::ESTALE)?;
+        let mut writer_slot = inode.writer.write().await;
+        if let Some(saved) = inode.get_saved_version() {
+            self.check_removal(caller, &saved).await?;
+            let lease_epoch = writer_slot.as_ref().and_then(|writer| writer.get_lease_epoch());
+            let options = WriteOptions { lease_epoch, releases_lease: true, ..self.create_write_options(Some(&saved)) };
+            retry_write(options, |options| self.drive.delete_file(&path, options)).await?;
+            self.record_removal(caller, &saved);
+            if let Some(writer) = writer_slot.as_mut() {
+                writer.remove_ended_lease();
+            }
+        }
+        self.kernel_entries.remove_entry(inode.number);
+        self.inodes.lock().detach_inode(&inode);
+        if let Some(writer) = writer_slot.as_mut() {
+            self.release_lease(writer).await;
+        }
+        Ok(())
+    }
+
+    pub async fn remove_directory(&self, path: &DrivePath) -> MountResult<()> {
+        if !self.list_new_files(path).is_empty() {
+            return Err(Errno::ENOTEMPTY.into());
+        }
+        match retry_write(self.create_write_options(None), |options| self.drive.remove_directory(path, options)).await {
+            Err(DriveError::PathConflict(_)) => return Err(Errno::ENOTEMPTY.into()),
+            result => result?,
+        };
+        let mut inodes = self.inodes.lock();
+        if let Some(inode) = inodes.find_entry(path) {
+            self.kernel_entries.remove_entry(inode.number);
+            inodes.detach_inode(&inode);
+        }
+        Ok(())
+    }
+}

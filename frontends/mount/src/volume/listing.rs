@@ -1,0 +1,148 @@
+//! Reading directories, from the cache or page by page.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use fuser::{Errno, FileHandle, FileType, INodeNo};
+use meshdrive_core::interface::{DirectoryEntry, FileKind, PageRequest, VersionInfo};
+use meshdrive_core::path::DrivePath;
+
+use super::Volume;
+use super::watching::MIN_CACHED_NAME_COUNT;
+use crate::error::MountResult;
+use crate::inodes::database::DatabaseRole;
+use crate::inodes::{Inode, InodeState};
+use crate::listed_versions::convert_entry;
+use crate::metadata_cache::MAX_LISTED_ENTRIES;
+
+/// The conventional number of an entry that has not been looked up. Some programs skip entries with the number 0.
+const UNKNOWN_INODE: INodeNo = INodeNo(0xffff_ffff);
+
+/// One entry, with the offset at which the listing continues after it.
+pub struct ListedEntry<'a> {
+    pub name: &'a str,
+    pub file_type: FileType,
+    pub number: INodeNo,
+    pub next_offset: u64,
+}
+
+#[derive(Default)]
+pub struct DirectoryListing {
+    page: Vec<(String, FileType)>,
+    /// The offset of the first entry of `page`.
+    page_offset: u64,
+    next_page: Option<PageRequest>,
+    /// The files that were listed first because they were not saved yet. A later page may name them again.
+    new_files: Vec<String>,
+    /// The entries of all pages so far, unless they are too many for the cache.
+    entries: Option<Vec<DirectoryEntry>>,
+}
+
+impl DirectoryListing {
+    fn extend_page(&mut self, entries: &[DirectoryEntry]) {
+        let entries = entries.iter().filter(|entry| !self.new_files.contains(&entry.name));
+        self.page.extend(entries.map(|entry| (entry.name.clone(), select_file_type(entry.kind, entry.symlink))));
+    }
+}
+
+pub fn select_file_type(kind: FileKind, is_symlink: bool) -> FileType {
+    match kind {
+        FileKind::Directory => FileType::Directory,
+        FileKind::File if is_symlink => FileType::Symlink,
+        FileKind::File => FileType::RegularFile,
+    }
+}
+
+impl Volume {
+    /// Passes entries from `offset` to `add_entry` until it returns false. It gets none at the end of the directory.
+    pub async fn read_directory(
+        &self,
+        directory: &Inode,
+        handle: FileHandle,
+        offset: u64,
+        mut add_entry: impl FnMut(ListedEntry) -> bool,
+    ) -> MountResult<()> {
+        let path = &directory.get_path();
+        let listing = self.open_directories.lock().get_listing(handle).ok_or(Errno::EBADF)?;
+        let mut listing = listing.lock().await;
+        if offset == 0 || offset < listing.page_offset || listing.page.is_empty() && listing.page_offset == 0 {
+            let new_files = self.list_new_files(path);
+            let mut page = vec![(".".to_owned(), FileType::Directory), ("..".to_owned(), FileType::Directory)];
+            page.extend(new_files.iter().map(|name| (name.clone(), FileType::RegularFile)));
+            *listing = DirectoryListing { page, new_files, ..DirectoryListing::default() };
+            let cached_entries = self.get_cached_listing(directory);
+            if let Some(entries) = cached_entries {
+                listing.extend_page(&entries);
+            } else {
+                self.metadata_cache.lock().begin_listing(directory.number, handle);
+                (listing.next_page, listing.entries) = (Some(PageRequest::default()), Some(Vec::new()));
+            }
+        }
+        while offset >= listing.page_offset + listing.page.len() as u64
+            && let Some(request) = listing.next_page.clone()
+        {
+            let request_time = Instant::now();
+            let page = self.peer_view.list_directory(path, request).await?;
+            self.listed_versions.lock().insert_page(path, &page.entries, request_time);
+            listing.page_offset += listing.page.len() as u64;
+            listing.next_page = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
+            listing.page.clear();
+            listing.extend_page(&page.entries);
+            let Some(mut entries) = listing.entries.take() else { continue };
+            entries.extend(page.entries);
+            if listing.next_page.is_some() {
+                listing.entries = (entries.len() < MAX_LISTED_ENTRIES).then_some(entries);
+            } else if entries.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT {
+                self.metadata_cache.lock().complete_listing((directory.number, path), handle, entries);
+            }
+        }
+        let entries = listing.page.iter().skip((offset - listing.page_offset) as usize);
+        for ((name, file_type), next_offset) in entries.zip(offset + 1..) {
+            let inode = path.join(name).ok().and_then(|path| self.inodes.lock().find_inode(&path));
+            let number = inode.map_or(UNKNOWN_INODE, |inode| inode.serial_number);
+            if !add_entry(ListedEntry { name, file_type: *file_type, number, next_offset }) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Changes invalidate only the listing of an inode that a path leads to.
+    fn get_cached_listing(&self, directory: &Inode) -> Option<Arc<[DirectoryEntry]>> {
+        let is_linked = self.inodes.lock().is_linked(directory);
+        self.metadata_cache.lock().get_listing(directory.number).filter(|_| is_linked)
+    }
+
+    /// Returns the version of `path` in the cached listing of its directory.
+    pub(super) fn find_cached_version(&self, path: &DrivePath) -> Option<VersionInfo> {
+        let (directory_path, name) = path.split_last()?;
+        let directory = self.inodes.lock().find_inode(&directory_path)?;
+        let entries = self.metadata_cache.lock().get_listing(directory.number)?;
+        let index = entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok()?;
+        convert_entry(&directory_path, entries[index].clone())
+    }
+
+    /// Returns the open, attached inodes that satisfy `is_selected`, in the order of their numbers.
+    pub(super) fn list_open_inodes(&self, is_selected: impl Fn(&InodeState) -> bool) -> Vec<Arc<Inode>> {
+        let open_files = self.open_files.lock();
+        let inodes = open_files.values().map(|file| &file.inode).filter(|inode| {
+            let state = inode.state.lock();
+            !state.is_detached && is_selected(&state)
+        });
+        inodes.map(|inode| (inode.number.0, Arc::clone(inode))).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    /// Returns the names in `directory` of the files that exist only on this mount.
+    pub(super) fn list_new_files(&self, directory: &DrivePath) -> Vec<String> {
+        let mut inodes = self.list_open_inodes(|state| {
+            state.saved.is_none()
+                && state.database_role.as_ref().is_none_or(|role| matches!(role, DatabaseRole::Main(_)))
+        });
+        inodes.extend(self.list_sidecars());
+        let get_name = |path: DrivePath| {
+            path.split_last().filter(|(parent, _)| parent == directory).map(|(_, name)| name.to_owned())
+        };
+        inodes.iter().filter_map(|inode| get_name(inode.get_path())).collect()
+    }
+}

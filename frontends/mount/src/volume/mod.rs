@@ -1,0 +1,305 @@
+//! The state of one mount, and the resolution of names. Each submodule adds one group of operations.
+
+mod attributes;
+mod bases;
+mod content;
+mod creating;
+mod databases;
+mod entries;
+mod leases;
+mod listing;
+mod open_directories;
+mod opening;
+mod qgis;
+mod renaming;
+mod saving;
+mod shapefiles;
+mod watching;
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, FileHandle, INodeNo, Notifier};
+use hashlink::LruCache;
+use meshdrive_client::shapefile::PartName;
+use meshdrive_client::{FileBases, HttpDrive};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+pub use self::attributes::AttributeChanges;
+use self::content::ContentChange;
+use self::creating::Creations;
+pub use self::listing::select_file_type;
+use self::open_directories::OpenDirectories;
+use self::opening::Reopening;
+use self::shapefiles::{ShapefileEdits, Snapshot};
+pub use self::watching::MIN_CACHED_NAME_COUNT;
+use self::watching::Watch;
+use crate::UnsavedStore;
+use crate::base_store::BaseStore;
+use crate::block_cache::BlockCache;
+use crate::error::MountResult;
+use crate::inodes::database::Database;
+use crate::inodes::{Inode, InodeTable, Metadata};
+use crate::kernel_entries::KernelEntries;
+use crate::lease_records::LeaseRecords;
+use crate::listed_versions::ListedVersions;
+use crate::locks::LockTable;
+use crate::metadata_cache::MetadataCache;
+use crate::peer_view::PeerView;
+use crate::processes::{Caller, ProcessKey, may_be_renaming};
+use crate::recent_drafts::RecentDrafts;
+
+/// The bound of each table that has an entry for a recent thread or process.
+const MAX_RECENT_CALLERS: usize = 1024;
+/// Enough for a program that deletes a whole tree before it writes its own copy of it.
+const MAX_REMOVED_FILES: usize = 65_536;
+
+/// One `open` of a file. Duplicated and inherited descriptors share it.
+pub struct OpenFile {
+    pub inode: Arc<Inode>,
+    pub opener: Caller,
+    pub flags: OFlags,
+    /// Whether it counts among the handles of the inode's `Writer`. The handle that creates a file always does.
+    pub is_writer: bool,
+    /// Whether QGIS has opened it to load a layer. It then holds no lease.
+    pub is_layer: bool,
+    pub has_been_read: AtomicBool,
+}
+
+impl OpenFile {
+    pub fn is_writable(&self) -> bool {
+        self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+    }
+
+    /// Returns whether a write overwrites content that this handle has not read.
+    pub fn is_blind_write(&self) -> bool {
+        !self.has_been_read.load(Ordering::Relaxed) && !self.flags.contains(OFlags::APPEND)
+    }
+}
+
+type OpenFiles = HashMap<FileHandle, Arc<OpenFile>>;
+
+/// The deletion of a file or its rename to another path, which may be the first step of a save.
+struct Removal {
+    file_id: String,
+    process: ProcessKey,
+    time: Instant,
+}
+
+pub struct Volume {
+    /// For the tasks that end idle leases and edits.
+    shared_self: Weak<Self>,
+    /// Set once the drive is mounted.
+    pub notifier: OnceLock<Notifier>,
+    pub(crate) drive: HttpDrive,
+    mount_point: PathBuf,
+    timeout: Duration,
+    pub unsaved: UnsavedStore,
+    peer_view: PeerView,
+    lease_records: Arc<LeaseRecords>,
+    pub locks: LockTable,
+    blocks: BlockCache,
+    recent_drafts: RecentDrafts,
+    pub inodes: Mutex<InodeTable>,
+    bases: Arc<BaseStore>,
+    /// The last removal by this mount, by folded path.
+    removed_files: Mutex<LruCache<String, Removal>>,
+    pub listed_versions: Mutex<ListedVersions>,
+    /// It is locked after `inodes`.
+    pub metadata_cache: Mutex<MetadataCache>,
+    pub kernel_entries: Arc<KernelEntries>,
+    pub watch: Watch,
+    open_files: Mutex<OpenFiles>,
+    /// It is locked before `inodes`.
+    open_directories: Mutex<OpenDirectories>,
+    next_handle: AtomicU64,
+    /// Renames alone lock several inodes. That of a directory excludes all others, which rules out a deadlock.
+    rename_lock: tokio::sync::RwLock<()>,
+    /// The threads whose `open` the kernel is repeating.
+    reopening_threads: Mutex<LruCache<u32, Reopening>>,
+    pub creations: Creations,
+    /// The file that each process created last, which may be the temporary file of a save.
+    last_created_files: Mutex<LruCache<ProcessKey, Weak<Inode>>>,
+    /// When each process last failed to find, open or read a file because the drive was unreachable.
+    read_failure_times: Mutex<LruCache<ProcessKey, Instant>>,
+    /// The database that each thread used last at each path.
+    database_threads: Mutex<LruCache<(u32, DrivePath), Weak<Database>>>,
+    /// The etag of the project or layer that a QGIS process has in memory, by file ID.
+    loaded_documents: Mutex<LruCache<(ProcessKey, String), String>>,
+    shapefile_edits: ShapefileEdits,
+    /// By reading process and [`PartName::key`].
+    shapefile_snapshots: Mutex<LruCache<(ProcessKey, String), Snapshot>>,
+}
+
+impl Volume {
+    pub fn new(
+        drive: HttpDrive,
+        mount_point: PathBuf,
+        unsaved: UnsavedStore,
+        bases: Arc<BaseStore>,
+        lease_records: Arc<LeaseRecords>,
+        timeout: Duration,
+    ) -> Arc<Self> {
+        let kernel_entries = Arc::<KernelEntries>::default();
+        Arc::new_cyclic(|shared_self| Self {
+            shared_self: shared_self.clone(),
+            notifier: OnceLock::new(),
+            database_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            loaded_documents: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            shapefile_edits: ShapefileEdits::default(),
+            shapefile_snapshots: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            peer_view: PeerView::new(drive.clone(), bases.clone(), timeout),
+            locks: LockTable::default(),
+            blocks: BlockCache::new(drive.clone(), timeout),
+            inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755), kernel_entries.clone())),
+            metadata_cache: Mutex::new(MetadataCache::new()),
+            kernel_entries,
+            watch: Watch::default(),
+            recent_drafts: RecentDrafts::new(),
+            bases,
+            lease_records,
+            removed_files: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
+            listed_versions: Mutex::new(ListedVersions::new()),
+            open_files: Mutex::default(),
+            open_directories: Mutex::new(OpenDirectories::new()),
+            rename_lock: Default::default(),
+            next_handle: AtomicU64::new(1),
+            reopening_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            read_failure_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            creations: Creations::new(),
+            last_created_files: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            drive,
+            mount_point,
+            timeout,
+            unsaved,
+        })
+    }
+
+    fn get_shared(&self) -> Arc<Self> {
+        self.shared_self.upgrade().expect("a volume exists only in an `Arc`")
+    }
+
+    pub fn get_inode(&self, number: INodeNo) -> Result<Arc<Inode>, Errno> {
+        self.inodes.lock().get_inode(number)
+    }
+
+    pub fn get_child_path(&self, parent: INodeNo, name: &OsStr) -> MountResult<DrivePath> {
+        Ok(self.get_inode(parent)?.get_path().join(name.to_str().ok_or(Errno::EILSEQ)?)?)
+    }
+
+    /// Updates the times of a directory whose entries this mount changed. They are not saved: that would add a
+    /// commit to each change, in a log that all writers of the directory share.
+    pub fn touch_directory(&self, directory: INodeNo) {
+        if let Ok(inode) = self.get_inode(directory) {
+            let metadata = &mut inode.state.lock().metadata;
+            metadata.modified_ns = get_current_time();
+            metadata.changed_ns = metadata.modified_ns;
+        }
+    }
+
+    /// Returns the inode that the thread sees at `path`, with one more reference.
+    pub async fn look_up_entry(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
+        match (self.look_up_database_file(thread_id, &path).await, PartName::parse(&path)) {
+            (Some(result), _) => result,
+            (None, Some(name)) => self.look_up_part(thread_id, path, &name).await,
+            (None, None) => self.look_up_path(thread_id, path).await,
+        }
+    }
+
+    /// Returns the inode that is linked at `path`, with one more reference.
+    async fn look_up_path(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
+        if let Some(inode) = self.resolve_redirection(thread_id, &path) {
+            return Ok(inode);
+        }
+        let shared_path = self.inodes.lock().find_directory(&path).map(|directory| directory.get_path());
+        if let Some(shared_path) = shared_path.filter(|shared_path| *shared_path != path)
+            && !may_be_renaming(thread_id).await
+        {
+            let inode = self.look_up_spelling(thread_id, shared_path).await?;
+            if inode.is_directory() {
+                return Ok(inode);
+            }
+            self.inodes.lock().remove_references(inode.number, 1);
+        }
+        self.look_up_spelling(thread_id, path).await
+    }
+
+    async fn look_up_spelling(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
+        let prefer_pinned = !self.reopening_threads.lock().contains_key(&thread_id);
+        let result = self.resolve_path(&path, prefer_pinned).await;
+        self.record_lookup(thread_id, result.as_deref().ok());
+        match result {
+            // The kernel looks up both names before a rename. If that failed, the mount would never learn of the save,
+            // and could not keep its temporary file. `open` still asks the peer.
+            Err(error @ (DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::Overloaded(_))) => {
+                self.metadata_cache.lock().advance_epoch();
+                Ok(self.inodes.lock().resolve_last_known(path).ok_or(error)?)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    async fn resolve_path(&self, path: &DrivePath, prefer_pinned: bool) -> DriveResult<Arc<Inode>> {
+        if let Some(inode) = self.inodes.lock().resolve_local_change(path) {
+            return Ok(inode);
+        }
+        let recent_version = self.listed_versions.lock().take_version(path);
+        let listed_version = self.find_cached_version(path).or(recent_version);
+        if let Some(version) = listed_version.filter(|version| prefer_pinned && self.peer_view.record_version(version))
+        {
+            self.refresh_linked_database(path, &version).await;
+            return Ok(self.inodes.lock().resolve_version(path.clone(), version));
+        }
+        let result = self.peer_view.get_info(path, prefer_pinned).await;
+        if let Ok(version) = &result {
+            self.refresh_linked_database(path, version).await;
+        }
+        let mut inodes = self.inodes.lock();
+        if let Err(DriveError::NotFound { version, .. }) = &result {
+            inodes.record_absence(path, *version);
+        }
+        Ok(inodes.resolve_version(path.clone(), result?))
+    }
+
+    pub async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {
+        let holder = self.drive.get_lease_holder(path, self.timeout).await?.ok_or(Errno::ENODATA)?;
+        Ok(format!("{} on {}", holder.member, holder.peer))
+    }
+
+    fn create_write_options(&self, base: Option<&VersionInfo>) -> WriteOptions {
+        WriteOptions { base_etag: base.map(|base| base.etag.clone()), timeout: self.timeout, ..WriteOptions::default() }
+    }
+
+    fn allocate_handle(&self) -> FileHandle {
+        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Records that this mount saved `version` as the successor of the inode's version.
+    fn advance_inode(&self, inode: &Inode, version: VersionInfo) {
+        if let Some(old_version) = inode.get_saved_version().filter(|_| version.kind == FileKind::File) {
+            let record_change = |bases: &mut FileBases| bases.record_own_change(&old_version.etag, &version.etag);
+            self.bases.update_user_bases(&version.file_id, record_change);
+        }
+        self.listed_versions.lock().invalidate_all();
+        self.invalidate_listing_of(&version.path);
+        self.peer_view.record_version(&version);
+        inode.set_saved_version(version);
+    }
+}
+
+/// Returns the time in nanoseconds since 1970.
+pub fn get_current_time() -> i64 {
+    jiff::Timestamp::now().as_nanosecond().try_into().unwrap_or(i64::MAX)
+}
+
+fn create_metadata(kind: FileKind, mode: u32) -> Metadata {
+    let now = get_current_time();
+    Metadata { kind, is_symlink: false, size: 0, mode, modified_ns: now, changed_ns: now }
+}

@@ -1,0 +1,118 @@
+//! The projects and the GeoJSON layers of QGIS.
+//!
+//! QGIS keeps such a layer open for writing from the moment it loads it, and reports a commit as successful whatever its
+//! reads, writes and renames return. So a loaded layer holds no lease, and a commit on older content is not refused: it is
+//! saved with a conflict copy.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::FutureExt;
+use meshdrive_client::{Verdict, advance_base, retry_write};
+use meshdrive_core::interface::{
+    DEFAULT_LEASE_TTL, Drive, DriveError, DriveResult, VersionInfo, WriteMode, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+use rustix::fs::OFlags;
+
+use super::creating::LEASE_POLL_INTERVAL;
+use super::saving::{NewContent, convert_metadata};
+use super::{OpenFile, Volume};
+use crate::inodes::{InodeState, Writer};
+use crate::processes::{Caller, has_loaded_library};
+
+const PROJECT_EXTENSIONS: [&str; 2] = ["qgs", "qgz"];
+/// QGIS keeps some other formats open too, but does not close them at a commit, so their lease guards unsaved changes.
+const LAYER_EXTENSIONS: [&str; 2] = ["geojson", "json"];
+
+async fn is_qgis_file(caller: Caller, path: &DrivePath, extensions: &[&str]) -> bool {
+    path.fold().rsplit_once('.').is_some_and(|(_, extension)| extensions.contains(&extension))
+        && has_loaded_library(caller.process, "libqgis_core").await
+}
+
+/// Returns whether `caller` is QGIS, and `path` may be a GeoJSON file.
+pub(super) async fn is_layer(caller: Caller, path: &DrivePath) -> bool {
+    is_qgis_file(caller, path, &LAYER_EXTENSIONS).await
+}
+
+/// Returns whether an `open` with `flags` loads a layer.
+pub(super) async fn is_layer_opening(caller: Caller, path: &DrivePath, flags: OFlags) -> bool {
+    flags.contains(OFlags::RDWR) && !flags.contains(OFlags::TRUNC) && is_layer(caller, path).await
+}
+
+impl Writer {
+    /// Returns whether the file is open for writing only as a loaded layer.
+    pub(super) fn has_only_layer_handles(&self) -> bool {
+        self.layer_handle_count > 0 && self.layer_handle_count == self.handle_count
+    }
+}
+
+impl Volume {
+    /// Records the version of `file` if its opener is QGIS and loads a project or a layer. The only other read of a
+    /// project copies it to its backup file during a save, and that file is open by then.
+    pub(super) async fn record_document_load(&self, file: &OpenFile) {
+        let (path, process) = (file.inode.get_path(), file.opener.process);
+        let shows_earlier_load = |other: &Arc<OpenFile>| {
+            let suffix = if other.is_layer { "" } else { "~" };
+            other.opener.process == process && other.inode.get_path().fold() == path.fold() + suffix
+        };
+        if (file.is_layer || !file.is_writable() && is_qgis_file(file.opener, &path, &PROJECT_EXTENSIONS).await)
+            && !self.open_files.lock().values().any(shows_earlier_load)
+            && let Some(version) = file.inode.get_saved_version()
+        {
+            self.loaded_documents.lock().insert((process, version.file_id.clone()), version.etag.clone());
+        }
+    }
+
+    /// Returns the etag of the version of a document that `caller` has loaded or saved last.
+    pub(super) fn get_loaded_etag(&self, caller: Caller, file_id: &str) -> Option<String> {
+        self.loaded_documents.lock().get(&(caller.process, file_id.to_owned())).cloned()
+    }
+
+    pub(super) fn record_document_save(&self, caller: Caller, version: &VersionInfo) {
+        if let Some(etag) = self.loaded_documents.lock().get_mut(&(caller.process, version.file_id.clone())) {
+            etag.clone_from(&version.etag);
+        }
+    }
+
+    /// Saves the draft of a layer that a colleague has saved or leased, which `error` reports. It waits for that lease to end.
+    pub(super) async fn save_refused_layer(
+        &self,
+        mut error: DriveError,
+        state: &InodeState,
+        writer: &Writer,
+    ) -> DriveResult<VersionInfo> {
+        let deadline = Instant::now() + DEFAULT_LEASE_TTL + self.timeout;
+        let content = NewContent { draft: Some(writer.draft.clone()), saved: state.saved.clone() };
+        let (mut current, mut base_etag) =
+            (state.saved.as_deref().cloned(), state.saved.as_ref().map(|saved| saved.etag.clone()));
+        while Instant::now() < deadline {
+            advance_base(&self.drive, &mut base_etag, &error, self.timeout).await;
+            match error {
+                DriveError::LeaseHeld(_) => tokio::time::sleep(LEASE_POLL_INTERVAL).await,
+                DriveError::StaleVersion(version) => {
+                    current = version.map(|version| *version).filter(|version| !version.deleted)
+                }
+                DriveError::PreconditionRequired(version) => current = Some(*version),
+                error => return Err(error),
+            }
+            let verdict = current.clone().map_or_else(Verdict::default, |current| {
+                let older_etag = base_etag.clone().filter(|etag| *etag != current.etag);
+                Verdict::new(current, Vec::from_iter(older_etag), Vec::new())
+            });
+            let create_body = || self.create_whole_body(content.clone());
+            let copy = verdict.plan_conflict_copy(&self.drive, &state.path, &mut create_body(), self.timeout).await?;
+            let attributes = convert_metadata(state.metadata);
+            let options = WriteOptions { attributes, ..self.create_write_options(current.as_ref()) };
+            let save = retry_write(options, |options| match &copy {
+                Some(copy) => copy.save_with_file(&self.drive, create_body(), options).boxed(),
+                None => self.drive.write_file(&state.path, WriteMode::Replace, create_body(), options),
+            });
+            match save.await {
+                Ok(version) => return Ok(version),
+                Err(next_error) => error = next_error,
+            }
+        }
+        Err(error)
+    }
+}

@@ -1,0 +1,233 @@
+//! Renames, and the refusal of a stale save that uses them.
+//!
+//! Programs save by renaming a temporary file over the original, or by first renaming or deleting the original. Each
+//! way is refused at the first step that touches an original which a colleague saved after the program read it.
+
+use std::sync::Arc;
+
+use fuser::Errno;
+use futures::future::OptionFuture;
+use meshdrive_client::{generate_idempotency_key, retry_write};
+use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo};
+use meshdrive_core::path::DrivePath;
+
+use super::Volume;
+use super::qgis::is_layer;
+use super::saving::{NewContent, describe_edit};
+use crate::UnsavedEdit;
+use crate::error::MountResult;
+use crate::inodes::Inode;
+use crate::processes::{Caller, identify_caller};
+
+impl Volume {
+    pub async fn rename_entry(
+        &self,
+        thread_id: u32,
+        from: DrivePath,
+        to: DrivePath,
+        may_replace: bool,
+    ) -> MountResult<()> {
+        self.resolve_edit(&from).await?;
+        let source = self.inodes.lock().find_entry(&from).ok_or(Errno::ESTALE)?;
+        if source.get_database().is_some_and(|database| self.is_in_transaction(&database)) {
+            return Err(Errno::EBUSY.into());
+        }
+        let is_respelling = from.fold() == to.fold();
+        if !is_respelling && to.starts_with(&from) {
+            return Err(Errno::EINVAL.into());
+        }
+        let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await } else { None };
+        let kind = source.state.lock().metadata.kind;
+        if kind == FileKind::File {
+            let _rename_guard = self.rename_lock.read().await;
+            let caller = identify_caller(thread_id).await;
+            for path in [&from, &to] {
+                self.remove_snapshot(caller.process, path);
+            }
+            if may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await? {
+                return Ok(());
+            }
+            return self.rename_file(caller, &source, to, target.as_deref(), may_replace).await;
+        }
+        if target.is_some() {
+            self.remove_directory(&to).await?;
+        }
+        let _rename_guard = self.rename_lock.write().await;
+        self.rename_directory(&source, to).await
+    }
+
+    /// The table alone is not enough: it may still hold the inode of a file that a colleague deleted.
+    async fn find_target(&self, thread_id: u32, path: &DrivePath) -> Option<Arc<Inode>> {
+        let inode = self.look_up_path(thread_id, path.clone()).await.ok()?;
+        self.inodes.lock().remove_references(inode.number, 1);
+        Some(inode)
+    }
+
+    /// Renames `source` to a part of a shapefile, or returns false if a plain move does that.
+    async fn rename_into_part(
+        &self,
+        thread_id: u32,
+        caller: Caller,
+        source: &Inode,
+        to: &DrivePath,
+        target: Option<&Inode>,
+    ) -> MountResult<bool> {
+        let Some(moved) = source.get_saved_version().filter(|_| !source.is_being_changed()) else { return Ok(false) };
+        let is_copied = self.copy_into_part(thread_id, caller, source, to, target.is_some()).await?;
+        if is_copied {
+            let path = source.get_path();
+            retry_write(self.create_write_options(Some(&moved)), |options| self.drive.delete_file(&path, options))
+                .await?;
+            self.record_removal(caller, &moved);
+            self.inodes.lock().detach_inode(source);
+            // The kernel now has this inode at `to`, and may open it once more before it looks the name up.
+            source.state.lock().path = to.clone();
+        }
+        Ok(is_copied)
+    }
+
+    async fn rename_file(
+        &self,
+        caller: Caller,
+        source: &Arc<Inode>,
+        to: DrivePath,
+        target: Option<&Inode>,
+        may_replace: bool,
+    ) -> MountResult<()> {
+        // The kernel locks both inodes for a rename, so no other rename takes these locks in the opposite order.
+        let mut source_slot = source.writer.write().await;
+        let mut target_slot = OptionFuture::from(target.map(|target| target.writer.write())).await;
+        let target_writer = target_slot.as_mut().and_then(|slot| slot.as_mut());
+        if let Some(writer) = source_slot.as_mut() {
+            self.save_or_keep(caller, source, writer).await?;
+        }
+        let moved = source.get_saved_version().ok_or(Errno::ESTALE)?;
+        let replaced = target.and_then(Inode::get_saved_version);
+        // The file that QGIS puts in the place of a layer is judged as a creation.
+        if !is_layer(caller, &moved.path).await {
+            self.check_removal(caller, &moved).await?;
+        }
+        let request = MoveRequest {
+            from: source.get_path(),
+            to: to.clone(),
+            from_etag: Some(moved.etag.clone()),
+            to_etag: replaced.as_ref().map(|replaced| replaced.etag.clone()),
+            from_lease_epoch: source_slot.as_ref().and_then(|writer| writer.get_lease_epoch()),
+            to_lease_epoch: target_writer.as_ref().and_then(|writer| writer.get_lease_epoch()),
+        };
+        let version = match (self.move_file(caller, &moved, &request, replaced.as_deref()).await, &replaced) {
+            (Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)), _)
+                if may_replace && current.file_id != moved.file_id =>
+            {
+                self.peer_view.record_version(&current);
+                // Unless the edit is stale, the kernel's repetition after `ESTALE` succeeds.
+                let error = DriveError::StaleVersion(Some(current.clone()));
+                if self.check_replacement(caller, &current).await.is_err() {
+                    self.keep_temporary_file(caller, source, &current, &error)?;
+                }
+                return Err(error.into());
+            }
+            (Err(error), Some(replaced)) if !matches!(error, DriveError::StaleVersion(Some(_))) => {
+                self.keep_temporary_file(caller, source, replaced, &error)?;
+                return Err(error.into());
+            }
+            (result, _) => result?,
+        };
+        self.record_move(caller, &moved, replaced.as_deref(), &version);
+        self.peer_view.record_version(&version);
+        source.set_saved_version(version);
+        self.inodes.lock().move_inode(source, to);
+        target.inspect(|target| target.state.lock().is_replaced = true);
+        if let Some(writer) = target_writer {
+            self.release_lease(writer).await;
+        }
+        if let Some(writer) = source_slot.as_mut().filter(|_| request.from_lease_epoch.is_some()) {
+            self.release_lease(writer).await;
+            self.restore_lease(source, writer).await;
+        }
+        Ok(())
+    }
+
+    async fn move_file(
+        &self,
+        caller: Caller,
+        moved: &Arc<VersionInfo>,
+        request: &MoveRequest,
+        replaced: Option<&VersionInfo>,
+    ) -> Result<VersionInfo, DriveError> {
+        let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
+        match self.judge_save(caller, &request.to, replaced, &content).await? {
+            Some(copy) => copy.save_with_move(&self.drive, request, moved, self.timeout).await,
+            None => self.commit_move(request).await,
+        }
+    }
+
+    /// Reads, saves and leases go by path, so those of the files below the directory pause during the move.
+    async fn rename_directory(&self, source: &Arc<Inode>, to: DrivePath) -> MountResult<()> {
+        let from = source.get_path();
+        let from_etag = Some(self.peer_view.get_info(&from, false).await?.etag);
+        let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from));
+        let mut writer_slots = Vec::new();
+        for inode in &open_inodes {
+            let mut writer_slot = inode.writer.write().await;
+            if let Some(writer) = writer_slot.as_mut() {
+                self.release_lease(writer).await;
+            }
+            writer_slots.push(writer_slot);
+        }
+        let request = MoveRequest { from, to, from_etag, ..MoveRequest::default() };
+        let result = self.commit_move(&request).await.map(|version| {
+            source.set_saved_version(version);
+            self.inodes.lock().move_tree(source, &request.to);
+        });
+        for (inode, mut writer_slot) in open_inodes.iter().zip(writer_slots) {
+            if let Some(writer) = writer_slot.as_mut() {
+                self.restore_lease(inode, writer).await;
+            }
+        }
+        Ok(result?)
+    }
+
+    async fn commit_move(&self, request: &MoveRequest) -> Result<VersionInfo, DriveError> {
+        retry_write(self.create_write_options(None), |options| self.drive.move_entry(request.clone(), options)).await
+    }
+
+    /// Refuses to let a process delete `current` or rename it away, if that process has read only older content.
+    pub(super) async fn check_removal(&self, caller: Caller, current: &VersionInfo) -> MountResult<()> {
+        let bases = self.bases.get_bases(caller.process, &current.file_id);
+        let Err(error) = bases.check_removal(&self.drive, current, self.timeout).await else { return Ok(()) };
+        let last_created = self.last_created_files.lock().get(&caller.process).and_then(|inode| inode.upgrade());
+        let get_directory = |path: &DrivePath| path.split_last().map(|(directory, _)| directory.fold());
+        let temporary_file = last_created.filter(|inode| {
+            let state = inode.get_state();
+            !state.is_detached && get_directory(&state.path) == get_directory(&current.path)
+        });
+        if let Some(temporary_file) = temporary_file {
+            self.keep_temporary_file(caller, &temporary_file, current, &error)?;
+        }
+        Err(error.into())
+    }
+
+    /// Keeps the content that was meant to replace `original`, since the program will now delete its temporary file.
+    pub(super) fn keep_temporary_file(
+        &self,
+        caller: Caller,
+        temporary_file: &Inode,
+        original: &VersionInfo,
+        error: &DriveError,
+    ) -> MountResult<()> {
+        let state = temporary_file.get_state();
+        let Some(content) = state.saved.clone().filter(|saved| state.kept_etag.as_ref() != Some(&saved.etag)) else {
+            return Ok(());
+        };
+        let reason = format!("{error} (written as {})", state.path);
+        let edit = describe_edit(state, generate_idempotency_key(), reason);
+        let base_etag = Some(self.select_kept_base(caller, original));
+        let file_id = Some(original.file_id.clone());
+        let edit = UnsavedEdit { path: original.path.clone(), file_id, base_etag, size: content.size, ..edit };
+        let recent_draft = self.recent_drafts.remove_draft(temporary_file.number);
+        self.keep_edit(&edit, &recent_draft.map_or_else(|| self.create_draft(content.size), Ok)?)?;
+        temporary_file.state.lock().kept_etag = Some(content.etag.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! The pending changes of a file that is open for writing, and their save.
+
+use std::io;
+use std::sync::Arc;
+
+use fuser::Errno;
+use futures::FutureExt;
+use meshdrive_client::retry_write;
+use meshdrive_core::interface::{Attributes, Drive, DriveResult, VersionInfo, WriteOptions};
+
+use super::{Volume, get_current_time};
+use crate::UnsavedEdit;
+use crate::draft::Draft;
+use crate::error::MountResult;
+use crate::inodes::{Inode, InodeState, Metadata, Writer};
+use crate::processes::Caller;
+
+/// The drive stores a hole as zeros, so a larger `truncate` is refused at once instead of uploading for days.
+const MAX_FILE_BYTES: u64 = 1 << 40;
+
+/// The content of a save: `draft` over `saved`, or either alone.
+#[derive(Clone)]
+pub(super) struct NewContent {
+    pub draft: Option<Draft>,
+    pub saved: Option<Arc<VersionInfo>>,
+}
+
+pub(super) fn convert_metadata(metadata: Metadata) -> Attributes {
+    Attributes {
+        modified_ns: Some(metadata.modified_ns),
+        mode: Some(metadata.mode),
+        symlink: Some(metadata.is_symlink),
+    }
+}
+
+/// Describes the failed save of the inode with `state`.
+pub fn describe_edit(state: InodeState, idempotency_key: String, reason: String) -> UnsavedEdit {
+    UnsavedEdit {
+        id: format!("{:08x}", rand::random::<u32>()),
+        path: state.path,
+        size: state.metadata.size,
+        failed_ns: get_current_time(),
+        reason,
+        base_etag: state.saved.as_ref().map(|saved| saved.etag.clone()),
+        attributes: convert_metadata(state.metadata),
+        idempotency_key,
+        missing_ranges: Vec::new(),
+        file_id: state.saved.as_ref().map(|saved| saved.file_id.clone()),
+        unit: None,
+        source: state.saved.map(Arc::unwrap_or_clone),
+    }
+}
+
+impl Volume {
+    pub(super) fn create_draft(&self, saved_size: u64) -> io::Result<Draft> {
+        Ok(Draft::new(tempfile::tempfile_in(self.unsaved.get_directory())?, saved_size))
+    }
+
+    /// Applies `edit`, which changes bytes below `end_offset`, and updates the size and times of `inode`.
+    pub(super) fn edit_content(
+        &self,
+        inode: &Inode,
+        writer: &mut Writer,
+        end_offset: u64,
+        edit: impl FnOnce(&mut Draft) -> io::Result<()>,
+    ) -> MountResult<()> {
+        if end_offset > MAX_FILE_BYTES {
+            return Err(Errno::EFBIG.into());
+        }
+        self.recent_drafts.remove_draft(inode.number);
+        edit(&mut writer.draft)?;
+        writer.mark_changed();
+        let (size, now) = (writer.draft.get_size(), get_current_time());
+        let metadata = &mut inode.state.lock().metadata;
+        *metadata = Metadata { size, modified_ns: now, changed_ns: now, ..*metadata };
+        Ok(())
+    }
+
+    /// Saves the pending changes. If that fails, they are on the local disk before the error is returned.
+    pub(super) async fn save_or_keep(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
+        let Err(error) = self.save_changes(caller, inode, writer).await else { return Ok(()) };
+        if let Some(change_key) = writer.change_key.clone().filter(|_| !writer.is_kept()) {
+            let mut edit = describe_edit(inode.get_state(), change_key, error.to_string());
+            edit.file_id = writer.get_file_id(edit.source.as_ref());
+            if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
+                edit.base_etag = Some(self.select_kept_base(caller, current));
+            }
+            self.keep_edit(&edit, &writer.draft)?;
+            self.replace_kept_edit(writer, Some(edit));
+        }
+        Err(error.into())
+    }
+
+    /// As [`Self::save_or_keep`], and ends the lease. A successful save does that in its own commit.
+    pub(super) async fn save_and_release(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
+        // A failed save of the same changes may have been applied, and then has left the lease in place.
+        writer.is_closing = !writer.is_kept();
+        let result = self.save_or_keep(caller, inode, writer).await;
+        writer.is_closing = false;
+        // No `open` may find a draft that was refused.
+        if result.is_err() {
+            self.inodes.lock().unlink_path(inode);
+        }
+        self.release_lease(writer).await;
+        result
+    }
+
+    /// Removes the last kept copy of the draft of `writer`, which `edit` or a save supersedes.
+    pub(super) fn replace_kept_edit(&self, writer: &mut Writer, edit: Option<UnsavedEdit>) {
+        // The user may have removed it already.
+        let _ = std::mem::replace(&mut writer.kept_edit, edit).map(|edit| self.unsaved.remove_edit(&edit.id));
+    }
+
+    /// Saves the pending changes, if there are any.
+    pub(super) async fn save_changes(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> DriveResult<()> {
+        let mut state = inode.get_state();
+        if !writer.has_changes() || state.is_detached {
+            return Ok(());
+        }
+        let version = loop {
+            match self.save_draft(&state, writer).await {
+                Ok(version) => break version,
+                Err(error) => {
+                    let result = self.prepare_retry(error, &mut state.path, state.saved.as_deref(), writer).await;
+                    self.update_path(inode, state.path.clone());
+                    match result {
+                        Err(error) if writer.has_only_layer_handles() => {
+                            break self.save_refused_layer(error, &state, writer).await?;
+                        }
+                        result => result?,
+                    }
+                    // The peer ties a key to the directory in which it first met it.
+                    writer.mark_changed();
+                    state = inode.get_state();
+                }
+            }
+        };
+        if writer.is_closing {
+            writer.remove_ended_lease();
+        }
+        self.record_saved_draft(caller, inode, state.saved.as_deref(), version, writer);
+        Ok(())
+    }
+
+    /// Records that the draft of `writer` was saved in place of `replaced`, as `version`.
+    pub(super) fn record_saved_draft(
+        &self,
+        caller: Caller,
+        inode: &Inode,
+        replaced: Option<&VersionInfo>,
+        version: VersionInfo,
+        writer: &mut Writer,
+    ) {
+        writer.draft.mark_saved();
+        (writer.change_key, writer.updating_caller) = (None, None);
+        self.recent_drafts.insert_draft(inode.number, writer.draft.clone());
+        self.advance_inode(inode, version.clone());
+        let replacing_caller = writer.replacing_caller.take();
+        self.record_save(replacing_caller.unwrap_or(caller), replaced, &version, replacing_caller.is_some());
+        self.replace_kept_edit(writer, None);
+    }
+
+    async fn save_draft(&self, state: &InodeState, writer: &Writer) -> DriveResult<VersionInfo> {
+        let content = NewContent { draft: Some(writer.draft.clone()), saved: state.saved.clone() };
+        let conflict_copy = match (writer.replacing_caller, writer.updating_caller, state.saved.as_deref()) {
+            (Some(caller), _, current) => self.judge_save(caller, &state.path, current, &content).await?,
+            (None, Some(caller), Some(current)) => self.judge_update(caller, current, &content).await?,
+            _ => None,
+        };
+        let options = WriteOptions {
+            lease_epoch: writer.get_last_lease_epoch(),
+            releases_lease: writer.is_closing && writer.lease.is_some(),
+            idempotency_key: writer.change_key.clone(),
+            attributes: convert_metadata(state.metadata),
+            ..self.create_write_options(state.saved.as_deref())
+        };
+        let save = retry_write(options, |options| match &conflict_copy {
+            Some(copy) => copy.save_with_file(&self.drive, self.create_whole_body(content.clone()), options).boxed(),
+            None => {
+                let (mode, body) = writer.draft.create_write();
+                self.drive.write_file(&state.path, mode, body, options)
+            }
+        });
+        save.await
+    }
+
+    pub(super) fn keep_edit(&self, edit: &UnsavedEdit, draft: &Draft) -> io::Result<()> {
+        self.unsaved.add_edit(edit.clone(), draft)?;
+        tracing::warn!("{:?} was not saved; `meshdrive unsaved` lists it as {}", edit.path.as_str(), edit.id);
+        Ok(())
+    }
+}

@@ -1,0 +1,428 @@
+//! The parts of a shapefile as one unit.
+//!
+//! Opening any part for writing begins an edit, which holds the lease of the `.shp`. The edit has inodes of its own, so
+//! other programs go on reading the saved state. `publishing` saves it in one transaction when its last part is
+//! closed, and `snapshots` gives a reader all parts from one state.
+
+mod publishing;
+mod snapshots;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use fuser::{Errno, FileHandle};
+use futures::TryStreamExt;
+use meshdrive_client::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
+use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use tokio::sync::OwnedMutexGuard;
+
+pub use self::snapshots::Snapshot;
+use super::leases::is_lease_on_version;
+use super::saving::NewContent;
+use super::{OpenFile, Volume, create_metadata};
+use crate::error::{MountError, MountResult};
+use crate::inodes::{Inode, Metadata, Writer};
+use crate::processes::{Caller, ProcessKey, identify_caller, is_killed};
+
+/// The saved version of each part, by index.
+type PartVersions = [Option<VersionInfo>; PART_COUNT];
+type EditSlot = Arc<tokio::sync::Mutex<Option<ShapefileEdit>>>;
+type EditGuard = OwnedMutexGuard<Option<ShapefileEdit>>;
+
+/// The edits in progress, by [`PartName::key`]. An edit is locked before the writers of its inodes.
+#[derive(Default)]
+pub struct ShapefileEdits(Mutex<HashMap<String, EditSlot>>);
+
+pub struct ShapefileEdit {
+    key: String,
+    /// The current path of the `.shp`.
+    main_path: DrivePath,
+    /// Holds the lease. Its draft stays empty.
+    lease_holder: Writer,
+    bases: PartVersions,
+    /// The parts that this edit has opened or created, with `None` for those that it has deleted. The edit counts as one
+    /// handle of each inode's writer.
+    parts: BTreeMap<usize, Option<Arc<Inode>>>,
+    /// The processes that see `parts`.
+    members: HashSet<ProcessKey>,
+    /// The last member to join.
+    caller: Caller,
+    /// The part and the opener of each writable handle that is not closed yet.
+    handles: HashMap<FileHandle, (usize, ProcessKey)>,
+    /// The parts with records that were replaced as a whole. The others may then follow one at a time.
+    replaced_parts: HashSet<usize>,
+    /// Whether a member has read a saved part through a handle for updating it.
+    has_been_read: bool,
+    /// Why the parts are incomplete. The edit is then never saved.
+    failure: Option<DriveError>,
+    last_use_time: Instant,
+}
+
+fn is_in_use(slot: &EditSlot) -> bool {
+    Arc::strong_count(slot) > 1 || !slot.try_lock().is_ok_and(|edit| edit.is_none())
+}
+
+impl ShapefileEdits {
+    async fn lock_existing(&self, key: &str) -> Option<EditGuard> {
+        let slot = self.0.lock().get(key).cloned()?;
+        Some(slot.lock_owned().await).filter(|guard| guard.is_some())
+    }
+
+    async fn lock_slot(&self, key: &str) -> EditGuard {
+        let slot = {
+            let mut slots = self.0.lock();
+            slots.retain(|_, slot| is_in_use(slot));
+            Arc::clone(slots.entry(key.to_owned()).or_default())
+        };
+        slot.lock_owned().await
+    }
+}
+
+impl Inode {
+    pub fn is_edited_part(&self) -> bool {
+        self.state.lock().shapefile_key.is_some()
+    }
+}
+
+impl ShapefileEdit {
+    fn exists(&self, index: usize) -> bool {
+        self.parts.get(&index).map_or(self.bases[index].is_some(), Option::is_some)
+    }
+
+    fn has_replaced_part(&self) -> bool {
+        !self.replaced_parts.is_empty()
+    }
+
+    /// A second replacement of a part begins another state.
+    fn record_replacement(&mut self, index: usize) {
+        if index < RECORD_PART_COUNT && !self.replaced_parts.insert(index) {
+            self.replaced_parts = HashSet::from([index]);
+        }
+    }
+
+    fn is_open_by_another(&self, index: usize, process: ProcessKey) -> bool {
+        self.handles.values().any(|(open_index, opener)| *open_index == index && *opener != process)
+    }
+}
+
+impl Volume {
+    /// Returns the edit of the shapefile that `name` is a part of, which `caller` joins, or `None` for an ordinary file.
+    async fn join_edit(&self, thread_id: u32, caller: Caller, name: &PartName) -> MountResult<Option<EditGuard>> {
+        // A part that was opened before its `.shp` existed stays an ordinary file until it is closed.
+        let linked_inode = self.inodes.lock().find_inode(&name.create_path(name.index));
+        if linked_inode.is_some_and(|inode| inode.is_being_changed()) {
+            return Ok(None);
+        }
+        let mut guard = self.shapefile_edits.lock_slot(&name.key).await;
+        if guard.is_none() {
+            let main_path = name.create_path(MAIN_PART);
+            // Without an answer, the ordinary `open` fails.
+            let is_file = |info: Option<VersionInfo>| info.is_some_and(|info| info.kind == FileKind::File);
+            if name.index != MAIN_PART && !self.peer_view.find_info(&main_path).await.is_ok_and(is_file) {
+                return Ok(None);
+            }
+            *guard = Some(self.begin_edit(thread_id, caller, name, main_path).await?);
+            self.watch_edit(name.key.clone());
+        }
+        if let Some(edit) = guard.as_mut() {
+            if edit.is_open_by_another(name.index, caller.process) {
+                return Err(Errno::EBUSY.into());
+            }
+            edit.members.insert(caller.process);
+            (edit.caller, edit.last_use_time) = (caller, Instant::now());
+        }
+        Ok(Some(guard))
+    }
+
+    async fn begin_edit(
+        &self,
+        thread_id: u32,
+        caller: Caller,
+        name: &PartName,
+        main_path: DrivePath,
+    ) -> MountResult<ShapefileEdit> {
+        let mut lease_holder = Writer::new(self.create_draft(0)?);
+        let lease = self.acquire_lease_to_open(thread_id, &main_path).await?;
+        let bases = self.read_part_versions(name).await.and_then(|bases| {
+            let main = &bases[MAIN_PART];
+            let is_current = is_lease_on_version(&lease, main.as_ref())
+                && !self.holds_older_state(caller.process, name, main.as_ref());
+            if is_current { Ok(bases) } else { Err(DriveError::StaleVersion(main.clone().map(Box::new))) }
+        });
+        if bases.is_err() {
+            lease.release_lease().await;
+        }
+        let bases = bases?;
+        self.hold_lease(&mut lease_holder, lease);
+        Ok(ShapefileEdit {
+            key: name.key.clone(),
+            main_path,
+            lease_holder,
+            bases,
+            parts: BTreeMap::new(),
+            members: HashSet::new(),
+            caller,
+            handles: HashMap::new(),
+            replaced_parts: HashSet::new(),
+            has_been_read: false,
+            failure: None,
+            last_use_time: Instant::now(),
+        })
+    }
+
+    /// Gives `edit` a new inode for the part with `index`, whose content is that of `saved`.
+    async fn add_part(
+        &self,
+        edit: &mut ShapefileEdit,
+        index: usize,
+        path: DrivePath,
+        metadata: Metadata,
+        saved: Option<VersionInfo>,
+    ) -> MountResult<Arc<Inode>> {
+        let writer =
+            Writer { handle_count: 1, ..Writer::new(self.create_draft(saved.as_ref().map_or(0, |saved| saved.size))?) };
+        let inode = self.inodes.lock().create_inode(path, metadata, None);
+        if let Some(saved) = saved {
+            inode.set_saved_version(saved);
+        }
+        inode.state.lock().shapefile_key = Some(edit.key.clone());
+        *inode.writer.write().await = Some(Box::new(writer));
+        self.replace_part(edit, index, Some(Arc::clone(&inode))).await;
+        Ok(inode)
+    }
+
+    async fn replace_part(&self, edit: &mut ShapefileEdit, index: usize, inode: Option<Arc<Inode>>) {
+        edit.handles.retain(|_, (open_index, _)| *open_index != index);
+        if let Some(old_inode) = edit.parts.insert(index, inode).flatten() {
+            old_inode.state.lock().is_detached = true;
+            self.release_part(&old_inode).await;
+        }
+    }
+
+    fn register_part_handle(
+        &self,
+        edit: &mut ShapefileEdit,
+        index: usize,
+        file: OpenFile,
+        writer: &mut Writer,
+    ) -> FileHandle {
+        writer.handle_count += 1;
+        let process = file.opener.process;
+        let handle = self.register_open_file(file);
+        edit.handles.insert(handle, (index, process));
+        handle
+    }
+
+    /// Opens a part of a shapefile for writing. It returns `file` if that is an ordinary file.
+    pub(super) async fn open_part_for_writing(
+        &self,
+        thread_id: u32,
+        file: OpenFile,
+    ) -> MountResult<Result<FileHandle, OpenFile>> {
+        let path = file.inode.get_path();
+        let Some(name) = PartName::parse(&path) else { return Ok(Err(file)) };
+        let Some(mut guard) = self.join_edit(thread_id, file.opener, &name).await? else { return Ok(Err(file)) };
+        let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
+        if let Some(base) = edit.bases[name.index].clone().filter(|_| !edit.parts.contains_key(&name.index)) {
+            self.add_part(edit, name.index, path, Metadata::from(&base), Some(base)).await?;
+        }
+        let own_inode =
+            edit.parts.get(&name.index).cloned().flatten().filter(|inode| inode.number == file.inode.number);
+        let Some(inode) = own_inode else { return Err(self.request_reopening(thread_id, None)) };
+        self.reopening_threads.lock().remove(&thread_id);
+        let mut writer_slot = inode.writer.write().await;
+        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+        if file.flags.contains(OFlags::TRUNC) {
+            if let Err(error) = self.begin_replacement(file.opener, &inode, writer).await {
+                drop(writer_slot);
+                self.finish_edit_if_closed(&mut guard).await?;
+                return Err(error);
+            }
+            self.edit_content(&inode, writer, 0, |draft| draft.set_size(0))?;
+            edit.record_replacement(name.index);
+        }
+        Ok(Ok(self.register_part_handle(edit, name.index, file, writer)))
+    }
+
+    /// Creates a part of a shapefile, or returns `None` if `path` is an ordinary file.
+    pub async fn create_part(
+        &self,
+        thread_id: u32,
+        path: &DrivePath,
+        mode: u32,
+        flags: OFlags,
+    ) -> MountResult<Option<(Arc<Inode>, FileHandle)>> {
+        let Some(name) = PartName::parse(path) else { return Ok(None) };
+        let opener = identify_caller(thread_id).await;
+        let Some(mut guard) = self.join_edit(thread_id, opener, &name).await? else { return Ok(None) };
+        let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
+        if edit.exists(name.index) {
+            if !flags.contains(OFlags::EXCL) {
+                return Err(self.request_reopening(thread_id, None));
+            }
+            self.finish_edit_if_closed(&mut guard).await?;
+            return Err(Errno::EEXIST.into());
+        }
+        self.reopening_threads.lock().remove(&thread_id);
+        edit.record_replacement(name.index);
+        let inode = self.add_part(edit, name.index, path.clone(), create_metadata(FileKind::File, mode), None).await?;
+        let mut writer_slot = inode.writer.write().await;
+        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+        writer.replacing_caller = Some(opener);
+        writer.mark_changed();
+        let file_inode = self.inodes.lock().add_reference(Arc::clone(&inode));
+        let file =
+            OpenFile { inode: file_inode, opener, flags, is_writer: true, is_layer: false, has_been_read: true.into() };
+        Ok(Some((Arc::clone(&inode), self.register_part_handle(edit, name.index, file, writer))))
+    }
+
+    /// Prevents the save of each edit of `process`. After a failed read, GDAL would go on without that part.
+    pub(super) async fn fail_edits_of(&self, process: ProcessKey) {
+        let keys = Vec::from_iter(self.shapefile_edits.0.lock().keys().cloned());
+        for key in keys {
+            if let Some(mut guard) = self.shapefile_edits.lock_existing(&key).await
+                && let Some(edit) = guard.as_mut().filter(|edit| edit.members.contains(&process))
+            {
+                edit.failure.get_or_insert(DriveError::Unavailable("a read failed during the edit".to_owned()));
+            }
+        }
+    }
+
+    /// Returns whether `process` is a member of an edit of the shapefile that `path` is a part of.
+    pub(super) async fn is_editing_shapefile(&self, process: ProcessKey, path: &DrivePath) -> bool {
+        let Some(name) = PartName::parse(path) else { return false };
+        let guard = self.shapefile_edits.lock_existing(&name.key).await;
+        guard.is_some_and(|guard| guard.as_ref().is_some_and(|edit| edit.members.contains(&process)))
+    }
+
+    /// Deletes a part of a shapefile, and returns whether `path` is one.
+    pub async fn remove_part(&self, thread_id: u32, path: &DrivePath) -> MountResult<bool> {
+        let Some(name) = PartName::parse(path) else { return Ok(false) };
+        let caller = identify_caller(thread_id).await;
+        let Some(mut guard) = self.join_edit(thread_id, caller, &name).await? else { return Ok(false) };
+        let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
+        let result = match edit.bases[name.index].clone() {
+            _ if !edit.exists(name.index) => Err(Errno::ENOENT.into()),
+            Some(base) => self.check_removal(caller, &base).await,
+            None => Ok(()),
+        };
+        if result.is_ok() {
+            self.replace_part(edit, name.index, None).await;
+        }
+        self.finish_edit_if_closed(&mut guard).await.map_err(MountError::forbid_repetition)?;
+        result.map(|()| true)
+    }
+
+    /// Makes the saved content of `source` the part at `to`, or returns false if a plain move does that.
+    ///
+    /// A move takes effect at once, but GDAL and `rsync` replace the parts one after another.
+    pub(super) async fn copy_into_part(
+        &self,
+        thread_id: u32,
+        caller: Caller,
+        source_inode: &Inode,
+        to: &DrivePath,
+        has_target: bool,
+    ) -> MountResult<bool> {
+        let source = source_inode.get_state();
+        let is_respelling = source.path.fold() == to.fold();
+        let Some(name) = PartName::parse(to).filter(|_| !is_respelling) else { return Ok(false) };
+        let is_record_part = has_target && name.index < RECORD_PART_COUNT;
+        if !is_record_part && self.shapefile_edits.lock_existing(&name.key).await.is_none() {
+            return Ok(false);
+        }
+        let Some(mut guard) = self.join_edit(thread_id, caller, &name).await? else { return Ok(false) };
+        let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
+        // GDAL repacks what it has read under the edit's lease.
+        let is_derived = edit.has_been_read;
+        let copy = async {
+            if let Some(base) = &edit.bases[name.index]
+                && let Err(error) = self.check_replacement(caller, base).await
+            {
+                self.keep_temporary_file(caller, source_inode, base, &error)?;
+                return Err(error.into());
+            }
+            let mut draft = self.create_draft(0)?;
+            let mut body = self.create_whole_body(NewContent { draft: None, saved: source.saved });
+            while let Some(block) = body.stream.try_next().await? {
+                draft.write_at(&block, draft.get_size())?;
+            }
+            let inode = self.add_part(edit, name.index, to.clone(), source.metadata, None).await?;
+            let mut writer_slot = inode.writer.write().await;
+            let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+            (writer.draft, writer.replacing_caller) = (draft, Some(caller).filter(|_| !is_derived));
+            writer.mark_changed();
+            edit.record_replacement(name.index);
+            MountResult::Ok(true)
+        };
+        let result = copy.await;
+        self.finish_edit_if_closed(&mut guard).await.map_err(MountError::forbid_repetition)?;
+        result
+    }
+
+    /// Fails if the edit that `inode` belongs to can no longer be saved. Programs ignore an error of `close`.
+    pub(super) async fn check_edit(&self, inode: &Inode) -> MountResult<()> {
+        let Some(mut guard) = self.lock_edit_of(inode).await else { return Ok(()) };
+        let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
+        if edit.failure.is_none() {
+            let ShapefileEdit { main_path, bases, lease_holder, .. } = edit;
+            edit.failure = self.require_lease_at(main_path, bases[MAIN_PART].as_ref(), lease_holder).await.err();
+            edit.lease_holder.mark_changed();
+        }
+        edit.failure.clone().map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// As [`Self::check_edit`], before a read through the writable handle `file`.
+    pub(super) async fn check_edit_read(&self, file: &OpenFile) -> MountResult<()> {
+        if let Some(mut guard) = self.lock_edit_of(&file.inode).await
+            && let Some(edit) = guard.as_mut()
+        {
+            edit.has_been_read |= file.inode.get_saved_version().is_some() && !file.flags.contains(OFlags::TRUNC);
+        }
+        self.check_edit(&file.inode).await
+    }
+
+    async fn lock_edit_of(&self, inode: &Inode) -> Option<EditGuard> {
+        let key = inode.state.lock().shapefile_key.clone()?;
+        self.shapefile_edits.lock_existing(&key).await
+    }
+
+    /// Handles the `close` of a writable descriptor of a part.
+    pub(super) async fn flush_part(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
+        if self.is_still_open(file).await {
+            return Ok(());
+        }
+        let is_interrupted = is_killed(thread_id).await;
+        let Some(mut guard) = self.lock_edit_of(&file.inode).await else { return Ok(()) };
+        let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
+        if is_interrupted {
+            edit.failure
+                .get_or_insert(DriveError::Unavailable("a signal ended the program during the edit".to_owned()));
+        }
+        let is_closed =
+            |index: &usize| edit.parts[index].as_ref().is_some_and(|inode| inode.number == file.inode.number);
+        edit.handles.retain(|_, (index, opener)| !is_closed(index) || *opener != file.opener.process);
+        self.finish_edit_if_closed(&mut guard).await
+    }
+
+    pub(super) async fn release_part_handle(&self, handle: FileHandle, inode: &Inode) -> MountResult<()> {
+        let Some(mut guard) = self.lock_edit_of(inode).await else { return Ok(()) };
+        let was_open = guard.as_mut().is_some_and(|edit| edit.handles.remove(&handle).is_some());
+        if was_open { self.finish_edit_if_closed(&mut guard).await } else { Ok(()) }
+    }
+
+    /// Saves any edit of the shapefile of `path`, so that the part can be renamed. Fails if a part is open for writing.
+    pub(super) async fn resolve_edit(&self, path: &DrivePath) -> MountResult<()> {
+        let Some(name) = PartName::parse(path) else { return Ok(()) };
+        let Some(mut guard) = self.shapefile_edits.lock_existing(&name.key).await else { return Ok(()) };
+        match guard.take_if(|edit| edit.handles.is_empty()) {
+            Some(edit) => self.finish_edit(edit).await.map_err(MountError::forbid_repetition),
+            None if guard.as_ref().is_some_and(|edit| edit.parts.contains_key(&name.index)) => Err(Errno::EBUSY.into()),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Killed, paused and restarted peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use meshdrive_core::environment::Transport;
+use meshdrive_core::roster::PeerKind::{Laptop, Server};
+use tokio::sync::watch;
+
+use crate::cluster::{Cluster, ECHO, to_peer_id, wait_until};
+
+#[tokio::test]
+async fn request_survives_a_relay_that_pauses_after_forwarding_it() {
+    let cluster = Cluster::new(&[(0, Server), (0, Server), (0, Server), (0, Laptop), (1, Server), (1, Laptop)]);
+    let cluster = cluster.start_peers().await;
+    let (release_sender, release_receiver) = watch::channel(false);
+    let echo_after_release = move |_, payload| {
+        let mut release_receiver = release_receiver.clone();
+        async move { Ok(release_receiver.wait_for(|is_released| *is_released).await.map(|_| payload).unwrap()) }.boxed()
+    };
+    cluster.get_network(5).register_handler(ECHO, Arc::new(echo_after_release));
+    let pause_relay = async {
+        wait_until("the request has arrived", async || cluster.read_metric(5, "received_bytes_total") > 0).await;
+        let relay = (0..3).find(|server| cluster.read_metric(*server, "relayed_requests_total") > 0).unwrap_or(0);
+        let pause = cluster.pause_peer(relay).await;
+        release_sender.send_replace(true);
+        pause
+    };
+    let (result, _pause) = tokio::join!(cluster.call_echo(3, 5, 100), pause_relay);
+    result.unwrap();
+}
+
+#[tokio::test]
+async fn nat_sites_fail_over_to_the_last_relay_server() {
+    for surviving_relay_server in 0..3 {
+        let mut cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server), (3, Server), (4, Server)]);
+        cluster.edit_roster().sites[3..].iter_mut().for_each(|site| site.inbound = false);
+        let mut cluster = cluster.start_peers().await;
+        cluster.call_echo(3, 4, 100).await.unwrap();
+        cluster.kill_peer((surviving_relay_server + 1) % 3);
+        let _pause = cluster.pause_peer((surviving_relay_server + 2) % 3).await;
+        cluster.call_echo(3, 4, 1 << 20).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn laptop_stays_reachable_without_its_sites_servers() {
+    let cluster = Cluster::new(&[(0, Server), (0, Server), (0, Server), (0, Laptop), (1, Server), (1, Laptop)]);
+    let mut cluster = cluster.start_peers().await;
+    (0..3).for_each(|server| cluster.kill_peer(server));
+    cluster.wait_until_reachable(3, 5).await;
+    cluster.wait_until_reachable(5, 3).await;
+}
+
+#[tokio::test]
+async fn request_on_a_stale_connection_reaches_the_restarted_peer() {
+    let mut cluster = Cluster::new(&[(0, Server), (0, Laptop)]).start_peers().await;
+    for _ in 0..3 {
+        cluster.kill_peer(0);
+        cluster.start_peer(0);
+        cluster.call_echo(1, 0, 100).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restarted_server_reaches_its_neighbors_and_they_reach_it() {
+    let mut cluster = Cluster::new(&[(0, Server), (1, Server), (0, Laptop)]).start_peers().await;
+    for server in [0, 1, 1, 0] {
+        cluster.kill_peer(server);
+        cluster.start_peer(server);
+        for (source, destination) in [(server, 1 - server), (1 - server, server), (server, 2)] {
+            cluster.call_echo(source, destination, 100).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn request_to_a_paused_peer_completes_when_it_resumes() {
+    let cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
+    cluster.call_echo(0, 1, 100).await.unwrap();
+    let pause = cluster.pause_peer(1).await;
+    let resume_peer = async {
+        wait_until("the stall is detected", async || !cluster.is_connected(0, 1)).await;
+        drop(pause);
+    };
+    tokio::join!(cluster.call_echo(0, 1, 100), resume_peer).0.unwrap();
+}
+
+#[tokio::test]
+async fn requests_to_a_dead_peer_fail_without_a_timeout_of_the_caller() {
+    let mut cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
+    cluster.get_network(2).close().await;
+    cluster.kill_peer(1);
+    for (source, destination) in [(0, 1), (0, 2), (2, 0)] {
+        cluster.call_echo(source, destination, 100).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn stall_after_many_false_alarms_causes_no_hedge_and_no_dial() {
+    let cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
+    let call_during_stall = async |stall_duration| {
+        let pause = cluster.pause_peer(1).await;
+        let end_stall = async {
+            wait_until("the link stalls", async || !cluster.is_connected(0, 1)).await;
+            tokio::time::sleep(stall_duration).await;
+            drop(pause);
+            cluster.wait_until_connected(0, 1).await;
+        };
+        tokio::join!(cluster.call_echo(0, 1, 100), end_stall).0.unwrap();
+    };
+    let get_round_trip = || cluster.get_network(0).get_round_trip_time(to_peer_id(1)).unwrap();
+    let count_duplicates = || ["hedged_requests_total", "dials_total"].map(|name| cluster.read_metric(0, name));
+    let is_overloaded = async || {
+        let (round_trip, [hedge_count, _]) = (get_round_trip(), count_duplicates());
+        call_during_stall(Duration::ZERO).await;
+        // Simultaneous dials leave a spare link. Its stall must be found without a hedge on it.
+        assert!(round_trip < Duration::from_millis(600) || count_duplicates()[0] == hedge_count);
+        get_round_trip() > Duration::from_secs(1)
+    };
+    wait_until("the round trip includes the overload", is_overloaded).await;
+    let duplicate_counts = count_duplicates();
+    call_during_stall(Duration::from_millis(1700)).await;
+    assert_eq!(count_duplicates(), duplicate_counts);
+}

@@ -1,0 +1,146 @@
+//! Routes each [`Administration`] operation to the component that performs it.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::interface::{
+    Administration, AuditPage, Consistency, DirectoryPage, DriveError, DriveResult, DriveSettings, Invitation,
+    InvitationRequest, KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, RecoveryRequest, RemovalRequest, Role,
+    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo,
+};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_metadata::gossip::ReadPolicy;
+
+use crate::Node;
+use crate::explanations::REQUEST_OUTCOME;
+
+impl Node {
+    async fn purge_superseded_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {
+        let policy = ReadPolicy::new(Consistency::Latest, timeout);
+        let (found, _) = self.namespace.find_version(path, Some(version), policy).await?;
+        let build_refusal = |cause: &str| DriveError::InvalidRequest(format!("version {version} {cause}"));
+        let root = found.entry.content.as_ref().ok_or_else(|| build_refusal("has no content to purge"))?.root;
+        let newest = self.consensus.reader.read_latest(LogId::File(found.file_key), timeout).await;
+        let newest = newest.map_err(|error| DriveError::Unavailable(error.to_string()))?.head;
+        let newest_content = newest.as_ref().and_then(|head| head.entry.as_ref()?.content.as_ref());
+        if newest_content.is_some_and(|content| content.root == root) {
+            return Err(build_refusal("has the newest content; replace or delete the file first"));
+        }
+        self.membership.purge_version(found.file_key, root, version, timeout).await
+    }
+}
+
+#[async_trait]
+impl Administration for Node {
+    async fn get_status(&self) -> DriveResult<Status> {
+        Ok(self.build_status().await)
+    }
+
+    async fn get_drive_id(&self) -> DriveResult<String> {
+        Ok(self.roster.get_roster().drive_id.to_string())
+    }
+
+    async fn get_history_id(&self) -> DriveResult<String> {
+        // A laptop shows undone versions until the restart at which it discards its records.
+        let roster = self.roster.get_roster();
+        let recovery_version = match self.directory.config.kind {
+            PeerKind::Laptop => self.directory.genesis.get_last_recovery_version(),
+            PeerKind::Server => roster.recovery_versions.last().copied(),
+        };
+        let suffix = recovery_version.map(|version| format!("-{version}")).unwrap_or_default();
+        Ok(format!("{}{suffix}", roster.drive_id))
+    }
+
+    async fn render_metrics(&self) -> DriveResult<String> {
+        Ok(self.encode_metrics())
+    }
+
+    async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>> {
+        Ok(self.check_sites().await)
+    }
+
+    async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>> {
+        Ok(self.sync_reports.list_reports())
+    }
+
+    async fn report_sync(&self, status: SyncStatus) -> DriveResult<()> {
+        self.sync_reports.add_report(status)
+    }
+
+    async fn list_members(&self) -> DriveResult<Vec<MemberInfo>> {
+        Ok(self.membership.list_members())
+    }
+
+    async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>> {
+        let (reports, roster) = (self.usage.fetch_reports().await, self.roster.get_roster());
+        let reports: HashMap<_, _> =
+            roster.iterate_peers().filter_map(|peer| Some((&peer.name, reports.get(&peer.id)?))).collect();
+        let mut peers = self.membership.list_peers();
+        for peer in &mut peers {
+            if let Some((time, report)) = reports.get(&peer.name) {
+                (peer.version, peer.stored_bytes) = (Some(report.version.clone()), Some(report.stored_bytes));
+                peer.last_contact_ns = Some(time.saturating_mul(1_000_000_000));
+            }
+        }
+        Ok(peers)
+    }
+
+    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation> {
+        self.explain_result(self.membership.create_invitation(request, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation> {
+        self.explain_result(self.membership.set_role(member, role, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation> {
+        self.explain_result(self.membership.remove_access(request, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation> {
+        self.explain_result(self.membership.recover_drive(request, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn list_replicas(
+        &self,
+        path: &DrivePath,
+        page: PageRequest,
+        timeout: Duration,
+    ) -> DriveResult<DirectoryPage> {
+        self.explain_result(self.list_by_replicas(path, page, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn get_settings(&self) -> DriveResult<DriveSettings> {
+        Ok(self.membership.get_settings())
+    }
+
+    async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.membership.change_settings(change, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>> {
+        self.explain_result(self.membership.list_tickets(timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.membership.revoke_ticket(id, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage> {
+        self.membership.list_audit_events(page)
+    }
+
+    async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.purge_superseded_version(path, version, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.membership.set_draining(peer, draining, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn break_lease(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.namespace.break_lease(path, timeout).await, REQUEST_OUTCOME)
+    }
+}

@@ -1,0 +1,173 @@
+//! Routes each [`Drive`] operation to the component that performs it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::interface::{
+    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileReader, FileSetPart, HistoryPage,
+    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+use meshdrive_metadata::namespace::BaseRule;
+
+use crate::Node;
+use crate::explanations::{LOCK_OUTCOME, READ_OUTCOME, REQUEST_OUTCOME, WRITE_OUTCOME};
+
+impl Node {
+    /// Withholds `result` until the versions that it names are durable here, so that no read after a crash is older.
+    async fn finish_reply<T>(&self, result: DriveResult<T>, failure_outcome: Option<&str>) -> DriveResult<T> {
+        self.namespace.sync_watermarks().await;
+        self.explain_result(result, failure_outcome)
+    }
+
+    async fn finish_read<T>(&self, result: DriveResult<T>) -> DriveResult<T> {
+        self.finish_reply(result, READ_OUTCOME).await
+    }
+
+    async fn finish_write<T>(&self, result: DriveResult<T>) -> DriveResult<T> {
+        self.finish_reply(result, WRITE_OUTCOME).await
+    }
+}
+
+#[async_trait]
+impl Drive for Node {
+    async fn get_info(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
+        self.finish_read(
+            self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await,
+        )
+        .await
+    }
+
+    async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
+        let reader = self.explain_result(self.services.open_file(path, options).await, READ_OUTCOME)?;
+        Ok(self.explain_read_errors(reader))
+    }
+
+    async fn write_file(
+        &self,
+        path: &DrivePath,
+        mode: WriteMode,
+        body: Body,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        let (length, save) = (body.length, pin!(self.saver.save_file(path, mode, body, options)));
+        self.finish_write(self.save_metrics.time_save(length, save).await).await
+    }
+
+    async fn write_file_set(
+        &self,
+        parts: DriveStream<FileSetPart>,
+        options: WriteOptions,
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let save = pin!(self.saver.save_file_set(parts, options));
+        self.finish_write(self.save_metrics.time_save(None, save).await).await
+    }
+
+    async fn copy_version(
+        &self,
+        path: &DrivePath,
+        source: FileKey,
+        version: u64,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        self.finish_write(self.namespace.save_copy(path, source, version, options).await).await
+    }
+
+    async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let write = self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await;
+        self.finish_write(self.explain_result(write, WRITE_OUTCOME)?.commit_attributes().await).await
+    }
+
+    async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let write = self.namespace.begin_write(path, BaseRule::Required, options).await;
+        self.finish_write(self.explain_result(write, WRITE_OUTCOME)?.commit_deletion().await).await
+    }
+
+    async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.finish_write(self.namespace.move_entry(request, options).await).await
+    }
+
+    async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.finish_write(self.namespace.create_directory(path, options).await).await
+    }
+
+    async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.finish_write(self.namespace.remove_directory(path, options).await).await
+    }
+
+    async fn list_directory(
+        &self,
+        path: &DrivePath,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<DirectoryPage> {
+        self.finish_read(
+            self.namespace.list_selection(path, &page, options.into(), self.build_read_policy(path, options)).await,
+        )
+        .await
+    }
+
+    async fn list_history(
+        &self,
+        path: &DrivePath,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<HistoryPage> {
+        self.finish_read(
+            self.namespace.list_history(path, &page, options.into(), self.build_read_policy(path, options)).await,
+        )
+        .await
+    }
+
+    async fn locate_file(&self, file_id: &str, timeout: Duration) -> DriveResult<DrivePath> {
+        self.explain_result(self.namespace.locate_file(file_id, timeout).await, READ_OUTCOME)
+    }
+
+    async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
+        self.finish_reply(self.namespace.acquire_lease(path, ttl, options).await, LOCK_OUTCOME).await
+    }
+
+    async fn renew_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<LeaseGrant> {
+        self.explain_result(self.namespace.renew_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn release_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.namespace.release_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>> {
+        self.explain_result(self.namespace.get_lease_holder(path, timeout).await, READ_OUTCOME)
+    }
+
+    async fn add_pin(&self, path: &DrivePath) -> DriveResult<PinStatus> {
+        self.change_pins(self.pins.add_pin(path)).await
+    }
+
+    async fn remove_pin(&self, path: &DrivePath) -> DriveResult<()> {
+        self.change_pins(self.pins.remove_pin(path)).await
+    }
+
+    async fn list_pins(&self) -> DriveResult<Vec<PinStatus>> {
+        Ok(self.pins.list_pins())
+    }
+
+    async fn get_space(&self) -> DriveResult<DriveSpace> {
+        let space = self.usage.get_totals().await.and_then(|totals| totals.space);
+        space.ok_or_else(|| DriveError::Unavailable("the servers have not reported their free space yet".to_owned()))
+    }
+
+    async fn subscribe_events(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
+        self.namespace.subscribe_events(prefix).await
+    }
+
+    async fn subscribe_lease_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
+        self.namespace.subscribe_lease_hints(prefix).await
+    }
+
+    async fn subscribe_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
+        self.namespace.subscribe_hints(prefix).await
+    }
+}

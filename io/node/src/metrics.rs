@@ -1,0 +1,77 @@
+//! The metrics of a peer's health and of its saves.
+
+use std::time::Instant;
+
+use meshdrive_core::interface::{DriveError, DriveResult};
+use meshdrive_core::liveness::Liveness;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::Node;
+
+/// The duration of a longer save depends mostly on its length.
+const MAX_SMALL_SAVE_BYTES: u64 = 1 << 20;
+
+pub(crate) struct SaveMetrics {
+    durations: Family<[(&'static str, &'static str); 1], Histogram>,
+    failures: Counter,
+}
+
+impl SaveMetrics {
+    pub(crate) fn register(registry: &mut Registry) -> Self {
+        let create_histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.005, 2.0, 16));
+        let metrics = Self { durations: Family::new_with_constructor(create_histogram), failures: Counter::default() };
+        let help = "Duration of successful saves; small ones have a body of at most 1 MiB";
+        registry.register("save_duration_seconds", help, metrics.durations.clone());
+        registry.register("failed_saves", "Saves that the drive could not complete", metrics.failures.clone());
+        metrics
+    }
+
+    /// Runs `save`, whose body has `length` bytes if that is known.
+    pub(crate) async fn time_save<T>(
+        &self,
+        length: Option<u64>,
+        save: impl Future<Output = DriveResult<T>>,
+    ) -> DriveResult<T> {
+        use DriveError::{CatchingUp, NoSpace, OutcomeUnknown, Overloaded, Unavailable};
+        let size = length.map_or("unknown", |length| if length <= MAX_SMALL_SAVE_BYTES { "small" } else { "large" });
+        let (start_time, result) = (Instant::now(), save.await);
+        match &result {
+            Ok(_) => self.durations.get_or_create(&[("size", size)]).observe(start_time.elapsed().as_secs_f64()),
+            Err(CatchingUp { .. } | NoSpace { .. } | OutcomeUnknown | Overloaded { .. } | Unavailable { .. }) => {
+                self.failures.inc();
+            }
+            Err(_) => {}
+        }
+        result
+    }
+}
+
+impl Node {
+    /// Returns all metrics in the Prometheus text format. It asks no other peer, so it answers at once in any outage.
+    pub(crate) fn encode_metrics(&self) -> String {
+        let (roster, disk) = (self.roster.get_roster(), self.store.get_health());
+        let unreachable_count = roster.iterate_servers().filter(|server| !self.liveness.is_live(server.id)).count();
+        let mut gauges = Registry::with_prefix("meshdrive");
+        let rows = [
+            ("ready", "1 if this peer can read and save", self.check_readiness(&roster).0.into()),
+            ("unreachable_servers", "Servers that this peer cannot reach", unreachable_count as u64),
+            ("disk_available_bytes", "Space on this peer for further replicas and pins", disk.available_bytes),
+            ("disk_retained_bytes", "Replicas and pins on this peer", disk.retained_bytes),
+        ];
+        let help = "Versions on this server that were on fewer than 3 reachable hosts at its last count";
+        let deficit = self.repair.count_under_replicated().map(|count| ("under_replicated_versions", help, count));
+        for (name, help, value) in rows.into_iter().chain(deficit) {
+            gauges.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
+        }
+        let mut output = String::new();
+        text::encode_registry(&mut output, &gauges)
+            .and_then(|()| text::encode(&mut output, &self.metrics))
+            .expect("writing to a String cannot fail");
+        output
+    }
+}

@@ -1,0 +1,186 @@
+//! Describes this peer's view of the drive, and what needs attention.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::OptionFuture;
+use meshdrive_consensus::membership::create_problem;
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::ids::SiteId;
+use meshdrive_core::interface::{Problem, SiteStatus, Status};
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster, Shard};
+
+use crate::Node;
+use crate::usage::UsageTotals;
+
+/// The hosts whose crash a drive without problems survives.
+const TOLERATED_CRASH_COUNT: usize = REPLICA_COUNT - 1;
+/// Hosts with which saves go on through those crashes: the writer's, its replicas' and the two.
+const RECOMMENDED_HOST_COUNT: usize = 1 + REPLICA_COUNT + TOLERATED_CRASH_COUNT;
+
+/// Counts the hosts of those `servers` that are not draining.
+fn count_hosts<'a>(servers: impl Iterator<Item = &'a Peer>) -> usize {
+    servers.filter(|server| !server.is_draining).map(|server| &server.host).collect::<BTreeSet<_>>().len()
+}
+
+/// Counts the sites of those `servers` that are not draining.
+fn count_sites<'a>(servers: impl Iterator<Item = &'a Peer>) -> usize {
+    servers.filter(|server| !server.is_draining).map(|server| server.site).collect::<BTreeSet<_>>().len()
+}
+
+/// Returns whether `set` keeps its quorum without its draining servers and any two hosts.
+fn survives_crashes(roster: &Roster, set: &AcceptorSet) -> bool {
+    let mut counts_by_host = BTreeMap::<&str, usize>::new();
+    for server in set.acceptors.iter().filter_map(|&id| roster.get_peer(id)).filter(|server| !server.is_draining) {
+        *counts_by_host.entry(&server.host).or_default() += 1;
+    }
+    let mut counts: Vec<usize> = counts_by_host.into_values().collect();
+    counts.sort_unstable();
+    counts.iter().rev().skip(TOLERATED_CRASH_COUNT).sum::<usize>() >= set.get_quorum_size()
+}
+
+/// Reports a roster with which two crashes can stop saves.
+fn check_redundancy(roster: &Roster) -> Option<Problem> {
+    let host_count = count_hosts(roster.iterate_servers());
+    let sites: BTreeSet<_> =
+        roster.iterate_servers().filter(|server| !server.is_draining).map(|server| server.site).collect();
+    // A save needs a second site if the drive has one.
+    let count_other_hosts = |site| count_hosts(roster.iterate_servers().filter(|server| server.site != site));
+    let other_host_count = sites.iter().map(|&site| count_other_hosts(site)).min().filter(|_| sites.len() > 1);
+    let is_fragile = |shard: &Shard| !shard.get_active_sets().iter().all(|set| survives_crashes(roster, set));
+    let fragile_count = roster.iterate_shards().filter(|(_, shard)| is_fragile(shard)).count();
+    let (detail, remedy) = if host_count < RECOMMENDED_HOST_COUNT {
+        let detail = format!(
+            "the servers that are not draining are on {host_count} hosts; saving through two crashes needs {RECOMMENDED_HOST_COUNT}"
+        );
+        (detail, "Add servers on other hosts with `meshdrive invite`.")
+    } else if let Some(count) = other_host_count.filter(|&count| count <= TOLERATED_CRASH_COUNT) {
+        let detail = format!("a save needs servers at 2 sites, and only {count} hosts are outside the largest site");
+        (detail, "Add servers at another site with `meshdrive invite`.")
+    } else if fragile_count > 0 {
+        let detail = format!("{fragile_count} shards would lose their quorum in two crashes");
+        (detail, "Wait until they have moved to other servers. If this lasts, start the servers that are down.")
+    } else {
+        return None;
+    };
+    Some(create_problem("low_redundancy", detail, remedy))
+}
+
+impl Node {
+    pub(crate) async fn build_status(&self) -> Status {
+        // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
+        let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
+        // These wait for other servers, so they precede the local checks.
+        let (replica_problems, totals) = tokio::join!(self.repair.list_problems(), totals);
+        let roster = self.roster.get_roster();
+        let own_peer = roster.get_peer(self.directory.peer_id);
+        let (ready, mut problems) = self.check_readiness(&roster);
+        problems.extend(self.check_recovery());
+        problems.extend(self.membership.list_problems());
+        problems.extend(self.check_servers(&roster));
+        problems.extend(self.check_overload());
+        problems.extend(self.limit_reloader.check_config());
+        problems.extend(check_redundancy(&roster));
+        problems.extend(replica_problems);
+        problems.extend(self.pins.list_pins().into_iter().filter_map(|pin| pin.problem));
+        if self.membership.is_removed() {
+            // Every other problem is a consequence of the removal.
+            problems = self.membership.list_problems();
+        }
+        let usage = self.store.get_usage();
+        Status {
+            drive: roster.drive_name.clone(),
+            drive_id: roster.drive_id.to_string(),
+            peer: self.directory.config.name.clone(),
+            member: own_peer.map(|peer| roster.get_member(peer).name.clone()).unwrap_or_default(),
+            site: own_peer.map(|peer| roster.get_site(peer).name.clone()).unwrap_or_default(),
+            kind: self.directory.config.kind,
+            ready,
+            key_version: roster.key_version,
+            roster_version: roster.version,
+            stored_bytes: usage.retained_bytes + usage.cached_bytes,
+            sites: self.describe_sites(&roster, totals.flatten().as_ref()),
+            problems,
+        }
+    }
+
+    /// Returns whether this peer can read and save, and the causes that no other check reports if it cannot.
+    pub(crate) fn check_readiness(&self, roster: &Roster) -> (bool, Vec<Problem>) {
+        let mut problems: Vec<Problem> = self.check_catch_up().into_iter().chain(self.check_holders(roster)).collect();
+        let mut ready = problems.is_empty()
+            && roster.get_peer(self.directory.peer_id).is_some()
+            && !self.membership.is_removed()
+            && self.membership.list_shards_without_quorum().is_empty();
+        if ready && self.membership.is_awaiting_fast_commits() {
+            let detail = "this peer is waiting until saves take one round trip".to_owned();
+            problems.push(create_problem("catching_up", detail, "Wait a few seconds."));
+            ready = false;
+        }
+        (ready, problems)
+    }
+
+    fn check_catch_up(&self) -> Option<Problem> {
+        let shards: BTreeSet<_> = self
+            .metadata_reader
+            .list_unsynced_shards()
+            .into_iter()
+            .chain(self.consensus.recovery.list_catching_up_shards())
+            .collect();
+        let detail = format!("this peer is still catching up on {} shards", shards.len());
+        let remedy = "Wait. If this lasts, start the servers that are down.";
+        // A founder syncs no shard until another server joins, which `too_few_servers` reports.
+        let has_other_server = self.roster.get_roster().iterate_servers().nth(1).is_some();
+        (has_other_server && !shards.is_empty()).then(|| create_problem("catching_up", detail, remedy))
+    }
+
+    fn check_overload(&self) -> Option<Problem> {
+        let refusal_count = self.consensus.proposer.count_recent_refusals();
+        let detail = format!("saves arrive faster than they complete, and this peer has refused {refusal_count}");
+        let remedy = "Save less at once, or add capacity to this site's link or to the servers.";
+        (refusal_count > 0).then(|| create_problem("overloaded", detail, remedy))
+    }
+
+    fn check_holders(&self, roster: &Roster) -> Option<Problem> {
+        let is_other = |server: &&Peer| server.id != self.directory.peer_id;
+        let live_servers =
+            || roster.iterate_servers().filter(|server| !is_other(server) || self.liveness.is_live(server.id));
+        let missing_count = REPLICA_COUNT.saturating_sub(count_hosts(live_servers().filter(is_other)));
+        let detail = if missing_count > 0 {
+            format!(
+                "a save needs {REPLICA_COUNT} live servers besides this peer, on different hosts and not draining; {missing_count} are missing"
+            )
+        } else if count_sites(live_servers()) < count_sites(roster.iterate_servers().filter(is_other)).min(2) {
+            "a save needs live servers at 2 sites, and only one site has any that are not draining".to_owned()
+        } else {
+            return None;
+        };
+        let remedy = "Start the servers that are down, or add servers with `meshdrive invite`.";
+        Some(create_problem("too_few_servers", detail, remedy))
+    }
+
+    fn describe_sites(&self, roster: &Roster, totals: Option<&UsageTotals>) -> Vec<SiteStatus> {
+        let get_traffic =
+            |id| totals.map(|totals| totals.wan_traffic.by_site.get(&SiteId(id)).copied().unwrap_or_default());
+        let empty_sites = roster.sites.iter().zip(0..).map(|(site, id)| SiteStatus {
+            name: site.name.clone(),
+            link: site.link,
+            server_count: 0,
+            live_server_count: 0,
+            laptop_count: 0,
+            wan_sent_bytes: get_traffic(id).map(|traffic| traffic.sent_bytes),
+            wan_received_bytes: get_traffic(id).map(|traffic| traffic.received_bytes),
+        });
+        let mut sites: Vec<SiteStatus> = empty_sites.collect();
+        for peer in roster.iterate_peers() {
+            let site = &mut sites[usize::from(peer.site.0)];
+            match peer.kind {
+                PeerKind::Laptop => site.laptop_count += 1,
+                PeerKind::Server => {
+                    site.server_count += 1;
+                    site.live_server_count += usize::from(self.liveness.is_live(peer.id));
+                }
+            }
+        }
+        sites
+    }
+}

@@ -1,0 +1,122 @@
+//! Background work on the disk: finds damage before a read needs the data, and keeps space for metadata.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use meshdrive_core::environment::Database;
+use meshdrive_core::ids::ObjectId;
+use meshdrive_core::roster::PeerKind;
+use meshdrive_store::{ChunkStore, Retention};
+use tokio::time::sleep;
+
+use super::{DATABASE_FILE, RECOVERY, read_recovery_cause};
+use crate::Node;
+
+/// A laptop reuses a chunk in memory within milliseconds or not at all. Each one that stays keeps a whole allocator page
+/// of up to 4 MiB resident.
+const LAPTOP_CACHE_LIFETIME: Duration = Duration::from_secs(5);
+const METADATA_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a check is this many times its duration, within [`MIN_CHECK_PAUSE`] and [`MAX_CHECK_PAUSE`].
+const CHECK_PAUSE_FACTOR: u32 = 1000;
+const MIN_CHECK_PAUSE: Duration = Duration::from_secs(10);
+const MAX_CHECK_PAUSE: Duration = Duration::from_secs(24 * 3600);
+/// A scrub pauses for [`SCRUB_PAUSE`] after this many bytes, which limits it to 50 MB/s, or after this many rows.
+const SCRUB_STEP_BYTES: usize = 1_000_000;
+const SCRUB_STEP_ROW_COUNT: usize = 256;
+const SCRUB_PAUSE: Duration = Duration::from_millis(20);
+const FIRST_DATABASE_SCRUB_DELAY: Duration = Duration::from_secs(3600);
+const DATABASE_SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The status reports a recovery for at least this long after the peer has caught up, so that monitoring sees it.
+const MIN_RECOVERY_REPORT_DURATION: Duration = Duration::from_secs(15);
+
+pub(crate) fn start_maintenance(node: &Arc<Node>) {
+    let store = || Arc::downgrade(&node.store);
+    match node.directory.config.kind {
+        PeerKind::Laptop => {
+            tokio::spawn(charge_metadata(store(), node.directory.get_state_directory().join(DATABASE_FILE)));
+            tokio::spawn(expire_memory_cache(store()))
+        }
+        PeerKind::Server => tokio::spawn(maintain_disk(store())),
+    };
+    tokio::spawn(repeat_check(store(), |store| async move { store.check_pack_files().await }));
+    tokio::spawn(repeat_check(store(), |store| async move { scrub_objects(&store, Retention::Pin).await }));
+    tokio::spawn(scrub_database(Arc::downgrade(node)));
+    if read_recovery_cause(&*node.database).is_some() {
+        tokio::spawn(finish_recovery(node.clone()));
+    }
+}
+
+async fn expire_memory_cache(store: Weak<ChunkStore>) {
+    while store.upgrade().inspect(|store| store.clear_memory_cache()).is_some() {
+        sleep(LAPTOP_CACHE_LIFETIME).await;
+    }
+}
+
+/// Counts the size of the database toward a laptop's cache quota.
+async fn charge_metadata(store: Weak<ChunkStore>, database_path: PathBuf) {
+    while let Ok(metadata) = database_path.metadata()
+        && store.upgrade().inspect(|store| store.charge_metadata(metadata.len())).is_some()
+    {
+        sleep(METADATA_CHECK_INTERVAL).await;
+    }
+}
+
+async fn maintain_disk(store: Weak<ChunkStore>) {
+    while let Some(store) = store.upgrade() {
+        store.maintain_disk().await;
+        sleep(SPACE_CHECK_INTERVAL).await;
+    }
+}
+
+/// Runs `check` now and after each pause, unless the store retains nothing.
+async fn repeat_check<F: Future<Output = ()>>(store: Weak<ChunkStore>, check: impl Fn(Arc<ChunkStore>) -> F) {
+    while let Some(store) = store.upgrade() {
+        let start_time = Instant::now();
+        if store.get_usage().retained_bytes > 0 {
+            check(store).await;
+        }
+        sleep((start_time.elapsed() * CHECK_PAUSE_FACTOR).clamp(MIN_CHECK_PAUSE, MAX_CHECK_PAUSE)).await;
+    }
+}
+
+/// Reads the objects with `retention`, which drops the corrupt ones. It begins at a random ID, so that a peer that never
+/// runs long enough for all of them still reaches each.
+async fn scrub_objects(store: &ChunkStore, retention: Retention) {
+    let start = ObjectId(rand::random());
+    let earlier_ids = store.iterate_retained_pages(retention, None).flatten().take_while(|&id| id <= start);
+    let mut byte_count = 0;
+    for id in store.iterate_retained_pages(retention, Some(start)).flatten().chain(earlier_ids) {
+        byte_count += store.read_from_disk(id).await.map_or(0, |object| object.len());
+        if byte_count >= SCRUB_STEP_BYTES {
+            byte_count = 0;
+            sleep(SCRUB_PAUSE).await;
+        }
+    }
+}
+
+/// Without it, damage to rarely read rows could accumulate on several acceptors of a shard.
+async fn scrub_database(node: Weak<Node>) {
+    sleep(FIRST_DATABASE_SCRUB_DELAY).await;
+    let mut cursor = None;
+    while let Some(database) = node.upgrade().map(|node| node.database.clone()) {
+        let verify_rows = move || database.verify_rows(cursor.unwrap_or_default(), SCRUB_STEP_ROW_COUNT);
+        cursor = tokio::task::spawn_blocking(verify_rows).await.unwrap_or_default();
+        sleep(if cursor.is_some() { SCRUB_PAUSE } else { DATABASE_SCRUB_INTERVAL }).await;
+    }
+}
+
+async fn finish_recovery(node: Arc<Node>) {
+    for retention in [Retention::Pin, Retention::Replica] {
+        scrub_objects(&node.store, retention).await;
+    }
+    while !node.metadata_reader.list_unsynced_shards().is_empty()
+        || !node.consensus.recovery.list_catching_up_shards().is_empty()
+    {
+        sleep(Duration::from_secs(1)).await;
+    }
+    sleep(MIN_RECOVERY_REPORT_DURATION).await;
+    (&*node.database as &dyn Database).delete_value(RECOVERY, []);
+    tracing::info!("recovered from the corrupt database");
+}

@@ -1,0 +1,264 @@
+//! Where each object is, and how much of each pack is in use. Memory holds one entry a pack, and none an object.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meshdrive_core::environment::{Database, Table, WriteBatch};
+use meshdrive_core::ids::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use super::pack_directory::PackId;
+use super::pack_files::Extent;
+use super::{Retention, Usage};
+
+/// Object ID to [`Location`].
+pub(super) const LOCATIONS: Table = Table(50);
+/// The rows of [`LOCATIONS`] that are pinned, so that listing pins does not scan a server's replicas.
+pub(super) const PINNED_LOCATIONS: Table = Table(51);
+/// Pack and offset to object ID.
+const PACK_MEMBERS: Table = Table(52);
+/// Pack to its ID and [`PackStatistics`].
+const PACKS: Table = Table(53);
+/// The row with an empty key counts the losses of retained objects. [`INCOMPLETE_PACKS_KEY`] is the other row.
+const LOSSES: Table = Table(54);
+/// Lists the packs with retained objects that were too short at the last start, and their lengths.
+const INCOMPLETE_PACKS_KEY: [u8; 1] = [0];
+
+/// A pack takes no more objects at this length. It bounds the work of one sync or one compaction.
+const MAX_PACK_BYTES: u64 = 16 << 20;
+/// Eviction drops whole packs, so a small quota is divided into this many.
+const MIN_CACHE_PACK_COUNT: u64 = 8;
+/// Keeps a quota near zero from giving each object a file.
+const MIN_PACK_BYTES: u64 = 32 << 10;
+/// Compacting a pack on a full disk copies it into the reserve, so a small reserve is divided into this many.
+const MIN_RESERVE_PACK_COUNT: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Location {
+    pub extent: Extent,
+    /// The bits of each [`Retention`] in force. If any is set, `extent` was synced before this row was written.
+    pub retention_mask: u8,
+}
+
+impl Location {
+    pub fn is_retained(self) -> bool {
+        self.retention_mask != 0
+    }
+
+    pub fn has_retention(self, retention: Retention) -> bool {
+        self.retention_mask & retention as u8 != 0
+    }
+}
+
+/// Each class appends to its own pack, so that syncing one never writes another's data.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WriteClass {
+    Cache,
+    /// Linux serializes the writes to one file, so a backlog of cache entries is spread over further packs.
+    OverflowCache(u8),
+    SmallDurable,
+    BulkDurable,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct PackStatistics {
+    /// Allocated bytes, including those of objects that moved or were dropped.
+    pub length: u64,
+    pub usage: Usage,
+    /// Whether an object of the pack was ever retained.
+    pub was_retained: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pack {
+    pub statistics: PackStatistics,
+    /// The length of the file at startup, for a pack of an earlier run.
+    pub recovered_length: Option<u64>,
+    /// Whether a crash or a failed sync may have damaged the objects that are not retained.
+    pub needs_verification: bool,
+    /// Whether the members are leaving, so that none may be retained in place.
+    pub is_being_reclaimed: bool,
+    /// The value of [`Index::retention_change_count`] that must be durable before the file is deleted.
+    pub last_relocation: u64,
+    /// Each operation that will add objects to the pack holds a clone, which prevents the pack's reclamation.
+    pub reservation: Arc<()>,
+}
+
+pub(super) struct Index {
+    database: Arc<dyn Database>,
+    pub packs: BTreeMap<PackId, Pack>,
+    open_packs: BTreeMap<WriteClass, PackId>,
+    next_pack: PackId,
+    max_pack_bytes: u64,
+    pub cache_pack_bytes: u64,
+    /// Counts the writes that a receipt may depend on. It starts at 1, which stands for those of earlier runs.
+    pub retention_change_count: u64,
+}
+
+fn build_member_key(extent: Extent) -> Vec<u8> {
+    [extent.pack.to_be_bytes(), extent.offset.to_be_bytes()].concat()
+}
+
+impl Index {
+    pub fn load(database: Arc<dyn Database>, file_lengths: &BTreeMap<PackId, u64>, cache_quota: u64) -> Self {
+        let rows = database.scan_prefix::<(PackId, PackStatistics)>(PACKS, &[], None, usize::MAX);
+        let load_pack = |(_, (id, statistics)): (_, (PackId, PackStatistics))| {
+            let recovered_length = Some(file_lengths.get(&id).copied().unwrap_or(0));
+            let last_relocation = statistics.was_retained.into();
+            (id, Pack { statistics, recovered_length, needs_verification: true, last_relocation, ..Pack::default() })
+        };
+        let packs: BTreeMap<_, _> = rows.into_iter().map(load_pack).collect();
+        Self {
+            database,
+            next_pack: packs.keys().chain(file_lengths.keys()).max().map_or(0, |last| last + 1),
+            packs,
+            open_packs: BTreeMap::new(),
+            max_pack_bytes: MAX_PACK_BYTES,
+            cache_pack_bytes: (cache_quota / MIN_CACHE_PACK_COUNT).clamp(MIN_PACK_BYTES, MAX_PACK_BYTES),
+            retention_change_count: 1,
+        }
+    }
+
+    /// Derives the other tables from [`LOCATIONS`], and deletes its rows that do not fit the files.
+    pub fn rebuild(database: Arc<dyn Database>, file_lengths: &BTreeMap<PackId, u64>) {
+        let mut index = Self::load(database.clone(), file_lengths, 0);
+        for (key, location) in database.iterate_prefix::<Location>(LOCATIONS, Vec::new()) {
+            let Location { extent, .. } = location;
+            let statistics = &mut index.get_pack(extent.pack).statistics;
+            statistics.length = file_lengths.get(&extent.pack).copied().unwrap_or(0);
+            // An old row may name a deleted pack whose number was used again.
+            let used_bytes = statistics.usage.retained_bytes + statistics.usage.cached_bytes;
+            let is_plausible = extent.offset.max(used_bytes) + extent.length <= statistics.length
+                && database.get(PACK_MEMBERS, &build_member_key(extent)).is_none();
+            match key[..].try_into() {
+                Ok(id) if is_plausible => index.replace_location(ObjectId(id), None, Some(location)),
+                _ => database.delete_value(LOCATIONS, key),
+            }
+        }
+    }
+
+    /// Makes new packs small enough to be compacted within `reserve_bytes`, unless that is 0.
+    pub fn limit_pack_length(&mut self, reserve_bytes: u64) {
+        if reserve_bytes > 0 {
+            self.max_pack_bytes = (reserve_bytes / MIN_RESERVE_PACK_COUNT).clamp(MIN_PACK_BYTES, MAX_PACK_BYTES);
+            self.cache_pack_bytes = self.cache_pack_bytes.min(self.max_pack_bytes);
+        }
+    }
+
+    pub fn read_loss_count(database: &(dyn Database + 'static)) -> u64 {
+        database.get_value(LOSSES, &[]).unwrap_or(0)
+    }
+
+    /// Counts a loss if a pack with retained objects has become too short. Returns whether any such pack is too short.
+    pub fn check_pack_lengths(&self) -> bool {
+        let is_incomplete = |pack: &Pack| {
+            pack.statistics.usage.retained_bytes > 0 && pack.recovered_length < Some(pack.statistics.length)
+        };
+        let packs = self.packs.iter().filter(|(_, pack)| is_incomplete(pack));
+        let packs: Vec<_> = packs.map(|(&id, pack)| (id, pack.recovered_length)).collect();
+        let known_packs: Vec<_> = self.database.get_value(LOSSES, &INCOMPLETE_PACKS_KEY).unwrap_or_default();
+        if packs != known_packs {
+            let mut batch = WriteBatch::default();
+            batch.put(LOSSES, INCOMPLETE_PACKS_KEY, &packs);
+            if packs.iter().any(|pack| !known_packs.contains(pack)) {
+                self.count_loss(&mut batch);
+            }
+            self.database.write(batch);
+        }
+        !packs.is_empty()
+    }
+
+    fn count_loss(&self, batch: &mut WriteBatch) {
+        batch.put(LOSSES, [], &(Self::read_loss_count(&*self.database) + 1));
+    }
+
+    pub fn get_pack(&mut self, pack: PackId) -> &mut Pack {
+        self.packs.entry(pack).or_default()
+    }
+
+    pub fn get_location(&self, id: ObjectId) -> Option<Location> {
+        self.database.get_value(LOCATIONS, &id.0)
+    }
+
+    /// Returns `false` if the pack's file was missing at startup, or ended before the end of `extent`.
+    pub fn is_within_file(&self, extent: Extent) -> bool {
+        let end = extent.offset + extent.length;
+        self.packs.get(&extent.pack).is_some_and(|pack| pack.recovered_length.is_none_or(|length| end <= length))
+    }
+
+    pub fn list_members(database: &(dyn Database + 'static), pack: PackId) -> Vec<ObjectId> {
+        let rows = database.scan_prefix(PACK_MEMBERS, &pack.to_be_bytes(), None, usize::MAX);
+        rows.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Allocates `length` bytes at the end of the open pack of `class`, and returns them with the pack's reservation.
+    pub fn allocate_extent(&mut self, class: WriteClass, length: u64) -> (Extent, Arc<()>) {
+        let id = *self.open_packs.entry(class).or_insert(self.next_pack);
+        self.next_pack = self.next_pack.max(id + 1);
+        let max_length = if class == WriteClass::Cache { self.cache_pack_bytes } else { self.max_pack_bytes };
+        let pack = self.get_pack(id);
+        let (extent, reservation) =
+            (Extent { pack: id, offset: pack.statistics.length, length }, pack.reservation.clone());
+        pack.statistics.length += length;
+        if pack.statistics.length >= max_length {
+            self.seal_pack(id);
+        }
+        (extent, reservation)
+    }
+
+    pub fn is_sealed(&self, pack: PackId) -> bool {
+        !self.open_packs.values().any(|&open_pack| open_pack == pack)
+    }
+
+    /// Ends allocation in `pack`.
+    pub fn seal_pack(&mut self, pack: PackId) {
+        self.open_packs.retain(|_, open_pack| *open_pack != pack);
+    }
+
+    /// Changes the location of `id` from `old`, its current one, to `new`, in all tables at once.
+    pub fn replace_location(&mut self, id: ObjectId, old: Option<Location>, new: Option<Location>) {
+        let mut batch = WriteBatch::default();
+        self.retention_change_count += u64::from(new.is_some_and(Location::is_retained));
+        let retention_change_count = self.retention_change_count;
+        if let Some(old) = old {
+            if old.is_retained() && new.is_none() {
+                self.count_loss(&mut batch);
+            }
+            batch.delete(LOCATIONS, id.0);
+            batch.delete(PACK_MEMBERS, build_member_key(old.extent));
+            if old.has_retention(Retention::Pin) {
+                batch.delete(PINNED_LOCATIONS, id.0);
+            }
+            let pack = self.get_pack(old.extent.pack);
+            *pack.statistics.usage.get_counter(old) -= old.extent.length;
+            if old.is_retained() && new.is_some_and(|new| new.extent != old.extent) {
+                pack.last_relocation = retention_change_count;
+            }
+            batch.put(PACKS, old.extent.pack.to_be_bytes(), &(old.extent.pack, pack.statistics));
+        }
+        if let Some(new) = new {
+            batch.put(LOCATIONS, id.0, &new);
+            batch.put(PACK_MEMBERS, build_member_key(new.extent), &id);
+            if new.has_retention(Retention::Pin) {
+                batch.put(PINNED_LOCATIONS, id.0, &new);
+            }
+            let statistics = &mut self.get_pack(new.extent.pack).statistics;
+            *statistics.usage.get_counter(new) += new.extent.length;
+            statistics.was_retained |= new.is_retained();
+            batch.put(PACKS, new.extent.pack.to_be_bytes(), &(new.extent.pack, *statistics));
+        }
+        self.database.write(batch);
+    }
+
+    /// Forgets `pack`, which has no members.
+    pub fn remove_pack(&mut self, pack: PackId) {
+        self.packs.remove(&pack);
+        self.database.delete_value(PACKS, pack.to_be_bytes());
+    }
+}
+
+impl Usage {
+    fn get_counter(&mut self, location: Location) -> &mut u64 {
+        if location.is_retained() { &mut self.retained_bytes } else { &mut self.cached_bytes }
+    }
+}

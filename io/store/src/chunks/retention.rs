@@ -1,0 +1,173 @@
+//! Turns cache entries into durable objects: first their bytes are synced, then the index.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::environment::StorageError;
+use meshdrive_core::ids::ObjectId;
+
+use super::index::{Location, WriteClass};
+use super::pack_directory::PackId;
+use super::pack_files::Extent;
+use super::packs::reclamation::is_dense;
+use super::packs::{ObjectCopy, Packs};
+use super::{ChunkStore, MAX_INLINE_WRITE_BYTES, Protection, Retention, add_cache_entry};
+use crate::blocking::run_disk_call;
+use crate::error::convert_io_error;
+
+/// Retaining this much is bulk work. It is above the largest small save, 1 MiB, with its index pages.
+const BULK_BYTES: u64 = 2 << 20;
+/// Packs that one call syncs or copies at a time.
+const MAX_CONCURRENT_PACKS: usize = 2;
+
+/// The cache entries of one pack that a call retains.
+type PackEntries = Vec<(ObjectId, Extent)>;
+
+fn count_bytes(entries: &PackEntries) -> u64 {
+    entries.iter().map(|(_, extent)| extent.length).sum()
+}
+
+impl ChunkStore {
+    /// Syncs the pack of the cache entry `id` if that is large and takes no more objects.
+    ///
+    /// The disk then writes a long upload while it arrives, and [`ChunkStore::retain`] has little left to sync.
+    pub async fn write_back_pack(&self, id: ObjectId) {
+        let Some(Location { extent, .. }) = self.packs.find_location(id) else { return };
+        if extent.offset >= BULK_BYTES
+            && self.packs.index.lock().is_sealed(extent.pack)
+            && let Ok(file) = run_disk_call(|| self.packs.files.open_pack(extent.pack, false))
+        {
+            // The descriptor reports a failure to the next sync too, and a later descriptor's copies are read back.
+            file.sync().await.ok();
+        }
+    }
+}
+
+impl Packs {
+    pub async fn retain_objects(
+        self: &Arc<Self>,
+        retention: Retention,
+        ids: &[ObjectId],
+    ) -> Result<Vec<ObjectId>, StorageError> {
+        let _protection = Protection::new(&self.protection_counts, ids.iter().copied());
+        let mut seen_ids = HashSet::new();
+        let mut pending_ids: Vec<ObjectId> = ids.iter().copied().filter(|id| seen_ids.insert(*id)).collect();
+        let mut missing_ids = Vec::new();
+        self.store_buffered_objects(&pending_ids).await?;
+        // A later pass finds the objects that an earlier one dropped as corrupt.
+        while !pending_ids.is_empty() {
+            let mut packs: BTreeMap<PackId, PackEntries> = BTreeMap::new();
+            for id in std::mem::take(&mut pending_ids) {
+                match self.extend_retention(retention, id) {
+                    None => missing_ids.push(id),
+                    Some(location) if location.is_retained() => {}
+                    Some(Location { extent, .. }) => {
+                        packs.entry(extent.pack).or_default().push((id, extent));
+                        pending_ids.push(id);
+                    }
+                }
+            }
+            let byte_count = packs.values().map(count_bytes).sum();
+            self.check_space(byte_count)?;
+            let class = if byte_count >= BULK_BYTES { WriteClass::BulkDurable } else { WriteClass::SmallDurable };
+            let tasks = stream::iter(packs).map(|(pack, entries)| self.retain_entries(retention, class, pack, entries));
+            tasks.buffer_unordered(MAX_CONCURRENT_PACKS).try_collect::<()>().await?;
+        }
+        let change_count = self.index.lock().retention_change_count;
+        self.sync_index(change_count).await.inspect_err(|_| self.request_eviction())?;
+        Ok(missing_ids)
+    }
+
+    /// Writes those of `ids` that are in memory only.
+    async fn store_buffered_objects(self: &Arc<Self>, ids: &[ObjectId]) -> Result<(), StorageError> {
+        for &id in ids {
+            let Some(object) = self.buffer.lock().get(id) else { continue };
+            self.run_blocking(move |packs| add_cache_entry(packs, WriteClass::Cache, id, object)).await?;
+            self.buffer.lock().remove(id);
+        }
+        Ok(())
+    }
+
+    /// Fails if retaining `byte_count` bytes of cache entries would use the reserve.
+    fn check_space(self: &Arc<Self>, byte_count: u64) -> Result<(), StorageError> {
+        if byte_count == 0 {
+            return Ok(());
+        }
+        let space = self.disk.measure_space();
+        let has_room = |evictable_bytes| space.get_available_bytes(evictable_bytes) >= byte_count;
+        if !has_room(0) && !has_room(self.count_evictable_bytes()) {
+            self.disk.record_error("retain objects", &std::io::ErrorKind::StorageFull.into());
+            return Err(StorageError::NoSpace);
+        }
+        Ok(())
+    }
+
+    /// Returns the location of `id`, and adds `retention` to it if it is durable already.
+    fn extend_retention(&self, retention: Retention, id: ObjectId) -> Option<Location> {
+        let mut index = self.index.lock();
+        let location = index.get_location(id).filter(|location| index.is_within_file(location.extent))?;
+        if location.is_retained() && !location.has_retention(retention) {
+            let retention_mask = location.retention_mask | retention as u8;
+            index.replace_location(id, Some(location), Some(Location { retention_mask, ..location }));
+        }
+        Some(location)
+    }
+
+    async fn retain_entries(
+        self: &Arc<Self>,
+        retention: Retention,
+        class: WriteClass,
+        pack: PackId,
+        entries: PackEntries,
+    ) -> Result<(), StorageError> {
+        let ids: Vec<ObjectId> = entries.iter().map(|(id, _)| *id).collect();
+        let is_in_memory = |id| self.memory_cache.lock().get(id).is_some();
+        let mut copies = if let Some(copies) = self.adopt_entries(pack, &entries)? {
+            copies
+        } else if count_bytes(&entries) <= MAX_INLINE_WRITE_BYTES && ids.iter().all(is_in_memory) {
+            self.copy_objects(class, &ids)?
+        } else {
+            self.run_blocking(move |packs| packs.copy_objects(class, &ids)).await?
+        };
+        self.sync_copies(&copies).await?;
+        if copies.iter().any(|copy| !copy.file.has_seen_all_writes) {
+            copies = self.run_blocking(|packs| packs.select_intact_copies(copies)).await;
+        }
+        for copy in &copies {
+            let mut index = self.index.lock();
+            let old = index.get_location(copy.id);
+            let retention_mask = old.map_or(0, |old| old.retention_mask) | retention as u8;
+            index.replace_location(copy.id, old, Some(Location { extent: copy.extent, retention_mask }));
+        }
+        Ok(())
+    }
+
+    /// Reads `copies` back. The pack of a damaged one is marked, so that the next pass verifies and drops the object.
+    fn select_intact_copies(&self, mut copies: Vec<ObjectCopy>) -> Vec<ObjectCopy> {
+        copies.retain(|copy| {
+            let is_intact = self.files.read_extent(copy.extent).is_ok_and(|bytes| ObjectId::compute(&bytes) == copy.id);
+            self.index.lock().get_pack(copy.extent.pack).needs_verification |= !is_intact;
+            is_intact
+        });
+        copies
+    }
+
+    /// Returns `entries` as their own copies if they are most of the large pack `id`, which spares writing them again.
+    fn adopt_entries(&self, id: PackId, entries: &PackEntries) -> Result<Option<Vec<ObjectCopy>>, StorageError> {
+        let (byte_count, mut index) = (count_bytes(entries), self.index.lock());
+        let Some(pack) = index.packs.get(&id).filter(|pack| !pack.needs_verification && !pack.is_being_reclaimed)
+        else {
+            return Ok(None);
+        };
+        let (statistics, reservation) = (pack.statistics, pack.reservation.clone());
+        if byte_count < BULK_BYTES || !is_dense(statistics.usage.retained_bytes + byte_count, statistics.length) {
+            return Ok(None);
+        }
+        index.seal_pack(id);
+        let file = self.files.open_pack(id, false).map_err(convert_io_error)?;
+        let adopt_entry =
+            |&(id, extent)| ObjectCopy { id, extent, file: file.clone(), _reservation: reservation.clone() };
+        Ok(Some(entries.iter().map(adopt_entry).collect()))
+    }
+}

@@ -1,0 +1,64 @@
+# Round trips of the mount
+
+Saves through the mount cost 7 to 20 WAN round trips, and `git clone` of 20 files 665. `benchmarks/round-trips.sh` counts
+the records that a laptop commits, which do not depend on load, and `strace -T` shows which call waits. The times below are from
+debug builds on a machine with a load of 60 or more. At 60, one fast commit took 1.1 to 1.25 round trips of 60 ms.
+
+| Change | Gain by itself |
+| --- | --- |
+| [Databases as units](file-units.md) | A commit of an open connection: 6.1 records to 1.1. `ogr2ogr -append` to a GeoPackage: 34 to 7. |
+| [Fast commits](fast-commits.md) | 2 round trips to 1 for each record. |
+| The last save ends the lease | An overwrite and each file of `cp -r`: 3 records to 2. vim: 16 to 13. `git clone`: 291 to 227. |
+| Attributes as an edit of no bytes | `chmod` and `utimes`: 130 ms to 70 ms, also for a file of 20 MB. `rsync -a` makes both calls for each file. |
+| `rmdir` lists the predicted directory beside its quorum read | 3 round trips to 2. |
+
+With all of them, the medians of one run at a load of 100 to 150 were 2.7 round trips for an overwrite, 5.8 for `sed -i`, 2.9 for a file of `cp -r`,
+8.3 for one of `rsync -a`, 1.6 for one of `rm -r`, 1.7 for a commit, 15.4 for `ogr2ogr -append`, and 307 for `git clone`.
+
+## Ending the lease
+
+A write without a lease already ends one, but it takes the next epoch, which the fencing checks forbid while a lease is live. The
+new record keeps the epoch, as a release does. It needs no new encoding, only one more case in the acceptors' rule.
+
+A failed `fsync` may have been applied without the release, and its retry at `close` returns that record. So a `close` after a
+failure releases separately.
+
+## Rejected by reasoning
+
+| Option | Why not |
+| --- | --- |
+| No lease for a new file | `O_EXCL` would not hold between machines, and a shell would lose an edit silently: it ignores the error of `close`. |
+| Releasing after `close` has returned | A colleague who is told "saved" could still get `EBUSY`. |
+| A database's first commit ends its lease | A process with one commit would take 2 round trips instead of 3. But GDAL writes features and counts in separate transactions, and a colleague could come between them. |
+| `rm`, `mv` and `put --force` on the command line without their quorum read | One round trip less. But a write resolves directories locally, so just after a colleague replaced a directory they would change the file in the old one. |
+
+## Found on the way
+
+- git tests for symbolic links by replacing a file of its own with one, and removing that. The link did not count as the process's save,
+  so the removal was refused as stale, and git left the link in `.git` without a word. A warning in the benchmark's output showed it.
+- The mount told the last `close` from that of a duplicate by the path in `/proc`. During a rename the kernel still has the old path, so
+  a child's `exec` saved a partial file and ended the lease. A test failed twice under load. It now compares inode numbers too.
+- Two overlapping QGIS edit sessions leave a GeoPackage's stored feature count at 6 for 7 features on a local disk as well, in each of
+  three orders of their commits. It is GDAL's cache, not the mount's.
+- The kernel keeps a directory's `flock` by inode and sends no request. With one inode for all spellings it skips a rename that changes only letter
+  case, and reports success. A lookup does not say which call it is for, so the mount reads that from `/proc`, and gives a rename a second inode.
+  Under Yama that file is unreadable, every spelling got its own inode, and `flock` was granted once for each. Now the `open` of a second inode fails with `ESTALE` while another is
+  open, and the repeated lookup gets that one. `ESTALE` from the lookup or from `getattr` would also cover a working directory, but would use up the one repetition that opening a file below needs.
+- The test of that working directory failed once beside other fleets: `.` was opened and locked although another spelling was locked. The probable cause is that the parser rejected a line
+  of `/proc/locks` ([fault 15](testing-release.md#final-check-of-36635d4)), so the mount now searches the text. That file is also no snapshot. While the locks of 400 other files kept changing, 1,633 reads omitted 0.7% of 100 held locks, and one lock at most 3 times in a row. The mount now
+  reads it 10 times, checks every open spelling, and refuses the `open` if the query fails. That makes the fault rare, not impossible.
+
+## Creations in one directory
+
+The kernel holds a directory's lock during a create request, which waited for the lease. So a directory took one new file for each round trip, and each
+creation delayed the lookups there.
+
+| Option | Verdict |
+| --- | --- |
+| Reply before the lease arrives | `O_EXCL` would not hold, and `open` could not refuse offline. |
+| Decline create requests, so that the kernel sends `mknod` and then `open` | It does that for the whole mount, and `mknod` has no flags, which the units need. |
+| **Fail with `ESTALE`, and delay the kernel's second walk of the path** | Chosen. That walk holds no lock. The kernel repeats only once, so a thread that has had `ESTALE` waits as before. |
+
+With this and fast commits, the median save-to-read of 50 files a second in one directory fell from 1,855 to 161 ms. We did not measure this change by itself on a quiet
+machine. The measurement ran seven drives side by side to save time, which was a mistake: p99 with 30 directories ranged from 216 to 1,091 ms, in the order of the time that
+the host withheld (2, 32 and 93 CPU seconds), and `du` did not finish.

@@ -1,0 +1,136 @@
+//! Keeps three replicas of every retained version, and discards the rest. See docs/design/repair.md.
+//!
+//! Each server looks after its own replica references in passes. A pass decides which replica references are still
+//! needed (`collection`), asks the holders of the others (`confirmation`), has missing copies made (`replication`) and
+//! keeps a report (`replica_reports`). The old versions of a file with many then go to the `archive`, which later
+//! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
+
+mod archive;
+mod baseline;
+mod checkpoints;
+mod collection;
+mod confirmation;
+mod copy_queue;
+mod deltas;
+mod disk_problems;
+mod history_search;
+mod laptop_reports;
+mod passes;
+mod problems;
+mod replica_reports;
+mod replication;
+mod retention_states;
+mod scrub;
+mod server_view;
+mod sweep;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_consensus::heads::HeadStore;
+use meshdrive_consensus::paxos::Consensus;
+use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::roster::PeerKind;
+use meshdrive_roster::RosterStore;
+use meshdrive_store::ChunkStore;
+use parking_lot::Mutex;
+
+use crate::transfer::BlockService;
+
+/// The longest wait without progress in one step of background work. A later pass repeats a step that fails.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replica references or objects that are processed together.
+const PAGE_LENGTH: usize = 512;
+
+/// The maintenance of one peer's replicas.
+pub struct Repair {
+    environment: Environment,
+    roster: Arc<RosterStore>,
+    heads: Arc<HeadStore>,
+    consensus: Arc<Consensus>,
+    liveness: Arc<dyn Liveness>,
+    block_service: Arc<BlockService>,
+    store: Arc<ChunkStore>,
+    retention_states: retention_states::RetentionStateTable,
+    views: DiskMutex<server_view::ViewState>,
+    replica_reports: replica_reports::ReplicaReports,
+    laptops: DiskMutex<laptop_reports::LaptopTable>,
+    copy_queue: copy_queue::CopyQueue,
+    /// Serializes the changes to the archive's index.
+    archive_lock: tokio::sync::Mutex<()>,
+    checkpoint_lock: DiskMutex<()>,
+    /// The files whose new replica references are due for the archive.
+    grown_files: DiskMutex<BTreeSet<FileKey>>,
+    /// The files with a new head or hold that the baseline does not list yet.
+    reported_files: Mutex<baseline::FileSet>,
+}
+
+impl Repair {
+    /// Starts the background work of a server. A laptop only takes part in `status`.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        heads: Arc<HeadStore>,
+        consensus: Arc<Consensus>,
+        liveness: Arc<dyn Liveness>,
+        block_service: Arc<BlockService>,
+        store: Arc<ChunkStore>,
+    ) -> Arc<Self> {
+        let retention_states = retention_states::RetentionStateTable::open(environment.clone());
+        let copy_queue = copy_queue::CopyQueue::new(environment.clone(), roster.get_roster().chunk_size);
+        let repair = Arc::new(Self {
+            environment,
+            roster,
+            heads,
+            consensus,
+            liveness,
+            block_service,
+            store,
+            retention_states,
+            views: DiskMutex::default(),
+            replica_reports: replica_reports::ReplicaReports::default(),
+            laptops: DiskMutex::default(),
+            copy_queue,
+            archive_lock: Default::default(),
+            checkpoint_lock: DiskMutex::default(),
+            grown_files: DiskMutex::default(),
+            reported_files: Mutex::default(),
+        });
+        if repair.is_server() {
+            repair.environment.serve(&repair, Self::handle_copy_request);
+            repair.environment.serve(&repair, Self::handle_retention_request);
+            repair.environment.serve(&repair, Self::handle_checkpoint_request);
+            repair.serve_replica_reports();
+            repair.serve_laptop_reports();
+            let observer = Arc::downgrade(&repair);
+            repair.heads.add_observer(Box::new(move |head| {
+                observer.upgrade().inspect(|repair| repair.observe_head(head));
+            }));
+            let observer = Arc::downgrade(&repair);
+            repair.block_service.set_reference_observer(Box::new(move |file_key| {
+                observer.upgrade().inspect(|repair| repair.reported_files.lock().insert(file_key));
+            }));
+            repair.environment.spawn(repair.clone().run_passes());
+            repair.environment.spawn(repair.clone().observe_servers());
+            repair.environment.spawn(repair.clone().run_scrubs());
+        } else {
+            repair.environment.spawn(repair.clone().send_laptop_reports());
+        }
+        repair
+    }
+
+    /// Lets other tasks run between two pages of work that needs no message.
+    async fn yield_to_clients(&self) {
+        self.environment.sleep(Duration::from_millis(1)).await;
+    }
+
+    fn is_server(&self) -> bool {
+        self.roster.get_roster().get_peer(self.environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server)
+    }
+}

@@ -1,0 +1,254 @@
+//! Collects the results of all servers' passes: for `status`, and for removals that wait until a server is drained.
+//!
+//! Only a tree's holders count its replicas, and servers notice a failure seconds apart. So an answer rests on a report
+//! from every live server, given after the question, of a pass under the servers that are live now.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::{join_all, try_join_all};
+use meshdrive_consensus::membership::{Instability, ReplicaReporter};
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::environment::{Method, MonotonicTime, Request};
+use meshdrive_core::ids::{PeerId, RosterVersion};
+use meshdrive_store::DiskHealth;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::repair::Repair;
+use crate::repair::laptop_reports::LaptopState;
+use crate::repair::server_view::{ServerView, ServersDigest};
+
+/// The timeout of a report from a server that answers pings.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A summary waits for the running survey, and then for its own.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server's surveys send at most one request in this time, on average.
+const SURVEY_INTERVAL_PER_SERVER: Duration = Duration::from_millis(5);
+
+/// What one pass of one server left undone. Each count is of that server's replica references.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PassReport {
+    /// Trees with too few confirmed replicas.
+    pub under_replicated_count: u64,
+    /// Trees that need a draining server, and receipts of this one that a save can still use.
+    pub draining_count: u64,
+    /// Trees whose local copy is incomplete.
+    pub damaged_count: u64,
+    /// Files whose logs could not be read, and unsettled intents whose holders are too few.
+    pub unevaluated_count: u64,
+}
+
+impl PassReport {
+    pub fn is_healthy(&self) -> bool {
+        self.under_replicated_count + self.draining_count + self.damaged_count + self.unevaluated_count == 0
+    }
+}
+
+/// A pass, with the inputs that it began with.
+pub(crate) struct CompletedPass {
+    pub view: Arc<ServerView>,
+    pub late_save_count: u64,
+    pub report: PassReport,
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicaReports {
+    pub last_pass: Mutex<Option<CompletedPass>>,
+    /// Versions that were decided with too few confirmed holders. Their saves were in flight when those failed.
+    pub late_save_count: AtomicU64,
+    /// The replica references that the running pass of a retired server has not finished. A removal takes its decline
+    /// as progress.
+    pub pending_reference_count: AtomicU64,
+    /// The replica references that passes have visited since the start.
+    pub visited_reference_count: AtomicU64,
+    survey_count: AtomicU64,
+    /// The last summary, with the number of its survey and the earliest time of the next one.
+    last_survey: tokio::sync::Mutex<(u64, MonotonicTime, Summary)>,
+}
+
+/// Asks a server for its [`ServerReport`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportRequest;
+
+impl Request for ReportRequest {
+    const METHOD: Method = Method::GET_REPAIR_REPORT;
+    type Reply = ServerReport;
+}
+
+/// A server's state when it answers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ServerReport {
+    last_pass: PassReport,
+    /// Whether nothing that `last_pass` depends on has changed since it began. For a draining server, that pass also
+    /// began after its last handover and its last receipt.
+    is_current: bool,
+    pending_reference_count: u64,
+    is_catching_up: bool,
+    servers_digest: ServersDigest,
+    roster_version: RosterVersion,
+    suspect_laptops: Vec<(PeerId, LaptopState)>,
+    wall_time_ns: i64,
+    disk: DiskHealth,
+}
+
+/// Asks a server to survey all live servers.
+#[derive(Serialize, Deserialize)]
+struct SummaryRequest;
+
+impl Request for SummaryRequest {
+    const METHOD: Method = Method::GET_REPAIR_SUMMARY;
+    type Reply = Summary;
+}
+
+/// The result of one survey.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// Several servers count the same tree, so this highest count is a lower bound of the drive's.
+    pub under_replicated_count: u64,
+    /// The live servers that have not completed a count under `servers_digest`.
+    pub pending_servers: BTreeSet<PeerId>,
+    pub servers_digest: ServersDigest,
+    pub unstable_servers: BTreeMap<PeerId, Instability>,
+    /// Each server's wall clock minus that of the peer that has this summary, in nanoseconds.
+    pub clock_offsets: BTreeMap<PeerId, i64>,
+    /// The laptops that a server has reported, with clock offsets like those above.
+    pub suspect_laptops: BTreeMap<PeerId, LaptopState>,
+    pub impaired_disks: BTreeMap<PeerId, DiskHealth>,
+    /// The surveying server's wall clock when it answered.
+    wall_time_ns: i64,
+}
+
+impl Repair {
+    pub(crate) fn serve_replica_reports(self: &Arc<Self>) {
+        self.environment.serve(self, |repair, _, ReportRequest| ready(repair.build_report()));
+        self.environment.serve(self, async |repair: Arc<Self>, _, SummaryRequest| repair.get_new_summary().await);
+    }
+
+    fn build_report(&self) -> ServerReport {
+        let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
+        let (last_pass, late_save_count) =
+            (self.replica_reports.last_pass.lock(), &self.replica_reports.late_save_count);
+        let is_current = |pass: &CompletedPass| {
+            (&pass.view, pass.late_save_count) == (&view, late_save_count.load(Ordering::SeqCst))
+                && (view.is_retired() || !view.draining.contains(&self.environment.peer_id))
+        };
+        ServerReport {
+            last_pass: last_pass.as_ref().map(|pass| pass.report.clone()).unwrap_or_default(),
+            is_current: last_pass.as_ref().is_some_and(is_current),
+            pending_reference_count: self.replica_reports.pending_reference_count.load(Ordering::Relaxed),
+            is_catching_up: !self.consensus.recovery.list_catching_up_shards().is_empty(),
+            servers_digest: view.hash_servers(),
+            roster_version,
+            suspect_laptops: self.list_suspect_laptops(),
+            disk: self.store.get_health(),
+            wall_time_ns: self.environment.runtime.get_wall_time_ns(),
+        }
+    }
+
+    /// Returns the summary of a survey that began after this call, or `None` if a laptop reaches no server.
+    pub(crate) async fn fetch_summary(&self) -> Option<Summary> {
+        if self.is_server() {
+            return Some(self.get_new_summary().await);
+        }
+        let get_distance =
+            |&server: &PeerId| self.environment.transport.get_round_trip_time(server).unwrap_or(Duration::MAX);
+        let nearest = self.build_view().iterate_live_servers().min_by_key(get_distance)?;
+        let mut summary =
+            self.block_service.call_while_responsive(nearest, SummaryRequest, SUMMARY_TIMEOUT).await.ok()?;
+        let offset = self.compute_clock_offset(summary.wall_time_ns);
+        let laptop_offsets = summary.suspect_laptops.values_mut().map(|state| &mut state.clock_offset);
+        summary
+            .clock_offsets
+            .values_mut()
+            .chain(laptop_offsets)
+            .for_each(|other| *other = other.saturating_add(offset));
+        Some(summary)
+    }
+
+    /// Concurrent callers share the next survey.
+    async fn get_new_summary(&self) -> Summary {
+        let earlier_count = self.replica_reports.survey_count.load(Ordering::SeqCst);
+        let (number, next_time, summary) = &mut *self.replica_reports.last_survey.lock().await;
+        if *number <= earlier_count {
+            self.environment.sleep(self.environment.get_remaining_time(*next_time)).await;
+            let new_number = self.replica_reports.survey_count.fetch_add(1, Ordering::SeqCst) + 1;
+            let start_time = self.environment.get_time();
+            (*summary, *number) = (self.survey_servers().await, new_number);
+            *next_time = start_time + SURVEY_INTERVAL_PER_SERVER * summary.clock_offsets.len() as u32;
+        }
+        Summary { wall_time_ns: self.environment.runtime.get_wall_time_ns(), ..summary.clone() }
+    }
+
+    async fn survey_servers(&self) -> Summary {
+        let view = self.build_view();
+        let mut summary = Summary {
+            servers_digest: view.hash_servers(),
+            unstable_servers: view.unstable.clone(),
+            ..Summary::default()
+        };
+        if !self.consensus.recovery.list_catching_up_shards().is_empty() {
+            // Clients poll the status while a whole drive starts, and no report could make it clean.
+            summary.pending_servers.insert(self.environment.peer_id);
+            return summary;
+        }
+        let fetch_report = async |server| {
+            let report = self.block_service.call_while_responsive(server, ReportRequest, REPORT_TIMEOUT).await.ok();
+            (server, report.map(|report| (self.compute_clock_offset(report.wall_time_ns), report)))
+        };
+        let servers: Vec<PeerId> = view.iterate_live_servers().collect();
+        summary.pending_servers.extend(&servers);
+        for (server, reply) in join_all(servers.into_iter().map(fetch_report)).await {
+            let Some((clock_offset, report)) = reply else { continue };
+            let PassReport { under_replicated_count, draining_count, unevaluated_count, .. } = report.last_pass;
+            summary.clock_offsets.insert(server, clock_offset);
+            summary.impaired_disks.extend(report.disk.is_impaired().then_some((server, report.disk)));
+            for &(laptop, state) in &report.suspect_laptops {
+                let clock_offset = state.clock_offset.saturating_add(clock_offset);
+                summary.suspect_laptops.insert(laptop, LaptopState { clock_offset, ..state });
+            }
+            summary.under_replicated_count = summary.under_replicated_count.max(under_replicated_count);
+            if report.is_current
+                && report.servers_digest == summary.servers_digest
+                && !report.is_catching_up
+                && (draining_count, unevaluated_count) == (0, 0)
+            {
+                summary.pending_servers.remove(&server);
+            }
+        }
+        summary
+    }
+
+    pub(crate) fn compute_clock_offset(&self, wall_time_ns: i64) -> i64 {
+        wall_time_ns.saturating_sub(self.environment.runtime.get_wall_time_ns())
+    }
+}
+
+#[async_trait]
+impl ReplicaReporter for Repair {
+    async fn count_remaining_replicas(&self, servers: &[PeerId], timeout: Duration) -> Option<u64> {
+        let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
+        let mut reporters = servers.to_vec();
+        if servers.iter().any(|&server| view.get_boot_id(server).is_none()) {
+            // The other holders report for an unreachable server, unless all holders of a tree may be unreachable.
+            reporters = view.iterate_live_servers().collect();
+            if view.servers.len() - reporters.len() >= REPLICA_COUNT {
+                return None;
+            }
+        }
+        let requests = reporters.into_iter().map(|server| self.environment.call(server, &ReportRequest, timeout));
+        let count_remaining = |report: ServerReport| {
+            if report.is_current && report.roster_version >= roster_version {
+                Some(report.last_pass.draining_count.saturating_add(report.last_pass.unevaluated_count))
+            } else {
+                Some(report.pending_reference_count).filter(|&count| count > 0)
+            }
+        };
+        let counts = try_join_all(requests).await.ok()?.into_iter().map(count_remaining);
+        counts.into_iter().try_fold(0, |total: u64, count| Some(total.saturating_add(count?)))
+    }
+}

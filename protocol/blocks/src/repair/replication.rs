@@ -1,0 +1,171 @@
+//! Has other servers make the missing copies.
+//!
+//! Every holder of a tree does this by itself. They plan alike, so they ask the same server and it copies once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use futures::future::join_all;
+use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
+use meshdrive_core::environment::{Method, Request};
+use meshdrive_core::ids::{FileKey, PeerId, Version};
+use meshdrive_core::record::LogId;
+use serde::{Deserialize, Serialize};
+
+use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
+use crate::repair::server_view::ServerView;
+use crate::repair::{Repair, STEP_TIMEOUT};
+use crate::transfer::{Assignment, Placement, ReplicaReference};
+
+/// A longer copy goes on at its target, and a later pass collects the result.
+pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Asks a server to become a holder.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CopyRequest {
+    pub file_key: FileKey,
+    pub root: TreeRoot,
+    pub stripes: StripeSet,
+    /// The version that names the tree.
+    pub version: Version,
+    /// The sources. The receiver counts them only after it has asked them.
+    pub holders: Vec<Holder>,
+    /// The part of the retention period that has passed, so that repair does not restart it.
+    pub idle_duration: Option<Duration>,
+}
+
+impl Request for CopyRequest {
+    const METHOD: Method = Method::COPY_REPLICA;
+    type Reply = Result<Holder, String>;
+}
+
+impl Repair {
+    /// Fetches what is missing of this server's own copy. Then it has copies made until each stripe is on enough hosts,
+    /// or no server is left to ask.
+    pub(crate) async fn restore_replicas(&self, evaluated: &mut EvaluatedReference, view: &ServerView) {
+        if !view.is_retired() && !self.is_local_copy_complete(evaluated) {
+            let (peer, stripes) = (self.environment.peer_id, evaluated.reference.stripes);
+            self.request_copies(evaluated, &[Assignment { peer, stripes }]).await;
+        }
+        self.complete_delta(evaluated, view).await;
+        let mut excluded: BTreeSet<PeerId> = view.unstable.keys().copied().collect();
+        // Failures at several targets point to the sources, so the remaining servers are not tried.
+        for _ in 0..view.target_replica_count {
+            let holders = &evaluated.state.holders;
+            // A drain ends for good, so it cannot rest on a holder that may not return.
+            let filter =
+                if view.has_draining_holder(holders) { ServerView::is_confirmed } else { ServerView::is_expected };
+            if !view.lacks_replicas(holders, filter) || !view.has_majority() {
+                return;
+            }
+            let confirmed = Placement::from_holders(holders.iter().filter(|holder| view.is_confirmed(holder)));
+            let mut additions =
+                self.block_service.plan_repair(evaluated.reference.file_key, confirmed.clone(), &excluded).assignments;
+            additions.retain(|assignment| confirmed.get_stripes(assignment.peer) != assignment.stripes);
+            let refusers = self.request_copies(evaluated, &additions).await;
+            if refusers.is_empty() {
+                return;
+            }
+            excluded.extend(refusers);
+        }
+    }
+
+    /// Adds the servers that make their copies to the holders, and returns those that answer with a failure.
+    async fn request_copies(&self, evaluated: &mut EvaluatedReference, assignments: &[Assignment]) -> Vec<PeerId> {
+        self.request_copies_from(evaluated, assignments, evaluated.state.holders.clone()).await
+    }
+
+    /// Like [`Self::request_copies`], with other `sources` than the known holders.
+    pub(crate) async fn request_copies_from(
+        &self,
+        evaluated: &mut EvaluatedReference,
+        assignments: &[Assignment],
+        sources: Vec<Holder>,
+    ) -> Vec<PeerId> {
+        let EvaluatedReference { reference, state, .. } = evaluated;
+        let replies = assignments.iter().map(|&Assignment { peer, stripes }| {
+            let request = CopyRequest {
+                file_key: reference.file_key,
+                root: reference.root,
+                stripes,
+                version: state.version,
+                holders: sources.clone(),
+                idle_duration: self.retention_states.get_idle_duration(state),
+            };
+            self.environment.call_while_live(&*self.liveness, peer, &request, COPY_TIMEOUT)
+        });
+        let mut refusers = Vec::new();
+        for (assignment, reply) in assignments.iter().zip(join_all(replies).await) {
+            match reply {
+                Ok(Ok(holder)) => state.set_holder(holder),
+                Ok(Err(error)) => {
+                    tracing::debug!(server = %assignment.peer, file_key = %reference.file_key, error, "cannot copy a tree");
+                    refusers.push(assignment.peer);
+                }
+                Err(error) => tracing::debug!(server = %assignment.peer, %error, "no reply to a copy request"),
+            }
+        }
+        refusers
+    }
+
+    pub(crate) async fn handle_copy_request(
+        self: Arc<Self>,
+        _sender: PeerId,
+        request: CopyRequest,
+    ) -> Result<Holder, String> {
+        let CopyRequest { file_key, root, stripes, version, ref holders, idle_duration } = request;
+        self.check_version(file_key, root, version).await?;
+        let update_retention_state = |is_new_reference: bool, own_holder: Option<Holder>| {
+            let reference = self.block_service.get_reference(file_key, root).unwrap_or(ReplicaReference {
+                file_key,
+                root,
+                stripes,
+                nonce: 0,
+            });
+            let (mut evaluated, roster) =
+                (self.retention_states.load_retention_state(reference), self.roster.get_roster());
+            let state = &mut evaluated.state;
+            self.retention_states.adopt_version(state, version, idle_duration, is_new_reference);
+            for &holder in holders.iter().filter(|holder| roster.get_peer(holder.peer).is_some()) {
+                if state.holders.iter().all(|known| known.peer != holder.peer) {
+                    state.set_holder(Holder { boot_id: UNCONFIRMED, ..holder });
+                }
+            }
+            own_holder.into_iter().for_each(|holder| state.set_holder(holder));
+            self.retention_states.store_retention_state(&evaluated);
+        };
+        // A failed or interrupted copy leaves a replica reference too, which must expire with the sender's.
+        update_retention_state(self.block_service.get_reference(file_key, root).is_none(), None);
+        let acquisition = self.block_service.acquire_reference(
+            file_key,
+            root,
+            stripes,
+            Placement::from_holders(holders),
+            STEP_TIMEOUT,
+        );
+        self.copy_queue.run_copy(&request, acquisition.map_err(|error| error.to_string())).await?;
+        // The copy may have been made for a request that named an earlier version.
+        let own_holder = self.build_own_holder(self.confirm_tree(file_key, root, version).await);
+        if stripes.0 & !own_holder.stripes.0 != 0 {
+            return Err("the copy was released or damaged at once".to_owned());
+        }
+        update_retention_state(false, Some(own_holder));
+        Ok(own_holder)
+    }
+
+    /// Fails unless the log shows that `version` names `root`.
+    async fn check_version(&self, file_key: FileKey, root: TreeRoot, version: Version) -> Result<(), String> {
+        let head = self.heads.get_head(LogId::File(file_key));
+        let entry = match head.as_ref().and_then(|head| head.entry.as_ref()).filter(|entry| entry.version == version) {
+            Some(entry) => Some(entry.clone()),
+            None => {
+                let entries = self.consensus.reader.read_versions(file_key, version..=version, STEP_TIMEOUT).await;
+                entries.map_err(|error| format!("cannot read version {version}: {error}"))?.pop()
+            }
+        };
+        let is_named = entry.and_then(|entry| entry.content).is_some_and(|content| content.root == root);
+        is_named.then_some(()).ok_or_else(|| format!("version {version} does not name tree {}", root.id))
+    }
+}

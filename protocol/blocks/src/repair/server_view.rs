@@ -1,0 +1,129 @@
+//! A snapshot of everything outside the replica references that a pass depends on. A change of it starts a pass.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_consensus::membership::{BootHistories, Instability};
+use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::content::{Holder, REPLICA_COUNT, count_replicas};
+use meshdrive_core::ids::{BootId, PeerId};
+
+use crate::repair::Repair;
+
+/// A hash of the live servers with their boot IDs, and of the draining servers.
+pub(crate) type ServersDigest = [u8; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Live(BootId),
+    /// Unreachable or unstable for less than the repair delay, so its replicas are not yet copied.
+    Absent,
+    /// Unreachable or unstable for longer.
+    Overdue,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ServerView {
+    /// The servers that are neither removed nor declared lost.
+    pub servers: BTreeMap<PeerId, Presence>,
+    /// For each server, the first server of its host.
+    pub host_ids: BTreeMap<PeerId, PeerId>,
+    pub draining: BTreeSet<PeerId>,
+    pub unstable: BTreeMap<PeerId, Instability>,
+    /// Three, or the number of hosts that can hold replicas if that is lower.
+    pub target_replica_count: usize,
+    /// Corrupt objects that the local store has dropped.
+    pub corrupt_count: u64,
+    /// See [`crate::transfer::BlockService::get_final_acquisition_count`].
+    pub final_acquisition_count: Option<u64>,
+}
+
+/// What [`Repair::build_view`] remembers.
+#[derive(Default)]
+pub(crate) struct ViewState {
+    boot_histories: BootHistories,
+    pub last_view: Arc<ServerView>,
+}
+
+impl ServerView {
+    pub fn iterate_live_servers(&self) -> impl Iterator<Item = PeerId> {
+        self.servers.keys().copied().filter(|&server| self.get_boot_id(server).is_some())
+    }
+
+    pub fn hash_servers(&self) -> ServersDigest {
+        let servers: Vec<_> = self.iterate_live_servers().map(|server| (server, self.get_boot_id(server))).collect();
+        truncate_hash(hash_value("counted servers", &(servers, &self.draining)))
+    }
+
+    pub fn get_boot_id(&self, server: PeerId) -> Option<BootId> {
+        match self.servers.get(&server)? {
+            Presence::Live(boot_id) => Some(*boot_id),
+            Presence::Absent | Presence::Overdue => None,
+        }
+    }
+
+    /// Returns whether this server has handed over its last shard, and can gain no replica reference.
+    pub fn is_retired(&self) -> bool {
+        self.final_acquisition_count.is_some()
+    }
+
+    /// Returns whether `holder` is live, has not restarted since it confirmed, and is not leaving.
+    pub fn is_confirmed(&self, holder: &Holder) -> bool {
+        self.get_boot_id(holder.peer) == Some(holder.boot_id) && !self.draining.contains(&holder.peer)
+    }
+
+    /// Returns whether `holder` is confirmed, or may still confirm.
+    pub fn is_expected(&self, holder: &Holder) -> bool {
+        let is_present = self.servers.get(&holder.peer).is_some_and(|&presence| presence != Presence::Overdue);
+        is_present && !self.draining.contains(&holder.peer)
+    }
+
+    /// Returns whether those of `holders` that pass `filter` have some stripe on too few hosts.
+    pub fn lacks_replicas(&self, holders: &[Holder], filter: fn(&Self, &Holder) -> bool) -> bool {
+        let hosts = holders.iter().filter(|holder| filter(self, holder));
+        let hosts: Vec<_> = hosts.map(|&holder| Holder { peer: self.host_ids[&holder.peer], ..holder }).collect();
+        count_replicas(&hosts, |_| true) < self.target_replica_count
+    }
+
+    pub fn has_draining_holder(&self, holders: &[Holder]) -> bool {
+        holders.iter().any(|holder| self.draining.contains(&holder.peer))
+    }
+
+    /// A server that reaches only a minority is probably the one that is cut off, and must not copy the whole drive.
+    pub fn has_majority(&self) -> bool {
+        self.iterate_live_servers().count() * 2 > self.servers.len()
+    }
+}
+
+impl Repair {
+    pub(crate) fn build_view(&self) -> Arc<ServerView> {
+        let mut state = self.views.lock();
+        let (roster, now) = (self.roster.get_roster(), self.environment.get_time());
+        let repair_delay = Duration::from_secs(roster.repair_delay_seconds);
+        let (mut view, mut host_ids, mut usable_hosts) = (ServerView::default(), BTreeMap::new(), BTreeSet::new());
+        for server in roster.iterate_servers().filter(|server| !self.roster.is_lost(server.id)) {
+            let boot_id = self.liveness.get_boot_id(server.id);
+            let instability = state.boot_histories.observe_peer(server.id, boot_id, now);
+            let downtime = instability.map_or_else(|| self.liveness.get_downtime(server.id), |(_, duration)| duration);
+            let presence = match boot_id.filter(|_| instability.is_none()) {
+                Some(boot_id) => Presence::Live(boot_id),
+                None if downtime < repair_delay => Presence::Absent,
+                None => Presence::Overdue,
+            };
+            view.servers.insert(server.id, presence);
+            view.host_ids.insert(server.id, *host_ids.entry(&server.host).or_insert(server.id));
+            view.unstable.extend(instability.map(|(instability, _)| (server.id, instability)));
+            if server.is_draining {
+                view.draining.insert(server.id);
+            } else {
+                usable_hosts.insert(&server.host);
+            }
+        }
+        view.target_replica_count = usable_hosts.len().clamp(1, REPLICA_COUNT);
+        view.corrupt_count = self.store.get_corrupt_count();
+        view.final_acquisition_count = self.block_service.get_final_acquisition_count();
+        state.last_view = Arc::new(view);
+        state.last_view.clone()
+    }
+}

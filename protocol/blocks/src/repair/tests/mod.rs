@@ -1,0 +1,10 @@
+//! Repair and collection on virtual time, where a test can stop a peer between two commits.
+
+mod accounting;
+mod archive;
+mod baseline;
+mod cluster;
+mod deltas;
+mod maintenance;
+mod purges;
+mod status;

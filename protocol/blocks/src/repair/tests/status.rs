@@ -1,0 +1,87 @@
+//! What `status` lists, on a laptop.
+
+use std::time::Duration;
+
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::environment::Method;
+use meshdrive_core::ids::PeerId;
+use meshdrive_simenv::Verdict;
+
+use super::cluster::{Cluster, WRITER, list_other_servers};
+
+impl Cluster {
+    fn find_problem_detail(&self, peer: PeerId, code: &str) -> Option<String> {
+        let problems = self.simulation.block_on(self.get_repair(peer).list_problems());
+        problems.into_iter().find(|problem| problem.code == code).map(|problem| problem.detail)
+    }
+}
+
+#[test]
+fn laptop_lists_a_problem_from_the_loss_of_two_disks_until_the_copies_are_made() {
+    let mut cluster = Cluster::start();
+    let (_, content) = cluster.save_file("file");
+    cluster.wait_for_clean_status();
+    cluster.simulation.set_message_filter(|message| {
+        if message.method == Method::COPY_REPLICA { Verdict::Hold } else { Verdict::Deliver }
+    });
+    content.holders[..2].iter().for_each(|holder| cluster.wipe_peer(holder.peer));
+    for _ in 0..200 {
+        assert!(!cluster.list_problem_codes(WRITER).is_empty());
+        cluster.simulation.run_for(Duration::from_millis(100));
+    }
+    cluster.simulation.clear_message_filter();
+    cluster.simulation.release_held_messages();
+    cluster.wait_for_clean_status();
+    assert!(cluster.count_retaining_hosts(content.root) >= REPLICA_COUNT);
+}
+
+#[test]
+fn status_clears_while_file_sets_are_saved() {
+    let mut cluster = Cluster::start();
+    // No intent is ever settled by its writer, so each pass finds some.
+    let save_set = |cluster: &mut Cluster, index: usize| {
+        cluster.save_file_set([&format!("{index}.shp"), &format!("{index}.dbf")]);
+        cluster.restart_peer(WRITER);
+        cluster.simulation.run_for(Duration::from_millis(400));
+    };
+    save_set(&mut cluster, 0);
+    cluster.restart_peer(PeerId(1));
+    (1..50).for_each(|index| save_set(&mut cluster, index));
+    for index in 50..60 {
+        save_set(&mut cluster, index);
+        assert_eq!(cluster.list_problem_codes(PeerId(0)), [""; 0]);
+    }
+}
+
+#[test]
+fn server_in_a_restart_loop_is_named_and_replaced() {
+    let mut cluster = Cluster::start_with(|spec| spec.repair_delay_seconds = 20);
+    let (_, content) = cluster.save_file("file");
+    let (server, observer) = (content.holders[0].peer, list_other_servers(&content)[0]);
+    cluster.start_membership();
+    for _ in 0..25 {
+        cluster.restart_peer(server);
+        cluster.simulation.run_for(Duration::from_secs(2));
+    }
+    assert!(cluster.find_problem_detail(observer, "restart_loop").unwrap().ends_with(&format!("peer-{server}")));
+    assert!(
+        cluster.list_retaining_servers(content.root).iter().filter(|&&other| other != server).count() >= REPLICA_COUNT
+    );
+    let roster = cluster.get_repair(observer).roster.get_roster();
+    assert_eq!(meshdrive_roster::list_served_shards(&roster, server), []);
+    cluster.wait_for_clean_status();
+}
+
+#[test]
+fn peers_with_wrong_clocks_are_named() {
+    const DAY_NS: i64 = 24 * 3600 * 1_000_000_000;
+    let cluster = Cluster::start();
+    cluster.wait_for_clean_status();
+    cluster.simulation.set_wall_clock_offset(PeerId(0), DAY_NS);
+    cluster.simulation.set_wall_clock_offset(WRITER, -DAY_NS);
+    cluster.simulation.run_for(Duration::from_secs(10));
+    for peer in (0..=WRITER.0).map(PeerId) {
+        let detail = cluster.find_problem_detail(peer, "wrong_clock").unwrap();
+        assert!(detail.ends_with(": peer-0, peer-6"), "{detail}");
+    }
+}

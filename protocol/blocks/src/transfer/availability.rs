@@ -1,0 +1,242 @@
+//! Whether content can be fetched now, and which servers hold it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hashlink::LruCache;
+use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
+use parking_lot::Mutex;
+
+use crate::transfer::messages::{ConfirmReply, ConfirmRequest, MAX_REQUEST_ITEMS};
+use crate::transfer::tree_walk::TreeWalk;
+use crate::transfer::{BlockService, ReplicaReference};
+
+/// Trees whose confirmations are remembered.
+const MAX_CACHED_TREES: usize = 16_384;
+/// After a search of all servers that found too little, the next one for the same tree waits this long.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Confirmations {
+    holders: Vec<Holder>,
+    next_search_at: MonotonicTime,
+    /// All batches of a download fail together, and one search serves them.
+    next_download_search_at: MonotonicTime,
+}
+
+/// The holders that confirmed a tree on demand. A confirmation lasts until its holder restarts.
+pub struct ConfirmationCache(Mutex<LruCache<(FileKey, TreeRoot), Confirmations>>);
+
+impl Default for ConfirmationCache {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_CACHED_TREES)))
+    }
+}
+
+/// A tree with stripes for which no live holder is known.
+struct Query {
+    tree: (FileKey, TreeRoot),
+    missing: StripeSet,
+    /// The servers that held it before their last restart.
+    likely_holders: Vec<PeerId>,
+}
+
+impl Query {
+    fn is_resolved(&self) -> bool {
+        self.missing.0 == 0
+    }
+}
+
+#[async_trait]
+impl Availability for BlockService {
+    async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool> {
+        let mut queries = Vec::with_capacity(contents.len());
+        for (file_key, content) in contents {
+            let mut query = self.build_query(*file_key, content);
+            if !query.is_resolved() {
+                query.missing.0 &= !self.find_local_stripes(content.root).await.0;
+            }
+            queries.push(query);
+        }
+        self.resolve_queries(&mut queries, timeout).await;
+        queries.iter().map(Query::is_resolved).collect()
+    }
+
+    fn holds_content(&self, file_key: FileKey) -> bool {
+        let root = TreeRoot { id: ObjectId([0; 32]), height: 0 };
+        let cursor = ReplicaReference { file_key, root, stripes: StripeSet::default(), nonce: 0 };
+        // A replica reference may leave the archive between the first two reads.
+        [Self::list_references, Self::list_archived_references, Self::list_references].iter().any(|list_references| {
+            list_references(self, Some(&cursor), 1).iter().any(|reference| reference.file_key == file_key)
+        })
+    }
+
+    fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {
+        self.start_tree_prefetch(file_key);
+    }
+}
+
+impl BlockService {
+    pub(crate) async fn handle_confirm(self: Arc<Self>, _sender: PeerId, request: ConfirmRequest) -> ConfirmReply {
+        let mut stripes = Vec::new();
+        for (file_key, root) in request.trees.into_iter().take(MAX_REQUEST_ITEMS) {
+            stripes.push(self.find_retained_stripes(file_key, root).await);
+        }
+        ConfirmReply { boot_id: self.environment.boot_id, stripes }
+    }
+
+    /// Returns `content` with the holders that have it now, which repair may have chosen since the save.
+    ///
+    /// It sends no message while each stripe has a holder whose receipt is still valid.
+    pub async fn locate_content(&self, file_key: FileKey, content: &Content, timeout: Duration) -> Content {
+        let mut queries = [self.build_query(file_key, content)];
+        self.resolve_queries(&mut queries, timeout).await;
+        let mut holders = content.holders.clone();
+        if queries[0].is_resolved() && !self.is_delta_available(content) {
+            // Holders have confirmed the whole tree.
+            holders.retain(|holder| !holder.is_delta_holder());
+        }
+        for holder in self.list_confirmed_holders(file_key, content.root) {
+            holders.retain(|other| other.peer != holder.peer || other.is_delta_holder());
+            holders.push(holder);
+        }
+        Content { root: content.root, holders }
+    }
+
+    /// Asks the likely holders and then all servers. After `timeout`, the remaining queries stay unresolved.
+    async fn resolve_queries(&self, queries: &mut [Query], timeout: Duration) {
+        if !timeout.is_zero() && !queries.iter().all(Query::is_resolved) {
+            let confirmation = async {
+                self.request_confirmations(queries, |query| query.likely_holders.clone()).await;
+                self.search_servers(queries).await;
+            };
+            self.environment.run_with_timeout(timeout, confirmation).await.ok();
+        }
+    }
+
+    /// Asks `server` which stripes of each of `trees` it holds completely. Returns `None` if it does not answer.
+    pub async fn confirm_references(&self, server: PeerId, trees: &[(FileKey, TreeRoot)]) -> Option<Vec<Holder>> {
+        /// Covers a server that reads the index pages of many large files from disk.
+        const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
+        let mut holders = Vec::with_capacity(trees.len());
+        for batch in trees.chunks(MAX_REQUEST_ITEMS) {
+            let request = ConfirmRequest { trees: batch.to_vec() };
+            let ConfirmReply { boot_id, stripes } =
+                self.call_while_responsive(server, request, CONFIRM_TIMEOUT).await.ok()?;
+            holders.extend(stripes.into_iter().map(|stripes| Holder { peer: server, boot_id, stripes }));
+        }
+        (holders.len() == trees.len()).then_some(holders)
+    }
+
+    /// Returns the servers that have confirmed `root` on demand.
+    pub(crate) fn list_confirmed_holders(&self, file_key: FileKey, root: TreeRoot) -> Vec<Holder> {
+        self.confirmations.0.lock().get(&(file_key, root)).map(|entry| entry.holders.clone()).unwrap_or_default()
+    }
+
+    /// Asks all live servers for `root`, until each of `stripes` has a holder in [`Self::list_confirmed_holders`].
+    pub(crate) async fn search_holders(&self, file_key: FileKey, root: TreeRoot, stripes: StripeSet) {
+        {
+            let (mut cache, now) = (self.confirmations.0.lock(), self.environment.get_time());
+            let entry = cache.entry((file_key, root)).or_insert_with(Confirmations::default);
+            if entry.next_download_search_at > now {
+                return;
+            }
+            entry.next_download_search_at = now + SEARCH_INTERVAL;
+        }
+        self.search_servers(&mut [Query { tree: (file_key, root), missing: stripes, likely_holders: Vec::new() }])
+            .await;
+    }
+
+    /// Subtracts the stripes that valid receipts or cached confirmations cover.
+    fn build_query(&self, file_key: FileKey, content: &Content) -> Query {
+        let mut query = Query { tree: (file_key, content.root), missing: StripeSet::ALL, likely_holders: Vec::new() };
+        if self.is_delta_available(content) {
+            self.apply_holders(&mut query, &content.holders);
+        } else {
+            self.apply_holders(&mut query, &content.list_tree_holders());
+        }
+        if !query.is_resolved() {
+            self.apply_holders(&mut query, &self.list_confirmed_holders(file_key, content.root));
+        }
+        query
+    }
+
+    /// Returns whether `content` has a delta whose voters are live. The other holders' boot IDs then count, although
+    /// they vouch only for the predecessor. Among 3 of 5 acceptors is also one that voted for the predecessor's delta.
+    fn is_delta_available(&self, content: &Content) -> bool {
+        let is_live = |holder: &&Holder| match holder.peer == self.environment.peer_id {
+            true => holder.boot_id == self.environment.boot_id,
+            false => self.liveness.get_boot_id(holder.peer) == Some(holder.boot_id),
+        };
+        content.holders.iter().filter(|holder| holder.is_delta_holder()).filter(is_live).count() >= REPLICA_COUNT
+    }
+
+    fn apply_holders(&self, query: &mut Query, holders: &[Holder]) {
+        for holder in holders.iter().filter(|holder| holder.peer != self.environment.peer_id) {
+            match self.liveness.get_boot_id(holder.peer) {
+                Some(boot_id) if boot_id == holder.boot_id => query.missing.0 &= !holder.stripes.0,
+                Some(_) if !query.likely_holders.contains(&holder.peer) => query.likely_holders.push(holder.peer),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the stripes of `root` whose chunks are all stored here, or none if an index page is missing.
+    async fn find_local_stripes(&self, root: TreeRoot) -> StripeSet {
+        let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await else {
+            return StripeSet::default();
+        };
+        let missing = objects.iter().filter(|object| !self.store.contains(object.id));
+        StripeSet(missing.fold(u64::MAX, |stripes, object| stripes & !(1 << StripeSet::get_stripe(object.id))))
+    }
+
+    /// Asks every live server, because repair may have moved the content to any of them.
+    async fn search_servers(&self, queries: &mut [Query]) {
+        let mut servers: Vec<PeerId> = self.get_topology().iterate_servers().map(|server| server.id).collect();
+        servers.retain(|&server| server != self.environment.peer_id && self.liveness.is_live(server));
+        let started_at = self.environment.get_time();
+        let list_servers = |query: &Query| match self.confirmations.0.lock().get(&query.tree) {
+            Some(entry) if entry.next_search_at > started_at => Vec::new(),
+            _ => servers.clone(),
+        };
+        self.request_confirmations(queries, list_servers).await;
+        let mut cache = self.confirmations.0.lock();
+        for query in queries.iter().filter(|query| !query.is_resolved()) {
+            let entry = cache.entry(query.tree).or_insert_with(Confirmations::default);
+            if entry.next_search_at <= started_at {
+                entry.next_search_at = self.environment.get_time() + SEARCH_INTERVAL;
+            }
+        }
+    }
+
+    /// Sends one request to each server that `list_servers` names for an unresolved query. Returns as soon as all
+    /// queries are resolved.
+    async fn request_confirmations(&self, queries: &mut [Query], list_servers: impl Fn(&Query) -> Vec<PeerId>) {
+        let mut indexes_by_server = BTreeMap::<PeerId, Vec<usize>>::new();
+        for (index, query) in queries.iter().enumerate().filter(|(_, query)| !query.is_resolved()) {
+            list_servers(query).into_iter().for_each(|server| indexes_by_server.entry(server).or_default().push(index));
+        }
+        let mut replies = FuturesUnordered::new();
+        for (server, indexes) in indexes_by_server {
+            let trees: Vec<_> = indexes.iter().map(|&index| queries[index].tree).collect();
+            replies.push(async move { (indexes, self.confirm_references(server, &trees).await.unwrap_or_default()) });
+        }
+        while !queries.iter().all(Query::is_resolved)
+            && let Some((indexes, holders)) = replies.next().await
+        {
+            let mut cache = self.confirmations.0.lock();
+            for (index, holder) in indexes.into_iter().zip(holders) {
+                queries[index].missing.0 &= !holder.stripes.0;
+                let entry = cache.entry(queries[index].tree).or_insert_with(Confirmations::default);
+                entry.holders.retain(|other| other.peer != holder.peer);
+                entry.holders.extend((holder.stripes.0 != 0).then_some(holder));
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Relays the fragments of another site's export, and assembles them.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use event_listener::Event;
+use futures::FutureExt;
+use futures::future::{Either, pending, select, select_all};
+use hashlink::LruCache;
+use meshdrive_core::codec::decode_request;
+use meshdrive_core::environment::wait_until;
+use meshdrive_core::ids::{ObjectId, PeerId};
+use parking_lot::Mutex;
+
+use crate::transfer::BlockService;
+use crate::transfer::messages::{AwaitedExport, ExportId, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT};
+use crate::transfer::monitor::Tolerance;
+use crate::transfer::policy::MAX_INLINE_BYTES;
+
+/// Above this many bytes of incomplete exports the oldest is dropped. Its holder then fetches the objects.
+const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
+/// The most exports that are remembered, complete or not.
+const MAX_EXPORT_COUNT: usize = 1024;
+/// The fragments of a push are dropped if it is incomplete after this time. Nobody sends the missing ones again.
+const PUSH_LIFETIME: Duration = Duration::from_secs(30);
+/// Twice the length of the longest export's fragments.
+const MAX_FRAGMENT_BYTES: usize = 2 * MAX_INLINE_BYTES / MAX_FRAGMENT_COUNT;
+
+enum Import {
+    Incomplete(Vec<Option<Bytes>>),
+    Storing,
+    /// The IDs of the objects that could be stored.
+    Stored(Vec<ObjectId>),
+}
+
+impl Import {
+    fn count_bytes(&self) -> usize {
+        let Self::Incomplete(fragments) = self else { return 0 };
+        fragments.iter().flatten().map(Bytes::len).sum()
+    }
+}
+
+struct ImportTable {
+    imports: LruCache<ExportId, Import>,
+    incomplete_bytes: usize,
+}
+
+/// The exports of which this server has recently received fragments.
+pub struct Imports {
+    table: Mutex<ImportTable>,
+    completions: Event,
+}
+
+impl Default for Imports {
+    fn default() -> Self {
+        let table = ImportTable { imports: LruCache::new_unbounded(), incomplete_bytes: 0 };
+        Self { table: Mutex::new(table), completions: Event::new() }
+    }
+}
+
+impl ImportTable {
+    fn remove_import(&mut self, export_id: ExportId) {
+        self.incomplete_bytes -= self.imports.remove(&export_id).map_or(0, |import| import.count_bytes());
+    }
+
+    /// Adds the fragment of `request`. Returns all fragments if it was the last one missing.
+    fn add_fragment(&mut self, request: &FragmentRequest) -> Option<Vec<Bytes>> {
+        while self.incomplete_bytes > MAX_INCOMPLETE_BYTES || self.imports.len() > MAX_EXPORT_COUNT {
+            self.incomplete_bytes -= self.imports.remove_lru()?.1.count_bytes();
+        }
+        let create_import = || Import::Incomplete(vec![None; request.count.into()]);
+        let import = self.imports.entry(request.export_id).or_insert_with(create_import);
+        let Import::Incomplete(fragments) = import else { return None };
+        *fragments.get_mut(usize::from(request.index)).filter(|slot| slot.is_none())? = Some(request.bytes.clone());
+        self.incomplete_bytes += request.bytes.len();
+        let fragments = fragments.iter().cloned().collect::<Option<_>>()?;
+        self.incomplete_bytes -= std::mem::replace(import, Import::Storing).count_bytes();
+        Some(fragments)
+    }
+}
+
+impl BlockService {
+    pub(crate) async fn handle_fragment(self: Arc<Self>, sender: PeerId, mut request: FragmentRequest) {
+        let topology = self.get_topology();
+        let is_bounded = request.bytes.len() <= MAX_FRAGMENT_BYTES && usize::from(request.count) <= MAX_FRAGMENT_COUNT;
+        if !is_bounded || !topology.is_server(self.environment.peer_id) {
+            return;
+        }
+        let receivers = std::mem::take(&mut request.receivers);
+        let push = request.push.take_if(|push| !push.gateways.is_empty());
+        self.send_fragment(receivers, &request);
+        let Imports { table, completions } = &self.holder.imports;
+        if let Some(push) = push {
+            self.push_fragment(push, &request);
+        } else if request.push.is_some() {
+            self.charge_pushed_fragment(&request);
+            if !table.lock().imports.contains_key(&request.export_id) {
+                let (block_service, export_id) = (self.clone(), request.export_id);
+                let expiry = self.environment.sleep(PUSH_LIFETIME);
+                self.environment
+                    .spawn(expiry.map(move |()| block_service.holder.imports.table.lock().remove_import(export_id)));
+            }
+        }
+        let Some(fragments) = table.lock().add_fragment(&request) else { return };
+        // After an error the holder fetches the objects for its receipt, and reports what fails then.
+        let objects = decode_request(&fragments.concat()).unwrap_or_default();
+        if let Some(push) = request.push {
+            return self.accept_push(sender, push.plan, objects).await;
+        }
+        let ids = self.receive_objects(sender, objects, None).await.unwrap_or_default();
+        if let Some(import @ Import::Storing) = table.lock().imports.peek_mut(&request.export_id) {
+            *import = Import::Stored(ids);
+        }
+        completions.notify(usize::MAX);
+    }
+
+    pub(crate) fn send_fragment(&self, mut receivers: Vec<PeerId>, request: &FragmentRequest) {
+        let topology = self.get_topology();
+        receivers.truncate(MAX_RELAY_COUNT);
+        receivers.retain(|&receiver| topology.is_server(receiver));
+        if !receivers.is_empty() {
+            receivers.iter().for_each(|&receiver| self.record_sent(receiver, std::slice::from_ref(&request.bytes)));
+            self.environment.notify(receivers, request);
+        }
+    }
+
+    /// Waits until the objects of `export` are stored, and returns their IDs. Fails with a relay that is unresponsive.
+    pub(super) async fn wait_for_import(&self, export: &AwaitedExport) -> Result<Vec<ObjectId>, PeerId> {
+        let Imports { table, completions } = &self.holder.imports;
+        let import = wait_until(completions, || match table.lock().imports.peek(&export.id)? {
+            Import::Stored(ids) => Some(ids.clone()),
+            Import::Incomplete(_) | Import::Storing => None,
+        });
+        let topology = self.get_topology();
+        // At a slow site, a late answer is more often caused by its own link.
+        let tolerance = if topology.is_well_connected(topology.local_peer) { Tolerance::Low } else { Tolerance::High };
+        let relays = export
+            .relays
+            .iter()
+            .take(MAX_RELAY_COUNT)
+            .filter(|&&relay| relay != topology.local_peer && topology.is_server(relay));
+        let failures = relays.map(|&relay| self.wait_until_unresponsive(relay, tolerance).map(move |()| relay).boxed());
+        match select(pin!(import), select_all(failures.chain([pending().boxed()]))).await {
+            Either::Left((ids, _)) => Ok(ids),
+            Either::Right(((relay, ..), _)) => Err(relay),
+        }
+    }
+}

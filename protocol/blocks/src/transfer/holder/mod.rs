@@ -1,0 +1,31 @@
+//! The server's side of a save: receiving objects, syncing them, signing receipts and recording replica references.
+
+mod acquire;
+mod chain;
+mod deltas;
+mod fragments;
+mod receipts;
+mod references;
+mod retention;
+mod sweep;
+mod votes;
+
+use meshdrive_core::disk_mutex::DiskMutex;
+use parking_lot::Mutex;
+pub use references::ReplicaReference;
+pub use sweep::Sweep;
+pub use votes::VoteHolder;
+
+/// The in-memory state of a holder.
+#[derive(Default)]
+pub struct HolderState {
+    reference_tracker: DiskMutex<references::ReferenceTracker>,
+    /// Held by a sweep, and by the release of a replica reference.
+    sweep_lock: tokio::sync::Mutex<()>,
+    last_sent_chunk: Mutex<chain::SentChunk>,
+    uploads: Mutex<chain::IncomingUploads>,
+    pending_receipts: Mutex<receipts::PendingReceipts>,
+    arrivals: votes::Arrivals,
+    imports: fragments::Imports,
+    recent_deltas: deltas::RecentDeltas,
+}

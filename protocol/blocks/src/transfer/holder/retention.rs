@@ -1,0 +1,117 @@
+//! Finds the stripes of a tree that this server retains. Cache entries do not count, because they can be evicted.
+
+use std::collections::HashSet;
+
+use hashlink::LruCache;
+use meshdrive_core::content::{StripeSet, TreeRoot};
+use meshdrive_core::ids::{FileKey, ObjectId};
+use meshdrive_store::Retention;
+
+use crate::transfer::BlockService;
+use crate::transfer::policy::placement::is_in_share;
+use crate::transfer::tree_walk::read_children;
+
+/// Versions of a file share most subtrees, which are checked once while they are among this many.
+const MAX_CACHED_SUBTREES: usize = 1 << 16;
+
+/// Changes whenever an object may have ceased to be retained.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct RetentionEpoch {
+    sweep_count: u64,
+    corrupt_count: u64,
+}
+
+/// The subtrees that are known to be retained, and the objects that a running sweep must spare.
+pub struct RetentionCache {
+    epoch: RetentionEpoch,
+    subtrees: LruCache<TreeRoot, StripeSet>,
+    /// While a sweep runs: the objects that were retained or confirmed since it began.
+    marked_ids: Option<HashSet<ObjectId>>,
+}
+
+impl Default for RetentionCache {
+    fn default() -> Self {
+        Self { epoch: RetentionEpoch::default(), subtrees: LruCache::new(MAX_CACHED_SUBTREES), marked_ids: None }
+    }
+}
+
+impl RetentionCache {
+    /// Returns the current epoch. `corrupt_count` is the store's.
+    pub fn refresh_epoch(&mut self, corrupt_count: u64) -> RetentionEpoch {
+        if corrupt_count > self.epoch.corrupt_count {
+            self.epoch.corrupt_count = corrupt_count;
+            self.subtrees.clear();
+        }
+        self.epoch
+    }
+
+    /// Returns whether the share `stripes` of `subtree` is known to be retained.
+    pub fn is_retained(&mut self, subtree: TreeRoot, stripes: StripeSet) -> bool {
+        self.subtrees.get(&subtree).is_some_and(|retained| stripes.0 & !retained.0 == 0)
+    }
+
+    /// Records the result of a check that began in `epoch`.
+    pub fn add_subtree(&mut self, subtree: TreeRoot, stripes: StripeSet, epoch: RetentionEpoch) {
+        if epoch == self.epoch && stripes.0 != 0 {
+            let known = self.subtrees.peek(&subtree).map_or(0, |retained| retained.0);
+            self.subtrees.insert(subtree, StripeSet(known | stripes.0));
+        }
+    }
+
+    /// Keeps a running sweep from releasing `ids`. It is called before they are retained or checked.
+    pub fn mark_objects(&mut self, ids: &[ObjectId]) {
+        if let Some(marked_ids) = &mut self.marked_ids {
+            marked_ids.extend(ids);
+        }
+    }
+
+    pub fn is_marked(&self, id: ObjectId) -> bool {
+        self.marked_ids.as_ref().is_some_and(|marked_ids| marked_ids.contains(&id))
+    }
+
+    pub fn begin_sweep(&mut self) {
+        self.epoch.sweep_count += 1;
+        self.subtrees.clear();
+        self.marked_ids = Some(HashSet::new());
+    }
+
+    pub fn end_sweep(&mut self) {
+        self.marked_ids = None;
+    }
+}
+
+impl BlockService {
+    /// Returns the stripes of `root` that this server has a replica reference on for `file_key`, and retains
+    /// completely.
+    pub async fn find_retained_stripes(&self, file_key: FileKey, root: TreeRoot) -> StripeSet {
+        // If the replica reference is released and swept during the check, `epoch` keeps the result out of the cache.
+        let epoch = self.holder.reference_tracker.lock().retention.refresh_epoch(self.store.get_corrupt_count());
+        let Some(reference) = self.get_reference(file_key, root) else { return StripeSet::default() };
+        let stripes = self.check_subtree(root, reference.stripes, epoch).await;
+        tokio::task::consume_budget().await;
+        stripes
+    }
+
+    /// Returns those of `stripes` whose objects below `subtree` are all retained.
+    async fn check_subtree(&self, subtree: TreeRoot, mut stripes: StripeSet, epoch: RetentionEpoch) -> StripeSet {
+        {
+            let cache = &mut self.holder.reference_tracker.lock().retention;
+            if stripes.0 == 0 || !is_in_share(subtree, stripes) || cache.is_retained(subtree, stripes) {
+                return stripes;
+            }
+            cache.mark_objects(&[subtree.id]);
+        }
+        if !self.store.is_retained(Retention::Replica, subtree.id) {
+            let lost_stripes = if subtree.height > 0 { u64::MAX } else { 1 << StripeSet::get_stripe(subtree.id) };
+            return StripeSet(stripes.0 & !lost_stripes);
+        }
+        if subtree.height > 0 {
+            let Ok(children) = read_children(&self.store, subtree).await else { return StripeSet::default() };
+            for child in children {
+                stripes = Box::pin(self.check_subtree(child, stripes, epoch)).await;
+            }
+        }
+        self.holder.reference_tracker.lock().retention.add_subtree(subtree, stripes, epoch);
+        stripes
+    }
+}

@@ -1,0 +1,208 @@
+//! The data plane: where encrypted content is stored, and how it moves between peers. See docs/design/transfer.md.
+//!
+//! - `policy` holds the decisions, as pure functions and data structures.
+//! - `upload` is the writer's side: it sends objects to their holders and collects receipts.
+//! - `holder` is the server's side: it stores replicas, signs receipts and records replica references.
+//! - `download` fetches objects through the site's gateway and from neighbors, and serves them to others.
+//!
+//! An *object* is a chunk or an index page. Nothing here needs a key.
+
+mod availability;
+mod disk_conditions;
+mod download;
+mod holder;
+mod memory_budget;
+mod messages;
+mod metrics;
+mod monitor;
+mod policy;
+mod progress;
+mod push;
+mod tree_walk;
+mod upload;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshdrive_core::environment::{Environment, StorageError, UplinkState};
+use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::token_bucket::TokenBucket;
+use meshdrive_core::topology::{Health, Topology};
+use meshdrive_roster::RosterStore;
+use meshdrive_store::{ChunkStore, Protection};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+
+use self::availability::ConfirmationCache;
+pub use self::download::Download;
+use self::download::DownloadState;
+use self::holder::HolderState;
+pub use self::holder::{ReplicaReference, Sweep, VoteHolder};
+pub use self::memory_budget::{MemoryBudget, MemoryReservation, MemoryShare};
+use self::messages::{PingReply, PingRequest};
+use self::metrics::TrafficCounter;
+use self::monitor::{ActivityTable, Tolerance};
+pub(crate) use self::policy::placement::Assignment;
+pub use self::policy::placement::Placement;
+use self::policy::placement::Planner;
+use self::progress::OpenRequests;
+use self::push::{PushBudget, PushSubscriptions, RecentTrees};
+pub use self::tree_walk::TreeWalk;
+pub use self::upload::{Upload, UploadAttempt, UploadOptions};
+
+/// Stores, serves and fetches encrypted content. Every peer runs one.
+pub struct BlockService {
+    pub(crate) environment: Environment,
+    pub(crate) store: Arc<ChunkStore>,
+    pub(crate) liveness: Arc<dyn Liveness>,
+    pub(crate) activity: ActivityTable,
+    pub(crate) confirmations: ConfirmationCache,
+    pub(crate) downloads: DownloadState,
+    pub(crate) holder: HolderState,
+    pub(crate) push_subscriptions: PushSubscriptions,
+    pub(crate) memory_budget: Arc<MemoryBudget>,
+    pub(crate) open_requests: OpenRequests,
+    /// Limits the saves of this peer that spend extra bandwidth to cut latency.
+    pub(crate) eager_save_budget: Mutex<TokenBucket>,
+    pub(crate) push_budget: Mutex<PushBudget>,
+    pub(crate) recent_trees: RecentTrees,
+    roster: Arc<RosterStore>,
+    sent_bytes: TrafficCounter,
+    received_bytes: TrafficCounter,
+}
+
+impl BlockService {
+    /// Registers the request handlers. No task runs until there is a transfer or a pin.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        store: Arc<ChunkStore>,
+        liveness: Arc<dyn Liveness>,
+    ) -> Arc<Self> {
+        let block_service = Arc::new(Self {
+            environment: environment.clone(),
+            store,
+            liveness,
+            roster,
+            activity: ActivityTable::default(),
+            confirmations: ConfirmationCache::default(),
+            downloads: DownloadState::default(),
+            holder: HolderState::default(),
+            push_subscriptions: PushSubscriptions::default(),
+            memory_budget: Arc::default(),
+            open_requests: OpenRequests::default(),
+            eager_save_budget: Mutex::default(),
+            push_budget: Mutex::default(),
+            recent_trees: RecentTrees::default(),
+            sent_bytes: TrafficCounter::default(),
+            received_bytes: TrafficCounter::default(),
+        });
+        environment.serve(&block_service, |block_service, _, PingRequest| async move {
+            PingReply { has_impaired_disk: block_service.store.is_impaired() }
+        });
+        environment.serve(&block_service, Self::handle_store);
+        environment.serve(&block_service, Self::handle_receipt);
+        environment.serve(&block_service, Self::handle_fragment);
+        environment.serve(&block_service, Self::handle_store_delta);
+        environment.serve(&block_service, Self::handle_list_delta);
+        environment.serve(&block_service, Self::handle_locate);
+        environment.serve(&block_service, Self::handle_confirm);
+        environment.serve(&block_service, Self::handle_push);
+        environment.serve(&block_service, Self::handle_subscription);
+        environment.serve(&block_service, Self::handle_subscribe);
+        environment.serve(&block_service, Self::handle_announce);
+        environment.serve(&block_service, Self::handle_progress);
+        environment.serve(&block_service, Self::handle_recent_tree);
+        environment.serve_encoded(&block_service, Self::handle_fetch);
+        block_service
+    }
+
+    /// Exports the counters of object bytes sent and received.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.sent_bytes.register_metric(registry, "chunk_sent_bytes", "Bytes of chunks and index pages sent");
+        self.received_bytes.register_metric(
+            registry,
+            "chunk_received_bytes",
+            "Bytes of chunks and index pages received",
+        );
+    }
+
+    /// Returns the environment on which this service runs.
+    pub fn get_environment(&self) -> &Environment {
+        &self.environment
+    }
+
+    /// Returns the budget that all transfers of this peer's clients share.
+    pub fn get_memory_budget(&self) -> Arc<MemoryBudget> {
+        self.memory_budget.clone()
+    }
+
+    /// Returns whether the live servers that `is_usable` selects give a save of `file_key` its holders and one more host.
+    /// They exclude `writer`.
+    pub fn has_spare_server(
+        &self,
+        file_key: FileKey,
+        writer: Option<PeerId>,
+        is_usable: impl Fn(PeerId) -> bool,
+    ) -> bool {
+        let get_health =
+            |server| if is_usable(server) { self.get_health(server, Tolerance::High) } else { Health::Down };
+        Planner::new(&self.get_topology(), file_key, writer, &get_health).has_spare_server()
+    }
+
+    /// Returns the index of the newest roster.
+    pub(crate) fn get_topology(&self) -> Arc<Topology> {
+        self.roster.get_topology()
+    }
+
+    /// Combines gossiped liveness with reports and this peer's own pings, which notice a failure sooner.
+    pub(crate) fn get_health(&self, server: PeerId, tolerance: Tolerance) -> Health {
+        if server == self.environment.peer_id {
+            Health::Responsive
+        } else if !self.liveness.is_live(server) {
+            Health::Down
+        } else if self.is_suspect(server, tolerance)
+            || (tolerance == Tolerance::Low && self.liveness.is_suspect(server))
+        {
+            Health::Suspect
+        } else {
+            Health::Responsive
+        }
+    }
+
+    /// Returns the measured state of this peer's uplink, or else what its link class suggests.
+    pub(crate) fn get_uplink_state(&self) -> UplinkState {
+        self.environment.transport.get_uplink_state().unwrap_or_else(|| {
+            let link = self.get_topology().get_link_class(self.environment.peer_id);
+            UplinkState { bytes_per_second: link.get_upload_rate(), is_busy: false }
+        })
+    }
+
+    /// Counts `objects` as sent to `receiver`.
+    pub(crate) fn record_sent(&self, receiver: PeerId, objects: &[Bytes]) {
+        self.sent_bytes.record_objects(self.get_topology().is_local(receiver), objects);
+    }
+
+    /// Stores `objects` from `sender` under their hashes, adds them to `protection`, and wakes those who wait for them.
+    /// Returns the hashes.
+    pub(crate) async fn receive_objects(
+        &self,
+        sender: PeerId,
+        objects: Vec<Bytes>,
+        protection: Option<&Protection>,
+    ) -> Result<Vec<ObjectId>, StorageError> {
+        let mut ids = Vec::new();
+        self.received_bytes.record_objects(self.get_topology().is_local(sender), &objects);
+        for object in objects {
+            let id = ObjectId::compute(&object);
+            if let Some(protection) = protection {
+                protection.add(id);
+            }
+            self.store.put_or_buffer(id, object).await?;
+            self.downloads.in_flight.complete_object(id);
+            ids.push(id);
+        }
+        Ok(ids)
+    }
+}

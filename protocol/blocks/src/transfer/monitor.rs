@@ -1,0 +1,192 @@
+//! Failure detection for running transfers.
+//!
+//! A transfer's duration says little: it depends on size, queues and the peers upstream. So while a request is
+//! outstanding its peer is pinged at control priority, and only an unanswered ping counts as a failure.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::environment::{Environment, MonotonicTime, Request, TransportError, wait_for_reply};
+use meshdrive_core::ids::PeerId;
+use parking_lot::Mutex;
+
+use crate::transfer::BlockService;
+use crate::transfer::messages::PingRequest;
+
+/// How long a peer stays suspect after its last unanswered ping.
+const SUSPICION_PERIOD: Duration = Duration::from_secs(10);
+/// The longest interval between pings.
+const MAX_PING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The most that late replies to pings add to the ping timeout.
+const MAX_EXTRA_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long a late reply raises the ping timeout.
+const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(3);
+
+/// How long a peer may be silent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tolerance {
+    /// Little more than a round trip. For requests that are cheap to duplicate.
+    Low,
+    /// Over a second, which covers lost packets and a busy host.
+    High,
+}
+
+impl Tolerance {
+    fn get_first_ping_delay(self) -> Duration {
+        match self {
+            Self::Low => Duration::from_millis(5),
+            Self::High => MAX_PING_INTERVAL,
+        }
+    }
+
+    fn compute_ping_timeout(self, round_trip_time: Duration) -> Duration {
+        match self {
+            Self::Low => Duration::from_millis(15) + round_trip_time * 3 / 2,
+            Self::High => Duration::from_secs(1) + round_trip_time * 4,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct PeerActivity {
+    last_reply_at: Option<MonotonicTime>,
+    last_ping_at: Option<MonotonicTime>,
+    /// When the first ping since the last reply was sent.
+    silent_since: Option<MonotonicTime>,
+    /// Twice the queueing delay of a recent ping, and when that expires. Hedging around a busy peer only adds load.
+    extra_timeout: (Duration, MonotonicTime),
+    /// When the last ping was answered, if that answer reported an impaired disk.
+    impairment_time: Option<MonotonicTime>,
+}
+
+impl PeerActivity {
+    fn get_extra_timeout(&self, now: MonotonicTime) -> Duration {
+        let (timeout, expires_at) = self.extra_timeout;
+        if now < expires_at { timeout } else { Duration::ZERO }
+    }
+}
+
+/// The recent replies and pings of each peer that this peer has called.
+#[derive(Clone, Default)]
+pub struct ActivityTable(Arc<Mutex<HashMap<PeerId, PeerActivity>>>);
+
+impl ActivityTable {
+    fn get_activity(&self, peer: PeerId) -> PeerActivity {
+        self.0.lock().get(&peer).copied().unwrap_or_default()
+    }
+
+    fn record_reply(&self, peer: PeerId, now: MonotonicTime) {
+        let mut peers = self.0.lock();
+        let activity = peers.entry(peer).or_default();
+        *activity = PeerActivity { last_reply_at: Some(now), last_ping_at: None, silent_since: None, ..*activity };
+    }
+
+    fn record_queueing_delay(&self, peer: PeerId, delay: Duration, now: MonotonicTime) {
+        let mut peers = self.0.lock();
+        let (activity, timeout) = (peers.entry(peer).or_default(), (delay * 2).min(MAX_EXTRA_TIMEOUT));
+        if timeout >= activity.get_extra_timeout(now) {
+            activity.extra_timeout = (timeout, now + EXTRA_TIMEOUT_LIFETIME);
+        }
+    }
+
+    pub(crate) fn get_impairment_time(&self, peer: PeerId) -> Option<MonotonicTime> {
+        self.get_activity(peer).impairment_time
+    }
+
+    /// Pings `peer`, unless another request has done so after `since`.
+    pub(crate) fn send_ping(&self, environment: &Environment, peer: PeerId, since: MonotonicTime) {
+        let now = environment.get_time();
+        {
+            let mut peers = self.0.lock();
+            let activity = peers.entry(peer).or_default();
+            if activity.last_ping_at > Some(since) {
+                return;
+            }
+            activity.last_ping_at = Some(now);
+            activity.silent_since.get_or_insert(now);
+        }
+        let reply = environment.call(peer, &PingRequest, SUSPICION_PERIOD);
+        let due_at = now + environment.transport.get_round_trip_time(peer).unwrap_or_default();
+        let (table, runtime) = (self.clone(), environment.runtime.clone());
+        environment.spawn(async move {
+            if let Ok(reply) = reply.await {
+                let now = runtime.get_time();
+                table.record_reply(peer, now);
+                table.record_queueing_delay(peer, now.saturating_sub(due_at), now);
+                table.0.lock().entry(peer).or_default().impairment_time = reply.has_impaired_disk.then_some(now);
+            }
+        });
+    }
+}
+
+impl BlockService {
+    /// Returns whether `peer` has left a recent ping unanswered for longer than `tolerance` allows.
+    pub(crate) fn is_suspect(&self, peer: PeerId, tolerance: Tolerance) -> bool {
+        let activity = self.activity.get_activity(peer);
+        let (Some(silent_since), Some(last_ping_at)) = (activity.silent_since, activity.last_ping_at) else {
+            return false;
+        };
+        let now = self.environment.get_time();
+        now < last_ping_at + SUSPICION_PERIOD && now >= silent_since + self.compute_ping_timeout(peer, tolerance)
+    }
+
+    /// Pings `peer` whenever it has been silent for a while, and completes when a ping stays unanswered.
+    pub(crate) async fn wait_until_unresponsive(&self, peer: PeerId, tolerance: Tolerance) {
+        let mut interval = tolerance.get_first_ping_delay();
+        loop {
+            let since = self.environment.get_time();
+            let is_silent = || self.activity.get_activity(peer).last_reply_at <= Some(since);
+            self.environment.sleep(interval).await;
+            if is_silent() {
+                self.activity.send_ping(&self.environment, peer, since);
+                self.environment.sleep(self.compute_ping_timeout(peer, tolerance)).await;
+                if is_silent() {
+                    return;
+                }
+            }
+            interval = (interval * 3).min(MAX_PING_INTERVAL);
+        }
+    }
+
+    /// Calls `peer`, and records whether it answered.
+    pub(crate) async fn call_peer<R: Request>(
+        &self,
+        peer: PeerId,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, TransportError> {
+        let started_at = self.environment.get_time();
+        let reply = self.environment.call(peer, &request, timeout);
+        drop(request);
+        let result = reply.await;
+        match &result {
+            Ok(_) => self.activity.record_reply(peer, self.environment.get_time()),
+            Err(_) => self.activity.send_ping(&self.environment, peer, started_at),
+        }
+        result
+    }
+
+    /// Calls `peer`, and fails as soon as it leaves a ping unanswered for over a second.
+    pub async fn call_while_responsive<R: Request>(
+        &self,
+        peer: PeerId,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, TransportError> {
+        let failure = self.wait_until_unresponsive(peer, Tolerance::High);
+        wait_for_reply(peer, self.call_peer(peer, request, timeout), failure).await
+    }
+
+    /// Returns the measured round-trip time to `peer`, or else an estimate.
+    pub(crate) fn get_round_trip_time(&self, peer: PeerId) -> Duration {
+        let measured = self.environment.transport.get_round_trip_time(peer);
+        measured.unwrap_or_else(|| self.get_topology().estimate_round_trip_time(peer))
+    }
+
+    fn compute_ping_timeout(&self, peer: PeerId, tolerance: Tolerance) -> Duration {
+        let extra_timeout = self.activity.get_activity(peer).get_extra_timeout(self.environment.get_time());
+        tolerance.compute_ping_timeout(self.get_round_trip_time(peer)) + extra_timeout
+    }
+}

@@ -1,0 +1,262 @@
+//! Which servers hold which stripes of a content tree.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use meshdrive_core::content::{Holder, REPLICA_COUNT, StripeSet, TreeRoot};
+use meshdrive_core::ids::{FileKey, PeerId, compute_rendezvous_weight};
+use meshdrive_core::roster::{LinkClass, Peer};
+use meshdrive_core::topology::{Health, Topology};
+use serde::{Deserialize, Serialize};
+
+/// The most servers of one site that share a replica's stripes. Twelve holders keep a record under 1 KB.
+const STRIPE_WIDTH: usize = 4;
+
+/// One server's share of a content tree: every index page, and the chunks in `stripes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The server.
+    pub peer: PeerId,
+    /// Its stripes.
+    pub stripes: StripeSet,
+}
+
+/// Returns whether a holder of `stripes` stores `object`.
+pub fn is_in_share(object: TreeRoot, stripes: StripeSet) -> bool {
+    object.height > 0 || stripes.contains(StripeSet::get_stripe(object.id))
+}
+
+/// Returns whether `server` is at another site, whose link class is not fibre.
+pub fn is_behind_slow_link(topology: &Topology, server: PeerId) -> bool {
+    !topology.is_local(server) && topology.get_link_class(server) != LinkClass::Fibre
+}
+
+/// Assignments in the order in which they were chosen, which is the order of each stripe's replication chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// At most one for each server.
+    pub assignments: Vec<Assignment>,
+    /// Acceptors that may have the newest objects, whatever their stripes.
+    pub delta_holders: Vec<PeerId>,
+}
+
+impl Placement {
+    /// Returns the placement that `holders` gave receipts for.
+    pub fn from_holders<'a>(holders: impl IntoIterator<Item = &'a Holder>) -> Self {
+        let mut placement = Self::default();
+        for holder in holders {
+            if holder.is_delta_holder() {
+                placement.delta_holders.push(holder.peer);
+            } else {
+                placement.add_stripes(holder.peer, holder.stripes);
+            }
+        }
+        placement
+    }
+
+    /// Adds `stripes` to the assignment of `peer`.
+    pub fn add_stripes(&mut self, peer: PeerId, stripes: StripeSet) {
+        match self.assignments.iter_mut().find(|assignment| assignment.peer == peer) {
+            Some(assignment) => assignment.stripes.0 |= stripes.0,
+            None => self.assignments.push(Assignment { peer, stripes }),
+        }
+    }
+
+    /// Removes the assignment of `peer`.
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.assignments.retain(|assignment| assignment.peer != peer);
+    }
+
+    /// Returns the stripes of `peer`, which are empty if it has no assignment.
+    pub fn get_stripes(&self, peer: PeerId) -> StripeSet {
+        let assignment = self.assignments.iter().find(|assignment| assignment.peer == peer);
+        assignment.map(|assignment| assignment.stripes).unwrap_or_default()
+    }
+
+    /// Returns every assigned server.
+    pub fn iterate_peers(&self) -> impl DoubleEndedIterator<Item = PeerId> {
+        self.assignments.iter().map(|assignment| assignment.peer)
+    }
+
+    /// Returns the servers of `stripe`.
+    pub fn iterate_stripe_holders(&self, stripe: u8) -> impl DoubleEndedIterator<Item = PeerId> {
+        let assignments = self.assignments.iter().filter(move |assignment| assignment.stripes.contains(stripe));
+        assignments.map(|assignment| assignment.peer)
+    }
+
+    /// Returns whether some server holds only a part of the chunks.
+    pub fn is_striped(&self) -> bool {
+        self.assignments.iter().any(|assignment| assignment.stripes != StripeSet::ALL)
+    }
+}
+
+struct Candidate<'a> {
+    peer: &'a Peer,
+    health: Health,
+    site_weight: u64,
+    /// Index among the candidates of the same site, in order of health and rendezvous weight.
+    rank: usize,
+}
+
+/// Chooses and checks the holders of one file. They are servers other than the writer that are not draining, on
+/// different hosts, and at 2 or more sites where the drive has them. If no other server of a second site is up, a
+/// writing server holds a fourth copy.
+pub struct Planner<'a> {
+    topology: &'a Topology,
+    candidates: Vec<Candidate<'a>>,
+    writer: Option<&'a Peer>,
+    required_site_count: usize,
+}
+
+impl<'a> Planner<'a> {
+    /// Ranks the servers for `file_key`. Repair, which has no writer, passes `None` as `writer`.
+    pub fn new(
+        topology: &'a Topology,
+        file_key: FileKey,
+        writer: Option<PeerId>,
+        get_health: &dyn Fn(PeerId) -> Health,
+    ) -> Self {
+        let servers = topology.iterate_servers().filter(|server| Some(server.id) != writer && !server.is_draining);
+        let mut servers: Vec<_> = servers.map(|server| (server, get_health(server.id))).collect();
+        servers.sort_by_cached_key(|(server, health)| {
+            (server.site, *health, Reverse(compute_rendezvous_weight(&file_key, &server.id)))
+        });
+        let (mut candidates, mut site_count) = (Vec::new(), 0);
+        for site_servers in servers.chunk_by(|left, right| left.0.site == right.0.site) {
+            let site_weight = compute_rendezvous_weight(&file_key, &("site", site_servers[0].0.site));
+            let ranked = site_servers.iter().enumerate();
+            candidates.extend(ranked.map(|(rank, &(peer, health))| Candidate { peer, health, site_weight, rank }));
+            // Repair prefers a third host at a site that has a holder to waiting for a site that is down.
+            site_count += usize::from(writer.is_some() || site_servers[0].1 != Health::Down);
+        }
+        let writer = writer.and_then(|writer| topology.roster.get_peer(writer));
+        let reachable = candidates.iter().filter(|candidate| candidate.health != Health::Down);
+        let reachable_sites: BTreeSet<_> = reachable.map(|candidate| candidate.peer.site).collect();
+        if let Some(peer) = writer.filter(|peer| topology.accepts_replicas(peer.id))
+            && site_count > 1
+            && reachable_sites.len() == 1
+            && !reachable_sites.contains(&peer.site)
+        {
+            candidates.push(Candidate { peer, health: Health::Responsive, site_weight: 0, rank: 0 });
+        }
+        Self { topology, candidates, writer, required_site_count: site_count.min(2) }
+    }
+
+    /// Removes from `placement` the servers that are down or may not hold new replicas.
+    pub fn remove_ineligible(&self, placement: &mut Placement) {
+        placement.assignments.retain(|assignment| {
+            let mut candidates = self.candidates.iter();
+            candidates.any(|candidate| candidate.peer.id == assignment.peer && candidate.health != Health::Down)
+        });
+    }
+
+    /// Returns how many more servers the worst stripe of `placement` needs. Zero means that it is valid.
+    pub fn count_missing_servers(&self, placement: &Placement) -> usize {
+        let stripe_count = if placement.is_striped() { StripeSet::STRIPE_COUNT } else { 1 };
+        let count_stripe = |stripe| self.count_shortfall(&self.list_holders(placement, stripe), REPLICA_COUNT);
+        (0..stripe_count).map(count_stripe).max().unwrap_or(REPLICA_COUNT)
+    }
+
+    /// Adds servers outside `excluded` until each stripe has `replica_count` holders, or no candidate is left.
+    /// An empty `placement` is striped if `is_striped`; one that is already striped stays so.
+    pub fn fill_placement(
+        &self,
+        placement: &mut Placement,
+        replica_count: usize,
+        is_striped: bool,
+        excluded: &BTreeSet<PeerId>,
+    ) {
+        let is_striped = is_striped || placement.is_striped();
+        // One replica of every stripe is placed before the next, so that `assignments` is in chain order.
+        for _ in 0..=replica_count {
+            for stripe in 0..if is_striped { StripeSet::STRIPE_COUNT } else { 1 } {
+                let holders = self.list_holders(placement, stripe);
+                if self.count_shortfall(&holders, replica_count) > 0
+                    && let Some(peer) = self.choose_server(placement, &holders, excluded)
+                {
+                    placement.add_stripes(peer, if is_striped { StripeSet(1 << stripe) } else { StripeSet::ALL });
+                }
+            }
+        }
+    }
+
+    /// Adds up to `spare_count` servers beyond the replicas. None is behind another site's slow link, which may be metered.
+    pub fn add_spares(&self, placement: &mut Placement, spare_count: usize, excluded: &BTreeSet<PeerId>) {
+        let servers = self.candidates.iter().map(|candidate| candidate.peer.id);
+        let slow_servers = servers.filter(|&server| is_behind_slow_link(self.topology, server));
+        let excluded = slow_servers.chain(excluded.iter().copied()).collect();
+        self.fill_placement(placement, REPLICA_COUNT + spare_count, false, &excluded);
+    }
+
+    /// Returns whether the servers that are not down give a valid placement, and one more host.
+    pub fn has_spare_server(&self) -> bool {
+        let mut placement = Placement::default();
+        self.fill_placement(&mut placement, REPLICA_COUNT + 1, false, &BTreeSet::new());
+        self.remove_ineligible(&mut placement);
+        self.count_hosts(&self.list_holders(&placement, 0)) > REPLICA_COUNT
+            && self.count_missing_servers(&placement) == 0
+    }
+
+    /// Adds a second server of the writer's site to an unstriped `placement`. Its receipt takes no WAN round trip.
+    pub fn add_local_spare(&self, placement: &mut Placement, excluded: &BTreeSet<PeerId>) {
+        let local = self.candidates.iter().filter(|candidate| self.topology.is_local(candidate.peer.id));
+        let usable =
+            local.filter(|candidate| candidate.health == Health::Responsive).map(|candidate| candidate.peer.id);
+        let spare = usable.filter(|peer| !excluded.contains(peer)).find(|&peer| placement.get_stripes(peer).0 == 0);
+        let local_count = placement.iterate_peers().filter(|&peer| self.topology.is_local(peer)).count();
+        if let Some(spare) = spare.filter(|_| local_count < REPLICA_COUNT - 1) {
+            placement.add_stripes(spare, StripeSet::ALL);
+        }
+    }
+
+    /// Explains why `placement`, the servers that could be used, is not enough for a save.
+    pub fn describe_shortage(&self, placement: &Placement) -> String {
+        let missing_count = self.count_missing_servers(placement);
+        let subject = if missing_count == 1 { "server is" } else { "servers are" };
+        let sites = if self.required_site_count > 1 { " and at 2 or more sites" } else { "" };
+        format!(
+            "{missing_count} more {subject} needed: a save needs {REPLICA_COUNT} reachable servers besides the \
+             writer, on different hosts{sites} (the drive has {} that can hold replicas)",
+            self.candidates.len()
+        )
+    }
+
+    fn list_holders(&self, placement: &Placement, stripe: u8) -> Vec<&'a Peer> {
+        placement.iterate_stripe_holders(stripe).filter_map(|peer| self.topology.roster.get_peer(peer)).collect()
+    }
+
+    fn count_shortfall(&self, holders: &[&Peer], replica_count: usize) -> usize {
+        replica_count.saturating_sub(self.count_hosts(holders)).max(self.count_missing_sites(holders))
+    }
+
+    /// The writer's own copy counts only toward the sites.
+    fn count_hosts(&self, holders: &[&Peer]) -> usize {
+        let others = holders.iter().filter(|holder| self.writer.is_none_or(|writer| writer.id != holder.id));
+        others.map(|holder| &holder.host).collect::<BTreeSet<_>>().len()
+    }
+
+    fn count_missing_sites(&self, holders: &[&Peer]) -> usize {
+        self.required_site_count.saturating_sub(holders.iter().map(|holder| holder.site).collect::<BTreeSet<_>>().len())
+    }
+
+    /// Prefers the writer's site for the first holder, and then well-connected sites that have the fewest holders.
+    fn choose_server(&self, placement: &Placement, holders: &[&Peer], excluded: &BTreeSet<PeerId>) -> Option<PeerId> {
+        let needs_new_site = holders.len() + 1 >= REPLICA_COUNT && self.count_missing_sites(holders) > 0;
+        let count_site_holders = |peer: &Peer| holders.iter().filter(|holder| holder.site == peer.site).count();
+        let is_allowed = |peer: &Peer| {
+            !excluded.contains(&peer.id)
+                && holders.iter().all(|holder| holder.host != peer.host)
+                && !(needs_new_site && count_site_holders(peer) > 0)
+        };
+        let best = self.candidates.iter().filter(|candidate| is_allowed(candidate.peer)).min_by_key(|candidate| {
+            let site = self.topology.roster.get_site(candidate.peer);
+            let is_first_local = holders.is_empty() && self.writer.is_some_and(|peer| peer.site == candidate.peer.site);
+            let site_order =
+                (!is_first_local, !site.is_well_connected(), count_site_holders(candidate.peer), site.link);
+            let stripe_count = placement.get_stripes(candidate.peer.id).0.count_ones();
+            let server_order = (candidate.rank >= STRIPE_WIDTH, stripe_count, candidate.rank);
+            (candidate.health, site_order, Reverse(candidate.site_weight), server_order)
+        });
+        best.map(|candidate| candidate.peer.id)
+    }
+}

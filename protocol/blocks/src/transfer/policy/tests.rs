@@ -1,0 +1,125 @@
+//! Seeded property tests of the policies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::content::{REPLICA_COUNT, StripeSet};
+use meshdrive_core::ids::{FileKey, ObjectId, PeerId, PublicKey, SiteId};
+use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Roster};
+use meshdrive_core::topology::{Health, Topology};
+use meshdrive_roster::testing::{create_test_genesis, create_test_spec};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::broadcast::BroadcastPlan;
+use super::placement::{Placement, Planner};
+use super::tracker::{Registration, Scope, Tracker};
+use super::window::Window;
+
+const WRITER: PeerId = PeerId(0);
+
+fn create_roster(site_count: u16, servers_per_site: u16) -> Roster {
+    let describe_server = |index: u16| (index / servers_per_site, PeerKind::Server, PublicKey([index as u8; 32]));
+    let servers: Vec<_> = (0..site_count * servers_per_site).map(describe_server).collect();
+    create_test_genesis(&create_test_spec(&servers, 1)).get_roster()
+}
+
+fn plan_placement(roster: &Roster, seed: u8, is_striped: bool) -> (Placement, usize) {
+    let topology = Topology::new(Arc::new(roster.clone()), WRITER);
+    let planner = Planner::new(&topology, FileKey::from_bytes([seed; 32]), Some(WRITER), &|_| Health::Responsive);
+    let mut placement = Placement::default();
+    planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, &BTreeSet::new());
+    let missing_count = planner.count_missing_servers(&placement);
+    (placement, missing_count)
+}
+
+fn count_hosts_and_sites(peers: &[&Peer]) -> (usize, usize) {
+    let (hosts, sites): (BTreeSet<_>, BTreeSet<_>) = peers.iter().map(|peer| (&peer.host, peer.site)).unzip();
+    (hosts.len(), sites.len())
+}
+
+#[test]
+fn placement_is_valid_whenever_the_roster_allows_it() {
+    let (mut generator, template) = (StdRng::seed_from_u64(1), create_roster(3, 3));
+    for seed in 0..=u8::MAX {
+        let mut roster = template.clone();
+        roster.sites.iter_mut().for_each(|site| site.inbound = generator.random());
+        for peer in &mut roster.peers {
+            peer.host = format!("{}-{}", peer.site, generator.random_range(0..3));
+            peer.is_draining = generator.random_bool(0.4);
+        }
+        let eligible: Vec<&Peer> = roster.peers[1..].iter().filter(|peer| !peer.is_draining).collect();
+        let (host_count, site_count) = count_hosts_and_sites(&eligible);
+        let (placement, missing_count) = plan_placement(&roster, seed, seed % 2 == 0);
+        assert_eq!(missing_count, REPLICA_COUNT.saturating_sub(host_count), "seed {seed}");
+        for stripe in (0..StripeSet::STRIPE_COUNT).filter(|_| missing_count == 0) {
+            let holders: Vec<&Peer> =
+                placement.iterate_stripe_holders(stripe).flat_map(|id| roster.get_peer(id)).collect();
+            let (holder_host_count, holder_site_count) = count_hosts_and_sites(&holders);
+            assert!(holders.iter().all(|holder| eligible.contains(holder)), "seed {seed}");
+            assert_eq!((holders.len(), holder_host_count), (REPLICA_COUNT, REPLICA_COUNT), "seed {seed}");
+            assert!(holder_site_count >= site_count.min(2), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn stripes_are_spread_evenly_over_the_writers_site_and_two_well_connected_sites() {
+    let mut roster = create_roster(6, 5);
+    roster.sites[..4].iter_mut().for_each(|site| site.link = LinkClass::Starlink);
+    let (placement, _) = plan_placement(&roster, 1, true);
+    let sites: Vec<SiteId> = placement.iterate_peers().map(|peer| roster.peers[peer.0 as usize].site).collect();
+    assert_eq!(sites[..4], [SiteId(0); 4]);
+    assert_eq!(sites[4..].iter().collect::<BTreeSet<_>>(), BTreeSet::from([&SiteId(4), &SiteId(5)]));
+    assert!(placement.assignments.iter().all(|assignment| assignment.stripes.0.count_ones() == 16));
+}
+
+#[test]
+fn tracker_directs_peers_to_earlier_ones_with_bounded_fan_out() {
+    let (mut tracker, mut child_counts) = (Tracker::default(), BTreeMap::new());
+    for peer in (0..50).map(PeerId) {
+        let registration = Registration { peer, scope: Scope::Lan, root_count: 2, can_forward: true };
+        let ancestors = tracker.register_downloader(registration, &[ObjectId([0; 32])], Duration::ZERO).1.remove(0);
+        assert!(ancestors.iter().all(|&ancestor| ancestor < peer));
+        *child_counts.entry(ancestors.first().copied()).or_insert(0) += 1;
+    }
+    assert_eq!(child_counts.remove(&None), Some(2));
+    assert_eq!(child_counts.into_values().max(), Some(2));
+}
+
+#[test]
+fn window_follows_the_delivery_rate_within_its_limit() {
+    let mut roster = create_roster(1, 1);
+    roster.sites[0].link = LinkClass::Geo;
+    let mut window = Window::new(&Topology::new(Arc::new(roster), WRITER), 24 << 20);
+    let mut now = Duration::ZERO;
+    for (interval_ms, expected_chunk_count) in [(10, 24), (3000, 8)] {
+        for _ in 0..100 {
+            now += Duration::from_millis(interval_ms);
+            window.record_start(1 << 20);
+            window.record_completion(1 << 20, now);
+        }
+        assert_eq!(window.get_size() >> 20, expected_chunk_count);
+    }
+}
+
+#[test]
+fn chunks_that_share_a_gateway_at_one_site_share_one_at_another() {
+    let topology = Topology::new(Arc::new(create_roster(2, 4)), WRITER);
+    let find_gateways = |byte| {
+        [0, 1].map(|site| topology.rank_gateways(Some(SiteId(site)), ObjectId([byte; 32]), &|_| Health::Responsive)[0])
+    };
+    assert_eq!((0..=u8::MAX).map(find_gateways).collect::<BTreeSet<_>>().len(), 4);
+}
+
+#[test]
+fn suspect_holder_sends_no_push() {
+    let (topology, suspect) = (Topology::new(Arc::new(create_roster(8, 1)), WRITER), PeerId(1));
+    let mut plan = BroadcastPlan::new(&topology, 64 << 10);
+    (1..4).for_each(|server| plan.add_seed(PeerId(server)));
+    let get_health = |server| if server == suspect { Health::Suspect } else { Health::Responsive };
+    plan.add_gateways(FileKey::from_bytes([0; 32]), &[], &get_health);
+    let edges = plan.into_edges();
+    assert!(edges.len() == 4 && edges.iter().all(|edge| edge.sender != suspect), "{edges:?}");
+}

@@ -1,0 +1,413 @@
+//! Collects receipts until every stripe has a valid set of holders.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, Either, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, TreeRoot};
+use meshdrive_core::content_tree::{ContentError, Tree};
+use meshdrive_core::environment::{MonotonicTime, Request, Senders, StorageError, TransportError};
+use meshdrive_core::ids::{BootId, PeerId, Signature};
+use meshdrive_core::roster::FAST_QUORUM_SIZE;
+
+use super::delivery::Delivery;
+use super::{RETRY_INTERVAL, Upload};
+use crate::transfer::BlockService;
+use crate::transfer::messages::{ExportId, MAX_FRAGMENT_COUNT, ReceiptReply, ReceiptRequest};
+use crate::transfer::metrics::sum_lengths;
+use crate::transfer::monitor::Tolerance;
+use crate::transfer::policy::placement::{Assignment, Placement, Planner};
+
+/// Extra servers that an eager save asks from the start, so that 2 failures cost no round trip.
+const SPARE_COUNT: usize = 2;
+/// A writer's saves are eager up to this rate. Above it the writer is importing, and throughput matters more.
+const EAGER_SAVES_PER_SECOND: f64 = 100.0;
+/// The same limit in bytes.
+const EAGER_BYTES_PER_SECOND: f64 = 8e6;
+/// An export of more than this replaces a relay only when that has clearly failed, or the other holders report it.
+const MAX_HEDGED_EXPORT_BYTES: usize = 16 << 10;
+/// A server answers soon after a request has arrived. So objects sent to one that only answers pings are in transit,
+/// which counts as progress for this long.
+const TRANSIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// On an idle uplink that time is this plus the transfer time at the slowest rate, up to the second value.
+const MIN_TRANSIT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_IDLE_TRANSIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request without objects that has no answer for this long is repeated, unless the uplink is busy.
+const RESEND_DELAY: Duration = Duration::from_secs(4);
+/// Its objects add their transfer time at this rate.
+const SLOWEST_BYTES_PER_SECOND: f64 = 4e3;
+/// Acknowledged fragments count as progress up to this number, so that a save does not repeat its export for ever.
+const MAX_PROGRESS_FRAGMENT_COUNT: usize = 3 * MAX_FRAGMENT_COUNT;
+
+enum Event<'a> {
+    Replied(Assignment, Result<ReceiptReply, TransportError>),
+    /// The server does not answer pings. Its request goes on, and counts if it succeeds after all.
+    Unresponsive(PeerId, BoxFuture<'a, Event<'a>>),
+    /// The server answers pings, but not its request. That goes on beside its repetition.
+    Overdue(PeerId, BoxFuture<'a, Event<'a>>),
+    /// The relay has answered the request with the given fragment of the given export.
+    Relayed(PeerId, (ExportId, u8), Result<(), TransportError>),
+    RetryDue(PeerId),
+}
+
+struct Receipt {
+    holder: Holder,
+    signature: Signature,
+    /// The holder's boot ID in this peer's liveness view when the receipt arrived.
+    live_boot_id: Option<BootId>,
+}
+
+/// One call of [`Upload::collect_receipts`].
+pub struct ReceiptCollector<'a> {
+    block_service: &'a BlockService,
+    upload: &'a Upload,
+    root: TreeRoot,
+    delivery: Delivery<'a>,
+    /// The servers that have given a receipt or are expected to.
+    placement: Placement,
+    /// What the servers of `placement` have been asked for.
+    requested: Placement,
+    /// The responsive servers that have not answered a request with objects.
+    in_transit: BTreeSet<PeerId>,
+    /// Servers that are unresponsive or failed recently.
+    excluded: BTreeSet<PeerId>,
+    /// How often a server could not obtain the objects. After a few, no attempt extends the deadline.
+    stall_count: usize,
+    exclusion_count: usize,
+    relayed_count: usize,
+    receipts: Vec<Receipt>,
+    events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
+    is_eager: bool,
+    /// Whether the first servers of `placement` are the acceptors of a fast commit.
+    has_voters: bool,
+    deadline: MonotonicTime,
+    storage_error: Option<StorageError>,
+    last_failure: Option<String>,
+}
+
+impl<'a> ReceiptCollector<'a> {
+    /// Prepares to ask the servers of `streamed_placement`, or the voters, or else the holders of `base`.
+    pub fn new(
+        upload: &'a Upload,
+        tree: &Tree,
+        base: Option<&Content>,
+        streamed_placement: Option<Placement>,
+        objects: Vec<(TreeRoot, Bytes)>,
+    ) -> Self {
+        let block_service = &*upload.block_service;
+        let now = block_service.environment.get_time();
+        let sources = Placement::from_holders(base.iter().flat_map(|base| &base.holders));
+        let is_small = !objects.is_empty() && !sources.is_striped();
+        let mut delivery = Delivery::new(upload, tree.root, tree.size, objects, sources.clone());
+        // A server that has begun to drain, or was replaced, still supplies what was streamed to it.
+        upload.get_stream().iter().for_each(|stream| delivery.add_sources(&stream.state.lock().receivers.assignments));
+        let voters =
+            upload.get_voters(tree.size).filter(|_| *upload.delta_root.lock() != Some(tree.root)).unwrap_or_default();
+        let length = delivery.get_length();
+        let cost = Duration::from_secs_f64((length as f64 / EAGER_BYTES_PER_SECOND).max(1.0 / EAGER_SAVES_PER_SECOND));
+        Self {
+            block_service,
+            upload,
+            root: tree.root,
+            delivery,
+            placement: streamed_placement.unwrap_or(if voters.is_empty() {
+                sources
+            } else {
+                Placement::from_holders(&Content::from_voters(tree.root, voters).holders)
+            }),
+            has_voters: !voters.is_empty(),
+            requested: Placement::default(),
+            in_transit: BTreeSet::new(),
+            excluded: BTreeSet::new(),
+            stall_count: 0,
+            exclusion_count: 0,
+            relayed_count: 0,
+            receipts: Vec::new(),
+            events: FuturesUnordered::new(),
+            is_eager: is_small && block_service.eager_save_budget.lock().try_acquire(cost, now),
+            deadline: now + upload.options.timeout,
+            storage_error: None,
+            last_failure: None,
+        }
+    }
+
+    /// Returns the first valid set of receipts, replacing servers that fail.
+    pub async fn collect(mut self) -> Result<(Content, Vec<Signature>), ContentError> {
+        loop {
+            if let Some(result) = self.collect_under_roster().await {
+                return result;
+            }
+        }
+    }
+
+    /// Returns `None` if the roster changes first, because other servers may then be eligible.
+    async fn collect_under_roster(&mut self) -> Option<Result<(Content, Vec<Signature>), ContentError>> {
+        let (block_service, tolerance) = (self.block_service, self.get_tolerance());
+        let topology = block_service.get_topology();
+        if !Senders::Writers.contains(&topology.roster, topology.local_peer) {
+            // No server gives it a receipt, but its exports and repeated requests would still count as progress.
+            return Some(Err(ContentError::Unavailable("this peer's member has lost the writer role".to_owned())));
+        }
+        let file_key = self.upload.options.file_key;
+        let author = self.upload.options.author.or(Some(topology.local_peer));
+        let length = Some(self.delivery.get_length() as u64).filter(|&length| length > 0);
+        let planner =
+            Planner::new(&topology, file_key, author, &|peer| block_service.get_upload_health(peer, tolerance, length));
+        let (is_striped, is_first_round) = (self.placement.is_striped(), self.events.is_empty());
+        planner.remove_ineligible(&mut self.placement);
+        self.delivery.retain_receivers(&self.placement);
+        planner.fill_placement(&mut self.placement, REPLICA_COUNT, is_striped, &self.excluded);
+        if self.is_eager && is_first_round {
+            planner.add_spares(&mut self.placement, SPARE_COUNT, &self.excluded);
+        }
+        if self.has_voters && is_first_round && !self.placement.iterate_peers().any(|peer| topology.is_local(peer)) {
+            // The writer's site keeps a copy, as after a classic commit.
+            planner.add_local_spare(&mut self.placement, &self.excluded);
+        }
+        if is_first_round && self.excluded.is_empty() && planner.count_missing_servers(&self.placement) > 0 {
+            return Some(Err(ContentError::Unavailable(planner.describe_shortage(&self.placement))));
+        }
+        self.send_requests(self.is_eager && is_first_round);
+        loop {
+            self.discard_invalid_receipts();
+            let signed = Placement::from_holders(self.receipts.iter().map(|receipt| &receipt.holder));
+            if planner.count_missing_servers(&signed) == 0 {
+                // Readers rely on the chain order to find the holder whose uplink is idle.
+                self.receipts
+                    .sort_by_key(|receipt| self.placement.iterate_peers().position(|peer| peer == receipt.holder.peer));
+                let (holders, signatures) =
+                    self.receipts.iter().map(|receipt| (receipt.holder, receipt.signature)).unzip();
+                return Some(Ok((Content { root: self.root, holders }, signatures)));
+            }
+            if block_service.get_topology().roster.version != topology.roster.version {
+                return None;
+            }
+            planner.fill_placement(&mut self.placement, REPLICA_COUNT, is_striped, &self.excluded);
+            if self.is_eager && !self.excluded.is_empty() {
+                planner.add_local_spare(&mut self.placement, &self.excluded);
+            }
+            self.send_requests(false);
+            let timeout = block_service.environment.get_remaining_time(self.deadline + self.get_transit_allowance());
+            match block_service.environment.run_with_timeout(timeout, self.events.next()).await {
+                Ok(Some(event)) => self.handle_event(event),
+                Ok(None) | Err(_) => return Some(Err(self.build_error(planner.describe_shortage(&signed)))),
+            }
+        }
+    }
+
+    /// Drops the receipts of servers that have begun to drain, or have restarted since they signed.
+    fn discard_invalid_receipts(&mut self) {
+        let (block_service, receipts) = (self.block_service, std::mem::take(&mut self.receipts));
+        for receipt in receipts {
+            let Holder { peer, boot_id, .. } = receipt.holder;
+            // Liveness may lag behind a restart that preceded the receipt.
+            let has_restarted = |live_id| live_id != boot_id && Some(live_id) != receipt.live_boot_id;
+            if block_service.get_topology().accepts_replicas(peer)
+                && !block_service.liveness.get_boot_id(peer).is_some_and(has_restarted)
+            {
+                self.receipts.push(receipt);
+            } else {
+                self.placement.remove_peer(peer);
+                self.requested.remove_peer(peer);
+            }
+        }
+    }
+
+    fn extend_deadline(&mut self) {
+        self.deadline = self.block_service.environment.get_time() + self.upload.options.timeout;
+    }
+
+    /// A save that has met more failures than it has spares gets no allowance, so that a site that is cut off fails in time.
+    fn get_transit_allowance(&self) -> Duration {
+        let is_healthy = self.exclusion_count <= SPARE_COUNT;
+        let is_in_transit = !self.in_transit.is_empty() || self.delivery.is_exporting();
+        if !(is_in_transit && is_healthy) {
+            return Duration::ZERO;
+        }
+        if self.block_service.get_uplink_state().is_busy {
+            return TRANSIT_TIMEOUT;
+        }
+        let transfer_time = Duration::from_secs_f64(self.delivery.get_length() as f64 / SLOWEST_BYTES_PER_SECOND);
+        MAX_IDLE_TRANSIT_TIMEOUT.min(MIN_TRANSIT_TIMEOUT + transfer_time)
+    }
+
+    fn get_tolerance(&self) -> Tolerance {
+        let is_cheap = self.delivery.is_direct() || self.delivery.get_length() <= MAX_HEDGED_EXPORT_BYTES;
+        if self.is_eager && is_cheap { Tolerance::Low } else { Tolerance::High }
+    }
+
+    fn build_error(&mut self, shortage: String) -> ContentError {
+        match (self.storage_error.take(), self.last_failure.take()) {
+            (Some(error), _) => ContentError::Storage(error),
+            (None, Some(failure)) => ContentError::Unavailable(format!("{shortage}; last failure: {failure}")),
+            (None, None) => ContentError::Unavailable(shortage),
+        }
+    }
+
+    fn handle_event(&mut self, event: Event<'a>) {
+        match event {
+            Event::Replied(assignment, Ok(reply)) => self.handle_reply(assignment, reply),
+            Event::Replied(assignment, Err(error)) => self.handle_failure(assignment.peer, error.to_string()),
+            Event::Unresponsive(peer, reply) => {
+                self.exclude_server(peer);
+                self.events.push(reply);
+            }
+            Event::Overdue(peer, reply) => {
+                if self.receipts.iter().all(|receipt| receipt.holder.peer != peer) {
+                    self.requested.remove_peer(peer);
+                }
+                self.events.push(reply);
+            }
+            Event::Relayed(relay, (export_id, index), Ok(())) => {
+                self.relayed_count += 1;
+                if self.relayed_count <= MAX_PROGRESS_FRAGMENT_COUNT {
+                    // This site is not cut off, so the failures so far were those of other sites.
+                    self.exclusion_count = 0;
+                    self.extend_deadline();
+                }
+                self.delivery.record_relayed_fragment(export_id, index, relay);
+            }
+            Event::Relayed(relay, _, Err(error)) => {
+                if self.delivery.is_relay(relay) {
+                    self.handle_failure(relay, error.to_string());
+                }
+            }
+            Event::RetryDue(peer) => {
+                self.excluded.remove(&peer);
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, Assignment { peer, stripes }: Assignment, reply: ReceiptReply) {
+        if self.in_transit.remove(&peer) && self.exclusion_count <= SPARE_COUNT {
+            self.extend_deadline();
+        }
+        match reply {
+            ReceiptReply::Signed(holder, signature) if (holder.peer, holder.stripes) == (peer, stripes) => {
+                self.delivery.record_receipt(Assignment { peer, stripes });
+                self.add_receipt(holder, signature);
+            }
+            ReceiptReply::Signed(..) => self.handle_failure(peer, format!("peer {peer} signed the wrong receipt")),
+            ReceiptReply::InProgress => {
+                // Waiting for fragments is no progress. A holder that is fetching fails by itself if it stalls.
+                if !self.delivery.is_receiver(peer) && self.stall_count < REPLICA_COUNT {
+                    self.extend_deadline();
+                }
+                self.delivery.record_delay(peer);
+                self.excluded.remove(&peer);
+                self.requested.remove_peer(peer);
+            }
+            ReceiptReply::RelayUnresponsive(relay) => {
+                // After the first report the relay has been replaced.
+                if self.delivery.is_relay(relay) {
+                    self.handle_failure(relay, format!("peer {relay} does not answer peer {peer}"));
+                }
+                self.requested.remove_peer(peer);
+            }
+            ReceiptReply::StorageFailed(error) => {
+                self.storage_error = Some(error);
+                self.exclude_server(peer);
+            }
+            ReceiptReply::Unavailable(reason) => {
+                self.stall_count += usize::from(self.block_service.get_topology().accepts_replicas(peer));
+                self.handle_failure(peer, format!("peer {peer}: {reason}"));
+            }
+        }
+    }
+
+    /// Keeps one receipt for each server: the one with the most stripes.
+    fn add_receipt(&mut self, holder: Holder, signature: Signature) {
+        let is_covered = |other: &Holder| other.peer == holder.peer && holder.stripes.0 & !other.stripes.0 == 0;
+        if !self.receipts.iter().any(|other| is_covered(&other.holder)) {
+            self.receipts.retain(|other| other.holder.peer != holder.peer);
+            self.receipts.push(Receipt {
+                holder,
+                signature,
+                live_boot_id: self.block_service.liveness.get_boot_id(holder.peer),
+            });
+        }
+        self.excluded.remove(&holder.peer);
+        self.placement.add_stripes(holder.peer, holder.stripes);
+        self.requested.add_stripes(holder.peer, holder.stripes);
+    }
+
+    fn handle_failure(&mut self, peer: PeerId, cause: String) {
+        self.last_failure = Some(cause);
+        self.exclude_server(peer);
+        self.events
+            .push(self.block_service.environment.sleep(RETRY_INTERVAL).map(move |()| Event::RetryDue(peer)).boxed());
+    }
+
+    fn exclude_server(&mut self, peer: PeerId) {
+        // A server that is leaving the drive says nothing about this peer's link.
+        self.exclusion_count +=
+            usize::from(self.excluded.insert(peer) && self.block_service.get_topology().accepts_replicas(peer));
+        self.in_transit.remove(&peer);
+        self.placement.remove_peer(peer);
+        self.requested.remove_peer(peer);
+        self.delivery.record_failure(peer);
+    }
+
+    /// Asks each server whose assignment is new or has grown.
+    fn send_requests(&mut self, pushes_to_sites: bool) {
+        let mut assignments = self.placement.assignments.clone();
+        assignments.retain(|assignment| self.requested.get_stripes(assignment.peer) != assignment.stripes);
+        assignments.retain(|assignment| self.delivery.is_ready_for(assignment.peer));
+        // The uplink sends one copy at a time. Those with the longest way go first, and the spares last.
+        let (topology, required_count) = (
+            self.block_service.get_topology(),
+            assignments.len().min(if self.has_voters { FAST_QUORUM_SIZE } else { REPLICA_COUNT }),
+        );
+        assignments[..required_count].sort_by_key(|assignment| topology.is_local(assignment.peer));
+        let requests = self.delivery.build_requests(&assignments, pushes_to_sites);
+        for (relay, request) in self.delivery.take_fragment_requests() {
+            self.block_service.record_sent(relay, std::slice::from_ref(&request.bytes));
+            let fragment = (request.export_id, request.index);
+            let reply = self.start_call(relay, request);
+            self.events.push(reply.map(move |result| Event::Relayed(relay, fragment, result)).boxed());
+        }
+        for (request, assignment) in requests.into_iter().zip(assignments) {
+            self.requested.add_stripes(assignment.peer, assignment.stripes);
+            self.in_transit.extend((!request.objects.is_empty()).then_some(assignment.peer));
+            self.block_service.record_sent(assignment.peer, &request.objects);
+            self.send_request(assignment, request);
+        }
+    }
+
+    /// The call runs in its own task, because a spare must still receive and push the objects after others have won.
+    fn start_call<R: Request>(&self, peer: PeerId, request: R) -> BoxFuture<'a, Result<R::Reply, TransportError>> {
+        let timeout = self.upload.options.timeout + self.get_transit_allowance();
+        let (caller, (sender, receiver)) = (self.upload.block_service.clone(), oneshot::channel());
+        let mut call = async move { drop(sender.send(caller.call_peer(peer, request, timeout).await)) }.boxed();
+        // Tasks start in any order, so the first poll, which queues the request, happens here.
+        if (&mut call).now_or_never().is_none() {
+            self.block_service.environment.spawn(call);
+        }
+        let stopped = TransportError::Unreachable { peer, reason: "this peer is stopping".into() };
+        receiver.map(|result| result.unwrap_or(Err(stopped))).boxed()
+    }
+
+    fn send_request(&mut self, assignment: Assignment, request: ReceiptRequest) {
+        let (block_service, tolerance, peer) = (self.block_service, self.get_tolerance(), assignment.peer);
+        let transfer_time = Duration::from_secs_f64(sum_lengths(&request.objects) as f64 / SLOWEST_BYTES_PER_SECOND);
+        let reply = self.start_call(peer, request).map(move |result| Event::Replied(assignment, result)).boxed();
+        self.events.push(Box::pin(async move {
+            let overdue = pin!(async {
+                block_service.environment.sleep(RESEND_DELAY + transfer_time).await;
+                while block_service.get_uplink_state().is_busy {
+                    block_service.environment.sleep(RESEND_DELAY).await;
+                }
+            });
+            match select(reply, select(pin!(block_service.wait_until_unresponsive(peer, tolerance)), overdue)).await {
+                Either::Left((event, _)) => event,
+                Either::Right((Either::Left(_), reply)) => Event::Unresponsive(peer, reply),
+                Either::Right((Either::Right(_), reply)) => Event::Overdue(peer, reply),
+            }
+        }));
+    }
+}

@@ -1,0 +1,272 @@
+//! A streamed upload: each object leaves the writer once, and failed holders are replaced on the way.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use event_listener::Event;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
+use meshdrive_core::content_tree::ContentError;
+use meshdrive_core::environment::{MonotonicTime, wait_until};
+use meshdrive_core::ids::{ObjectId, PeerId};
+use meshdrive_store::Protection;
+use parking_lot::Mutex;
+
+use super::{RETRY_INTERVAL, UploadAttempt, UploadOptions};
+use crate::transfer::BlockService;
+use crate::transfer::download::Fetcher;
+use crate::transfer::messages::{StoreFailure, UploadId};
+use crate::transfer::monitor::Tolerance;
+use crate::transfer::policy::is_long_transfer;
+use crate::transfer::policy::placement::{Placement, Planner};
+use crate::transfer::policy::sources::Origin;
+use crate::transfer::policy::window::Window;
+
+/// The most unacknowledged bytes of one upload.
+const MAX_WINDOW_BYTES: u64 = 24 << 20;
+/// The task, request and stream state of one object in flight.
+const OBJECT_OVERHEAD_BYTES: u64 = 16 << 10;
+
+pub struct StreamState {
+    /// Always valid: a failed server stays until it has a replacement.
+    pub placement: Placement,
+    /// Every server that has been in `placement`, and so may have objects that the writer has evicted.
+    pub receivers: Placement,
+    /// Chunks that have reached their holders and are not announced yet. `None` if the upload is not announced.
+    pub unannounced_ids: Option<Vec<ObjectId>>,
+    pub is_closed: bool,
+    sent_ids: HashSet<ObjectId>,
+    failed_servers: BTreeSet<PeerId>,
+    window: Window,
+    /// Objects that wait for the memory budget. The upload takes no further one meanwhile.
+    queued_count: usize,
+    /// When an object last reached its holders.
+    last_success_time: MonotonicTime,
+    error: Option<ContentError>,
+}
+
+/// The state that an upload shares with its sending tasks.
+pub struct UploadStream {
+    pub block_service: Arc<BlockService>,
+    pub options: UploadOptions,
+    pub id: UploadId,
+    pub state: Mutex<StreamState>,
+    is_striped: bool,
+    attempt: UploadAttempt,
+    /// Keeps the index pages on this peer, and each chunk until a holder has it.
+    protection: Arc<Protection>,
+    changes: Event,
+}
+
+impl UploadStream {
+    /// Chooses the holders. Fails if the drive has too few servers.
+    pub fn start(
+        block_service: &Arc<BlockService>,
+        options: &UploadOptions,
+        attempt: Option<UploadAttempt>,
+        protection: Arc<Protection>,
+    ) -> Result<Arc<Self>, ContentError> {
+        let topology = block_service.get_topology();
+        let is_long = options.length.map(|length| is_long_transfer(length, topology.roster.chunk_size));
+        let mut placement = Placement::from_holders(options.base.iter().flat_map(|base| &base.holders));
+        let is_striped = placement.is_striped() || is_long.unwrap_or(options.base.is_none());
+        if is_striped && !placement.is_striped() {
+            placement = Placement::default();
+        }
+        let is_announced = is_long != Some(false);
+        let placement = complete_placement(block_service, options, placement, is_striped, &BTreeSet::new())?;
+        let state = StreamState {
+            receivers: placement.clone(),
+            placement,
+            sent_ids: HashSet::new(),
+            unannounced_ids: is_announced.then(Vec::new),
+            is_closed: false,
+            failed_servers: BTreeSet::new(),
+            window: Window::new(&topology, MAX_WINDOW_BYTES),
+            queued_count: 0,
+            last_success_time: MonotonicTime::ZERO,
+            error: None,
+        };
+        let id = block_service.environment.generate_u64();
+        let stream = Arc::new(Self {
+            block_service: block_service.clone(),
+            options: options.clone(),
+            id,
+            state: Mutex::new(state),
+            is_striped,
+            attempt: attempt.unwrap_or(UploadAttempt { id, is_resumed: false }),
+            protection,
+            changes: Event::new(),
+        });
+        if is_announced {
+            block_service.environment.spawn(stream.clone().announce_chunks());
+        }
+        Ok(stream)
+    }
+
+    /// Starts to send `object`, as soon as the peer's memory budget allows.
+    pub fn send_object(self: &Arc<Self>, object: TreeRoot, bytes: Bytes) {
+        let (stream, length) = (self.clone(), bytes.len() as u64);
+        // The request is a second copy of the object.
+        let memory_bytes = 2 * length + OBJECT_OVERHEAD_BYTES;
+        let reservation = self.block_service.memory_budget.uploads.try_reserve_bytes(memory_bytes);
+        {
+            let mut state = self.state.lock();
+            state.sent_ids.insert(object.id);
+            state.window.record_start(length);
+            state.queued_count += usize::from(reservation.is_none());
+        }
+        self.block_service.environment.spawn(async move {
+            let _reservation = match reservation {
+                Some(reservation) => reservation,
+                None => {
+                    let reservation = stream.block_service.memory_budget.uploads.reserve_bytes(memory_bytes).await;
+                    stream.state.lock().queued_count -= 1;
+                    stream.changes.notify(usize::MAX);
+                    reservation
+                }
+            };
+            let result = stream.replicate_object(object.id, bytes).await;
+            if object.height == 0 {
+                stream.protection.remove(object.id);
+            }
+            let (mut state, now) = (stream.state.lock(), stream.block_service.environment.get_time());
+            state.window.record_completion(length, now);
+            if result.is_ok() {
+                state.last_success_time = now;
+            }
+            match (result, &mut state.unannounced_ids) {
+                (Err(error), _) => state.error = Some(error),
+                (Ok(()), Some(ids)) if object.height == 0 => ids.push(object.id),
+                (Ok(()), _) => {}
+            }
+            stream.changes.notify(usize::MAX);
+        });
+    }
+
+    /// Waits until the window and the memory budget admit another object.
+    pub async fn wait_for_capacity(&self) -> Result<(), ContentError> {
+        self.wait_for_state(|state| state.queued_count == 0 && state.window.has_capacity()).await
+    }
+
+    /// Waits until every object has reached its holders, and returns them.
+    pub async fn flush(&self) -> Result<Placement, ContentError> {
+        self.wait_for_state(|state| state.window.is_idle()).await?;
+        Ok(self.state.lock().placement.clone())
+    }
+
+    /// Returns a fetcher that asks the receivers, if `id` was sent to them.
+    pub fn create_fetcher(&self, id: ObjectId) -> Option<Fetcher> {
+        let state = self.state.lock();
+        let placement = state.sent_ids.contains(&id).then(|| state.receivers.clone())?;
+        let origin = Origin { file_key: self.options.file_key, root: None, placement, writer: None };
+        Some(Fetcher::for_holder(&self.block_service, origin, self.options.timeout))
+    }
+
+    /// Ends retries and announcements.
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+    }
+
+    async fn wait_for_state(&self, is_ready: fn(&StreamState) -> bool) -> Result<(), ContentError> {
+        wait_until(&self.changes, || {
+            let state = self.state.lock();
+            state.error.clone().map(Err).or_else(|| is_ready(&state).then_some(Ok(())))
+        })
+        .await
+    }
+
+    /// Sends an object along its chain. A replacement holder fetches it from the others before it gives its receipt.
+    async fn replicate_object(&self, id: ObjectId, bytes: Bytes) -> Result<(), ContentError> {
+        let environment = &self.block_service.environment;
+        let mut first_failure_time = None;
+        loop {
+            let mut chain: Vec<_> =
+                self.state.lock().placement.iterate_stripe_holders(StripeSet::get_stripe(id)).collect();
+            // The object leaves this site once, and passes through no other slow site's uplink.
+            let topology = self.block_service.get_topology();
+            chain.sort_by_key(|&peer| (!topology.is_local(peer), !topology.is_well_connected(peer)));
+            if self.attempt.is_resumed && self.is_exported(id, &chain).await {
+                return Ok(());
+            }
+            let failures = self.block_service.send_along_chain(self.attempt.id, &chain, bytes.clone()).await;
+            if failures.is_empty() || self.state.lock().is_closed {
+                return Ok(());
+            }
+            // An attempt may spend longer than the timeout behind other objects, so that time does not count.
+            let failure_time = *first_failure_time.get_or_insert(environment.get_time());
+            let deadline = failure_time.max(self.state.lock().last_success_time) + self.options.timeout;
+            match self.replace_servers(&failures) {
+                Ok(()) if failures.len() < chain.len() => return Ok(()),
+                Ok(()) if environment.get_time() < deadline => {}
+                Ok(()) => return Err(build_unreachable_error()),
+                Err(shortage) => {
+                    if let Some(error) = failures.into_iter().find_map(|failure| failure.error) {
+                        return Err(ContentError::Storage(error));
+                    }
+                    if environment.get_time() >= deadline {
+                        return Err(shortage);
+                    }
+                    environment.sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether the holders in `chain` can get `id` from each other, without this site's uplink.
+    async fn is_exported(&self, id: ObjectId, chain: &[PeerId]) -> bool {
+        let topology = self.block_service.get_topology();
+        let is_all_local = chain.iter().all(|&peer| topology.is_local(peer));
+        let holders = chain.iter().filter(|&&peer| is_all_local || !topology.is_local(peer));
+        let queries: FuturesUnordered<_> =
+            holders.map(|&peer| self.block_service.query_object(peer, id, self.options.timeout)).collect();
+        queries.any(std::future::ready).await
+    }
+
+    fn replace_servers(&self, failures: &[StoreFailure]) -> Result<(), ContentError> {
+        let mut state = self.state.lock();
+        let mut placement = state.placement.clone();
+        for failure in failures {
+            placement.remove_peer(failure.peer);
+            state.failed_servers.insert(failure.peer);
+        }
+        if placement != state.placement {
+            let result = complete_placement(
+                &self.block_service,
+                &self.options,
+                placement,
+                self.is_striped,
+                &state.failed_servers,
+            );
+            // With no server left, the next attempt may use those that failed earlier.
+            let placement = result.inspect_err(|_| state.failed_servers.clear())?;
+            placement.assignments.iter().for_each(|added| state.receivers.add_stripes(added.peer, added.stripes));
+            state.placement = placement;
+        }
+        Ok(())
+    }
+}
+
+fn build_unreachable_error() -> ContentError {
+    ContentError::Unavailable(format!("{REPLICA_COUNT} more servers are needed: none of the chosen holders answers"))
+}
+
+fn complete_placement(
+    block_service: &BlockService,
+    options: &UploadOptions,
+    mut placement: Placement,
+    is_striped: bool,
+    excluded: &BTreeSet<PeerId>,
+) -> Result<Placement, ContentError> {
+    let topology = block_service.get_topology();
+    let get_health = |server| block_service.get_upload_health(server, Tolerance::High, None);
+    let planner = Planner::new(&topology, options.file_key, options.author.or(Some(topology.local_peer)), &get_health);
+    planner.remove_ineligible(&mut placement);
+    planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, excluded);
+    match planner.count_missing_servers(&placement) {
+        0 => Ok(placement),
+        _ => Err(ContentError::Unavailable(planner.describe_shortage(&placement))),
+    }
+}

@@ -1,0 +1,103 @@
+//! Presents the roster log as an audit trail.
+
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::ids::{MemberId, PeerId, RosterVersion, SiteId};
+use meshdrive_core::interface::{AuditEvent, AuditPage, DriveError, DriveResult, PageRequest, format_period};
+use meshdrive_core::roster::Roster;
+use meshdrive_roster::{JoinRequest, Removal, RosterChange};
+
+use crate::membership::open_tickets::format_ticket_id;
+use crate::membership::service::Membership;
+
+/// The most records that one page reads. One with a key rotation has 85 bytes for each peer.
+const MAX_PAGE_LENGTH: usize = 200;
+
+impl Membership {
+    /// Returns one page of the changes in this peer's roster, without those that servers make by themselves.
+    pub fn list_audit_events(&self, PageRequest { cursor, limit }: PageRequest) -> DriveResult<AuditPage> {
+        let roster = self.roster.get_roster();
+        let previous = cursor.as_deref().filter(|cursor| !cursor.is_empty()).map_or(Ok(1), str::parse::<RosterVersion>);
+        let previous =
+            previous.map_err(|_| DriveError::InvalidRequest("cursor is not from an earlier page".to_owned()))?;
+        let previous = previous.clamp(1, roster.version);
+        let last = roster.version.min(previous + limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH) as u64);
+        let records = (previous + 1..=last).filter_map(|version| self.roster.get_record(version));
+        let events = records.filter_map(|record| describe_record(&roster, &record)).collect();
+        Ok(AuditPage { events, next_cursor: (last < roster.version).then(|| last.to_string()) })
+    }
+}
+
+fn describe_record(roster: &Roster, record: &CertifiedRecord) -> Option<AuditEvent> {
+    let (action, detail) = describe_change(roster, &RosterChange::from_record(record).ok()??)?;
+    let writer = roster.get_peer(record.writer)?;
+    Some(AuditEvent {
+        roster_version: record.slot,
+        // A ballot's counter is a hybrid logical clock in microseconds.
+        time_ns: i64::try_from(record.ballot.counter).unwrap_or(i64::MAX).saturating_mul(1000),
+        member: roster.get_member(writer).name.clone(),
+        peer: writer.name.clone(),
+        action: action.to_owned(),
+        detail,
+    })
+}
+
+fn format_variant(variant: impl std::fmt::Debug) -> String {
+    format!("{variant:?}").to_ascii_lowercase()
+}
+
+fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static str, String)> {
+    let get_member = |member: &MemberId| &roster.members[member.0 as usize].name;
+    let get_peer = |peer: &PeerId| &roster.peers[peer.0 as usize].name[..];
+    let get_site = |site: &SiteId| &roster.sites[usize::from(site.0)].name;
+    let format_removal = |Removal { members, peers }: &Removal| {
+        let members = members.iter().map(|member| format!("member {}", get_member(member)));
+        Vec::from_iter(members.chain(peers.iter().map(|peer| format!("peer {}", get_peer(peer))))).join(", ")
+    };
+    Some(match change {
+        RosterChange::Enrol(enrolment) => {
+            let JoinRequest { peer, ticket, .. } = &enrolment.request;
+            let (kind, id) = (format_variant(peer.kind), format_ticket_id(ticket.terms.ticket_key));
+            let (site, issuer) = (&peer.site.name, get_peer(&ticket.terms.issuer));
+            ("join", format!("{kind} {} of {} at {site}, with ticket {id} from {issuer}", peer.name, peer.member))
+        }
+        RosterChange::ChangeTickets { issued: Some(terms), .. } => {
+            let (id, kind, role) =
+                (format_ticket_id(terms.ticket_key), format_variant(terms.kind), format_variant(terms.role));
+            ("invite", format!("ticket {id} for {role} {}, kind {kind}, uses {}", terms.member, terms.max_uses))
+        }
+        RosterChange::ChangeTickets { revoked, .. } => {
+            ("revoke", format!("ticket {}", Vec::from_iter(revoked.iter().copied().map(format_ticket_id)).join(", ")))
+        }
+        RosterChange::BeginRemoval(removal) | RosterChange::LockOut(removal, _) => {
+            ("begin_removal", format_removal(removal))
+        }
+        RosterChange::Remove(removal, _) => ("remove", format_removal(removal)),
+        RosterChange::Recover(recovery) => ("recover", format!("without {}", format_removal(&recovery.removal))),
+        RosterChange::SetRole(member, role, _) => {
+            ("set_role", format!("{} to {}", get_member(member), format_variant(role)))
+        }
+        RosterChange::SetDraining(servers, is_draining) => (
+            if *is_draining { "drain" } else { "cancel_drain" },
+            Vec::from_iter(servers.iter().map(get_peer)).join(", "),
+        ),
+        RosterChange::ChangeSite(site, settings) => {
+            let link = settings.link.map(|link| format!(", link {}", format_variant(link))).unwrap_or_default();
+            let inbound = settings.inbound.map(|inbound| format!(", inbound {inbound}")).unwrap_or_default();
+            ("set_site", format!("{}{link}{inbound}", get_site(site)))
+        }
+        RosterChange::ChangePeer { peer, site, address } => {
+            ("set_peer", format!("{}, site {}, address {address}", get_peer(peer), get_site(site)))
+        }
+        &RosterChange::ChangeDrive { retention_seconds, repair_delay_seconds } => {
+            let [retention, repair_delay] = [retention_seconds, repair_delay_seconds].map(format_period);
+            ("set_drive", format!("retention {retention}, repair delay {repair_delay}"))
+        }
+        RosterChange::Purge(file_key, _, version) => {
+            ("purge", format!("version {version} of the file with ID {file_key}"))
+        }
+        RosterChange::EnableFeatures(level) => ("enable_features", format!("level {level}")),
+        RosterChange::BeginGenerations(_) | RosterChange::CompleteGenerations(_) | RosterChange::ReclassifySites(_) => {
+            return None;
+        }
+    })
+}

@@ -1,0 +1,27 @@
+//! Changes who belongs to a running drive: invitations, enrolment, roles, removal and the replacement of acceptors.
+//!
+//! Every peer runs a [`Membership`]. It commits roster changes through the commit protocol and performs no I/O itself.
+
+mod audit;
+mod boot_history;
+mod boot_ids;
+mod cutover;
+mod joining;
+mod open_tickets;
+mod planning;
+mod rebalancing;
+mod recovery;
+mod removal;
+mod renewals;
+mod reporting;
+mod service;
+mod settings;
+mod site_names;
+mod ticket;
+mod wall_clock;
+
+pub use self::boot_history::{BootHistories, Instability};
+pub use self::joining::{EnrolRequest, RecordsRequest};
+pub use self::reporting::{create_problem, format_peer_names};
+pub use self::service::{Membership, ReplicaReporter};
+pub use self::ticket::{Contact, Ticket, TicketError};

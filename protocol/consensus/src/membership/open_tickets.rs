@@ -1,0 +1,62 @@
+//! Lists and revokes tickets.
+
+use std::time::Duration;
+
+use meshdrive_core::ids::PublicKey;
+use meshdrive_core::interface::{DriveResult, TicketInfo};
+use meshdrive_core::roster::Roster;
+use meshdrive_roster::{RosterChange, TicketTerms};
+
+use crate::membership::reporting::format_peer_names;
+use crate::membership::service::{Membership, describe_unknown_name};
+
+/// Hexadecimal digits, which make a collision among the open tickets negligible.
+const TICKET_ID_LENGTH: usize = 12;
+
+pub(crate) fn format_ticket_id(ticket_key: PublicKey) -> String {
+    ticket_key.to_string()[..TICKET_ID_LENGTH].to_owned()
+}
+
+impl Membership {
+    /// Returns the tickets with which peers can still join, in the order of their expiry.
+    pub async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>> {
+        let roster = self.read_roster_as_admin(timeout).await?;
+        let (now, mut tickets) = (self.read_wall_time(timeout).await?.earliest, self.roster.list_open_tickets());
+        tickets.retain(|(terms, _)| terms.expires_at >= now);
+        tickets.sort_by_key(|(terms, _)| terms.expires_at);
+        let describe_ticket = |(terms, use_count): (TicketTerms, u32)| TicketInfo {
+            id: format_ticket_id(terms.ticket_key),
+            role: terms.role,
+            kind: terms.kind,
+            remaining_uses: terms.max_uses.saturating_sub(use_count),
+            expires_ns: terms.expires_at.saturating_mul(1_000_000_000),
+            issuer: format_peer_names(&roster, [terms.issuer]),
+            member: terms.member,
+        };
+        Ok(tickets.into_iter().map(describe_ticket).collect())
+    }
+
+    /// Ends the ticket `id`. The peers that have joined with it stay.
+    pub async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
+        let build_change = |roster: &Roster| {
+            self.check_admin(roster)?;
+            let mut keys = self.roster.list_open_tickets().into_iter().map(|(terms, _)| terms.ticket_key);
+            let key = keys.find(|&key| format_ticket_id(key).eq_ignore_ascii_case(id.trim()));
+            // A mistaken argument may be the secret ticket itself.
+            let key = key
+                .ok_or_else(|| describe_unknown_name("open ticket with the ID", &format!("{id:.TICKET_ID_LENGTH$}")))?;
+            Ok(Some(RosterChange::ChangeTickets { issued: None, revoked: vec![key] }))
+        };
+        self.commit_change(timeout, build_change).await.map(drop)
+    }
+
+    /// Records a new ticket, and ends those that have expired by `now`, in seconds since 1970.
+    pub(crate) async fn record_ticket(&self, terms: &TicketTerms, now: i64, timeout: Duration) -> DriveResult<()> {
+        let build_change = |_: &Roster| {
+            let expired = self.roster.list_open_tickets().into_iter().filter(|(terms, _)| terms.expires_at < now);
+            let revoked = expired.map(|(terms, _)| terms.ticket_key).collect();
+            Ok(Some(RosterChange::ChangeTickets { issued: Some(terms.clone()), revoked }))
+        };
+        self.commit_change(timeout, build_change).await.map(drop)
+    }
+}

@@ -1,0 +1,215 @@
+//! Decides which shards get new acceptors, from the roster and from how long each server has been up or down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meshdrive_core::environment::{Environment, MonotonicTime};
+use meshdrive_core::ids::{BootId, PeerId, ShardId};
+use meshdrive_core::roster::{AcceptorSet, FAST_QUORUM_SIZE, Roster, Shard};
+use meshdrive_roster::{ACCEPTOR_COUNT, select_acceptors};
+
+use crate::membership::boot_history::BootHistories;
+use crate::membership::renewals::{RENEWAL_DELAY, RenewalLimiter, is_renewable};
+
+/// A shard decides nothing during its handover, so few share the bandwidth at once.
+const MAX_HANDOVER_COUNT: usize = 64;
+
+/// A server's reachability. "Long" means for the drive's repair delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    /// Reachable for long, without a restart.
+    Stable(BootId),
+    /// Reachable, but not yet for long.
+    Live(BootId),
+    /// Unreachable, but not yet for long.
+    Unreachable,
+    /// Unreachable or unstable for long, or declared lost.
+    Absent,
+}
+
+impl Health {
+    pub fn get_boot_id(self) -> Option<BootId> {
+        match self {
+            Self::Stable(boot_id) | Self::Live(boot_id) => Some(boot_id),
+            Self::Unreachable | Self::Absent => None,
+        }
+    }
+}
+
+/// Remembers since when each server has had its current boot ID, or has been unreachable.
+pub(crate) struct HealthTracker {
+    observations: BTreeMap<PeerId, (Option<BootId>, MonotonicTime)>,
+    boot_histories: BootHistories,
+    renewal_limiter: RenewalLimiter,
+}
+
+impl HealthTracker {
+    pub fn new(environment: Environment) -> Self {
+        let (observations, boot_histories) = Default::default();
+        Self { observations, boot_histories, renewal_limiter: RenewalLimiter::new(environment) }
+    }
+
+    /// Returns the health of each server, or `None` if this peer reaches no majority of the drive's acceptors.
+    ///
+    /// A peer in a minority forgets its observations: it may be the one that was away.
+    pub fn observe_servers(
+        &mut self,
+        roster: &Roster,
+        now: MonotonicTime,
+        get_boot_id: impl Fn(PeerId) -> Option<BootId>,
+        is_lost: impl Fn(PeerId) -> bool,
+    ) -> Option<ServerHealth> {
+        let (mut stable_servers, mut renewable_servers) = (BTreeSet::new(), BTreeSet::new());
+        let classify_server = |server: PeerId| {
+            let boot_id = get_boot_id(server);
+            let observation = self.observations.entry(server).or_insert((boot_id, now));
+            if observation.0 != boot_id {
+                *observation = (boot_id, now);
+            }
+            let repair_delay = Duration::from_secs(roster.repair_delay_seconds);
+            let age = now - observation.1;
+            let is_long = age >= repair_delay;
+            stable_servers.extend((age >= RENEWAL_DELAY).then_some(server));
+            if boot_id.is_some_and(|boot_id| self.renewal_limiter.observe_boot(roster, server, boot_id, age)) {
+                renewable_servers.insert(server);
+            }
+            let instability = self.boot_histories.observe_peer(server, boot_id, now);
+            let health = match boot_id {
+                _ if is_lost(server) || instability.is_some_and(|(_, duration)| duration >= repair_delay) => {
+                    Health::Absent
+                }
+                Some(boot_id) if is_long => Health::Stable(boot_id),
+                Some(boot_id) => Health::Live(boot_id),
+                None if is_long => Health::Absent,
+                None => Health::Unreachable,
+            };
+            (server, health)
+        };
+        let servers = roster.iterate_servers().map(|server| server.id).map(classify_server).collect();
+        let health = ServerHealth { servers, stable_servers, renewable_servers };
+        let mut acceptors: BTreeSet<PeerId> = BTreeSet::new();
+        acceptors.extend(roster.iterate_shards().flat_map(|(_, shard)| &shard.get_acceptor_set().acceptors));
+        acceptors.retain(|&acceptor| !is_lost(acceptor));
+        if acceptors.iter().filter(|&&acceptor| health.is_live(acceptor)).count() * 2 <= acceptors.len() {
+            self.observations.clear();
+            return None;
+        }
+        Some(health)
+    }
+}
+
+/// The health of each server that is not removed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ServerHealth {
+    servers: BTreeMap<PeerId, Health>,
+    /// Those that have had their boot ID, or have been unreachable, for [`RENEWAL_DELAY`].
+    stable_servers: BTreeSet<PeerId>,
+    /// Those whose boot IDs the [`RenewalLimiter`] allows to be named.
+    renewable_servers: BTreeSet<PeerId>,
+}
+
+impl ServerHealth {
+    fn get_health(&self, server: PeerId) -> Health {
+        self.servers.get(&server).copied().unwrap_or(Health::Absent)
+    }
+
+    pub fn is_live(&self, server: PeerId) -> bool {
+        self.get_health(server).get_boot_id().is_some()
+    }
+
+    fn has_quorum(&self, acceptor_set: &AcceptorSet) -> bool {
+        acceptor_set.has_quorum(|server| self.is_live(server))
+    }
+
+    /// Returns the next generation of the shards that should change now, the most urgent first.
+    pub fn plan_generations(&self, roster: &Roster) -> Vec<(ShardId, AcceptorSet)> {
+        // A handover that waits for a quorum moves no data, so it does not hold back the others.
+        let (idle_shards, moving_shards): (Vec<_>, Vec<_>) = roster
+            .iterate_shards()
+            .filter(|(_, shard)| shard.get_active_sets().iter().all(|set| self.has_quorum(set)))
+            .partition(|(_, shard)| shard.get_active_sets().len() == 1);
+        let (mut plan, mut renewals) = (Vec::new(), Vec::new());
+        for (id, shard) in idle_shards {
+            match self.plan_shard(roster, id, shard) {
+                Some(set) => plan.push((!self.is_degraded(roster, shard), id, set)),
+                // The roster log has no fast commits.
+                None if id == ShardId::ROSTER => {}
+                None => renewals.extend(self.plan_renewal(roster, shard.get_acceptor_set()).map(|set| (id, set))),
+            }
+        }
+        plan.sort_by_key(|&(is_optional, id, _)| (is_optional, id));
+        // A renewal moves no data either.
+        let moves_data = |shard: &Shard| shard.get_active_sets()[0].acceptors != shard.get_acceptor_set().acceptors;
+        let moving_count = moving_shards.iter().filter(|(_, shard)| moves_data(shard)).count();
+        plan.truncate(MAX_HANDOVER_COUNT.saturating_sub(moving_count));
+        plan.into_iter().map(|(_, id, acceptor_set)| (id, acceptor_set)).chain(renewals).collect()
+    }
+
+    /// Returns `set` with the current boot IDs, if that is due.
+    fn plan_renewal(&self, roster: &Roster, set: &AcceptorSet) -> Option<AcceptorSet> {
+        let renewed_set = self.name_boot_ids(set.acceptors.clone());
+        let (named, mut restarted): (Vec<&(PeerId, BootId)>, Vec<_>) =
+            renewed_set.boot_ids.iter().partition(|boot| set.boot_ids.contains(boot));
+        restarted.retain(|(server, _)| self.renewable_servers.contains(server));
+        let is_due = match FAST_QUORUM_SIZE.saturating_sub(named.len()) {
+            0 => restarted.iter().any(|(server, _)| self.stable_servers.contains(server)),
+            missing_count => restarted.len() >= missing_count,
+        };
+        // An unreachable acceptor would need a catch-up in the new generation.
+        let may_proceed =
+            set.acceptors.iter().all(|server| self.is_live(*server) || self.stable_servers.contains(server));
+        (is_due && may_proceed && is_renewable(roster, set)).then_some(renewed_set)
+    }
+
+    fn name_boot_ids(&self, acceptors: Vec<PeerId>) -> AcceptorSet {
+        let boot_ids =
+            acceptors.iter().filter_map(|&server| Some((server, self.get_health(server).get_boot_id()?))).collect();
+        AcceptorSet { acceptors, boot_ids }
+    }
+
+    /// Returns whether `server` is expected to go on serving.
+    fn is_staying(&self, roster: &Roster, server: PeerId) -> bool {
+        !is_draining(roster, server) && self.get_health(server) != Health::Absent
+    }
+
+    /// Returns whether the staying acceptors of `shard` are on too few hosts.
+    fn is_degraded(&self, roster: &Roster, shard: &Shard) -> bool {
+        let staying = shard.get_acceptor_set().acceptors.iter().filter(|&&server| self.is_staying(roster, server));
+        let hosts: BTreeSet<_> = staying.filter_map(|&server| Some(&roster.get_peer(server)?.host)).collect();
+        hosts.len() < ACCEPTOR_COUNT
+    }
+
+    fn plan_shard(&self, roster: &Roster, id: ShardId, shard: &Shard) -> Option<AcceptorSet> {
+        let (current, is_degraded) = (&shard.get_acceptor_set().acceptors, self.is_degraded(roster, shard));
+        let is_eligible = |server: PeerId| match self.get_health(server) {
+            Health::Stable(_) => true,
+            // A server that was replaced gets the shard back only once it is stable, so one that flaps moves nothing.
+            Health::Live(_) => {
+                is_degraded
+                    || current.contains(&server)
+                    || !shard.generations.iter().any(|set| set.acceptors.contains(&server))
+            }
+            Health::Unreachable => current.contains(&server),
+            Health::Absent => false,
+        };
+        let mut acceptors = select_acceptors(roster, id, is_eligible);
+        // An absent acceptor that nobody can replace stays, since it may return.
+        let irreplaceable = current.iter().filter(|&&server| !is_eligible(server) && !is_draining(roster, server));
+        acceptors.extend(irreplaceable.take(ACCEPTOR_COUNT - acceptors.len()));
+        acceptors.sort();
+        // A draining acceptor waits for a replacement that is briefly unreachable, rather than leave a smaller set.
+        let staying_count = || self.servers.keys().filter(|&&server| self.is_staying(roster, server)).count();
+        if acceptors == *current || (acceptors.len() < current.len() && acceptors.len() < staying_count()) {
+            return None;
+        }
+        // An unreachable acceptor would need a catch-up in the new generation, so an optional move waits for it.
+        if !is_degraded && !acceptors.iter().all(|&server| self.is_live(server)) {
+            return None;
+        }
+        Some(self.name_boot_ids(acceptors)).filter(|acceptor_set| self.has_quorum(acceptor_set))
+    }
+}
+
+fn is_draining(roster: &Roster, server: PeerId) -> bool {
+    roster.get_peer(server).is_none_or(|server| server.is_draining)
+}

@@ -1,0 +1,161 @@
+//! Recovers the drive from its surviving servers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
+use meshdrive_core::environment::{Method, Request};
+use meshdrive_core::ids::{Ballot, PeerId, RequestId};
+use meshdrive_core::interface::{DriveError, DriveResult, KeyRotation, RecoveryRequest, RemovalRequest};
+use meshdrive_core::record::{Record, RecordKind};
+use meshdrive_core::roster::Roster;
+use meshdrive_roster::{Recovery, RosterChange, keeps_quorum};
+use serde::{Deserialize, Serialize};
+
+use crate::membership::reporting::format_peer_names;
+use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_roster_error};
+use crate::membership::wall_clock::WallTimeRequest;
+
+/// How long each survivor waits for a reply of the lost servers: a handshake and a round trip on the slowest path.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A recovery is planned again if the roster changes meanwhile.
+const MAX_ATTEMPTS: usize = 10;
+
+/// Asks for a vote for a recovery. With the votes of all survivors, it asks to decide that record.
+#[derive(Serialize, Deserialize)]
+struct RecoveryProposal(Arc<CertifiedRecord>);
+
+impl Request for RecoveryProposal {
+    const METHOD: Method = Method::PROPOSE_RECOVERY;
+    type Reply = DriveResult<Option<SignedVote>>;
+}
+
+impl Membership {
+    pub(crate) fn serve_recovery(self: &Arc<Self>) {
+        self.environment.serve(self, Self::handle_recovery_proposal);
+    }
+
+    /// Removes the lost servers, and returns once the others have merged their states and rotated the key.
+    ///
+    /// Every other server must be reachable, and reach no lost one. Repeating the request waits for it again.
+    pub async fn recover_drive(
+        self: &Arc<Self>,
+        request: RecoveryRequest,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation> {
+        let request = RemovalRequest { peers: request.lost_servers, ..RemovalRequest::default() };
+        Self::check_name_count(&request)?;
+        for _ in 0..MAX_ATTEMPTS {
+            let roster = self.roster.get_roster();
+            let Some(recovery) = self.plan_recovery(&roster, &request)? else {
+                return self.wait_for_cutover(&roster, timeout).await;
+            };
+            match self.decide_recovery(&roster, recovery, &request).await {
+                Err(error) if self.roster.get_roster().version == roster.version => return Err(error),
+                _ => {}
+            }
+        }
+        Err(DriveError::OutcomeUnknown)
+    }
+
+    /// Returns `None` if the servers of `request` are removed already.
+    fn plan_recovery(&self, roster: &Roster, request: &RemovalRequest) -> DriveResult<Option<Recovery>> {
+        let removal = Some(self.resolve_removal(roster, request)?).filter(|removal| !removal.is_empty());
+        let Some(removal) = removal else { return Ok(None) };
+        let rotation = self.create_rotation(roster, &removal)?;
+        Ok(Some(Recovery::new(roster, removal, rotation)))
+    }
+
+    async fn decide_recovery(&self, roster: &Roster, recovery: Recovery, request: &RemovalRequest) -> DriveResult<()> {
+        let (survivors, lost_servers) = (recovery.list_survivors(roster), recovery.removal.peers.clone());
+        let change = RosterChange::Recover(Box::new(recovery));
+        self.roster.validate_change(&change).map_err(convert_roster_error)?;
+        self.pull_from_survivors(roster, &survivors).await?;
+        let mut record = self.sign_proposal(roster, &change);
+        let proposal = RecoveryProposal(Arc::new(record.clone()));
+        let votes = try_join_all(survivors.iter().map(async |&server| {
+            let reply = self.environment.call(server, &proposal, BACKGROUND_TIMEOUT).await;
+            reply.map_err(|_| describe_unreachable_survivors(roster, vec![server]))?
+        }));
+        let votes = votes.await;
+        self.pull_from_survivors(roster, &survivors).await?;
+        record.votes = votes?.into_iter().flatten().collect();
+        if keeps_quorum(&roster.roster_shard, |server| lost_servers.contains(&server)) {
+            // The roster's acceptors may be in a cold start that waits for the lost servers.
+            self.roster.declare_lost(&lost_servers).map_err(convert_roster_error)?;
+            let build_change =
+                |roster: &Roster| Ok(self.plan_recovery(roster, request)?.map(Box::new).map(RosterChange::Recover));
+            return self.commit_change(BACKGROUND_TIMEOUT, build_change).await.map(drop);
+        }
+        if self.roster.get_roster().version > roster.version {
+            return Err(DriveError::OutcomeUnknown);
+        }
+        // One server appends the record and the others learn it from there, so only one of two competing recoveries is decided.
+        let reply = self.environment.call(survivors[0], &RecoveryProposal(Arc::new(record)), BACKGROUND_TIMEOUT).await;
+        reply.or(Err(DriveError::OutcomeUnknown))??;
+        let result = self.roster.fetch_version(roster.version + 1, survivors[0], BACKGROUND_TIMEOUT).await;
+        result.map(drop).or(Err(DriveError::OutcomeUnknown))
+    }
+
+    async fn pull_from_survivors(&self, roster: &Roster, survivors: &[PeerId]) -> DriveResult<()> {
+        let pull = async |&server: &PeerId| self.roster.pull_all_records(server).await.is_err().then_some(server);
+        let unreachable = Vec::from_iter(join_all(survivors.iter().map(pull)).await.into_iter().flatten());
+        if unreachable.is_empty() { Ok(()) } else { Err(describe_unreachable_survivors(roster, unreachable)) }
+    }
+
+    fn sign_proposal(&self, roster: &Roster, change: &RosterChange) -> CertifiedRecord {
+        let head = self.roster.get_head();
+        let record = Record {
+            slot: roster.version + 1,
+            previous_hash: head.compute_hash(),
+            kind: RecordKind::Control(change.encode()),
+            roster_version: roster.version,
+            key_version: roster.key_version,
+            request_id: RequestId(self.environment.generate_bytes()),
+            writer: self.environment.peer_id,
+            ..head.signed.record.clone()
+        };
+        let counter = u64::try_from(self.environment.runtime.get_wall_time_ns() / 1000).unwrap_or(0);
+        let ballot = Ballot { generation: roster.roster_shard.get_generation() + 1, counter, nonce: 1 };
+        CertifiedRecord { signed: record.sign(roster.drive_id, &*self.environment.signer), ballot, votes: Vec::new() }
+    }
+
+    async fn handle_recovery_proposal(
+        self: Arc<Self>,
+        sender: PeerId,
+        RecoveryProposal(record): RecoveryProposal,
+    ) -> DriveResult<Option<SignedVote>> {
+        let roster = self.roster.fetch_version(record.roster_version, sender, BACKGROUND_TIMEOUT).await;
+        let roster = roster.map_err(convert_roster_error)?;
+        self.roster.validate_record(&record).map_err(convert_roster_error)?;
+        let (Ok(Some(RosterChange::Recover(recovery))), true) =
+            (RosterChange::from_record(&record), record.writer == sender)
+        else {
+            return Err(DriveError::InvalidRequest("the record is not a recovery by its sender".to_owned()));
+        };
+        let acceptor = self.environment.peer_id;
+        if !record.votes.is_empty() {
+            self.roster.add_record(record, acceptor).await.map_err(convert_roster_error)?;
+            return self.environment.database.sync().await.map(|()| None).or(Err(DriveError::OutcomeUnknown));
+        }
+        let probe = async |&server: &PeerId| {
+            self.environment.call(server, &WallTimeRequest, PROBE_TIMEOUT).await.map(|_| server)
+        };
+        if let Some(server) = join_all(recovery.removal.peers.iter().map(probe)).await.into_iter().flatten().next() {
+            let name = format_peer_names(&roster, [server]);
+            return Err(DriveError::InvalidRequest(format!(
+                "nothing was changed: {name} is reachable, so it is not lost"
+            )));
+        }
+        let digest = compute_vote_digest(roster.drive_id, record.compute_hash(), record.ballot, &[]);
+        Ok(Some(SignedVote { acceptor, incarnations: Vec::new(), signature: self.environment.signer.sign(&digest) }))
+    }
+}
+
+fn describe_unreachable_survivors(roster: &Roster, servers: Vec<PeerId>) -> DriveError {
+    DriveError::Unavailable(format!(
+        "a recovery needs every other server. Start these, or name them as lost: {}",
+        format_peer_names(roster, servers)
+    ))
+}

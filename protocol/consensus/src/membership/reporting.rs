@@ -1,0 +1,189 @@
+//! Describes the members, the peers and what needs attention, from the local roster.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use meshdrive_core::ids::{PeerId, ShardId};
+use meshdrive_core::interface::{MemberInfo, PeerInfo, Problem};
+use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
+use meshdrive_roster::{keeps_quorum, list_served_shards};
+
+use crate::membership::service::Membership;
+
+/// The most names or numbers that one problem lists.
+const MAX_LISTED_COUNT: usize = 8;
+pub(crate) const RECOVERY_ADVICE: &str =
+    "If they are gone for good, an admin must run `meshdrive recover --lost NAME...`.";
+
+impl Membership {
+    /// Returns the members that are not removed.
+    pub fn list_members(&self) -> Vec<MemberInfo> {
+        let roster = self.roster.get_roster();
+        let mut peer_names = vec![Vec::new(); roster.members.len()];
+        for peer in roster.iterate_peers() {
+            peer_names[peer.member.0 as usize].push(peer.name.clone());
+        }
+        let members = roster.members.iter().zip(peer_names);
+        members
+            .filter_map(|(member, peers)| {
+                Some(MemberInfo { name: member.name.clone(), role: member.get_role_at(roster.version)?, peers })
+            })
+            .collect()
+    }
+
+    /// Returns the peers that are not removed.
+    pub fn list_peers(&self) -> Vec<PeerInfo> {
+        let roster = self.roster.get_roster();
+        let describe_peer = |peer: &Peer| {
+            let is_server = peer.kind == PeerKind::Server;
+            PeerInfo {
+                name: peer.name.clone(),
+                member: roster.get_member(peer).name.clone(),
+                site: roster.get_site(peer).name.clone(),
+                host: peer.host.clone(),
+                kind: peer.kind,
+                address: peer.address.clone(),
+                live: is_server.then(|| self.liveness.is_live(peer.id)),
+                draining: peer.is_draining,
+                shard_count: if is_server { list_served_shards(&roster, peer.id).len() } else { 0 },
+                version: None,
+                stored_bytes: None,
+                last_contact_ns: None,
+            }
+        };
+        roster.iterate_peers().map(describe_peer).collect()
+    }
+
+    /// Returns whether this peer knows that it was removed from the drive.
+    pub fn is_removed(&self) -> bool {
+        self.roster.get_roster().get_peer(self.environment.peer_id).is_some_and(|peer| peer.removed_at.is_some())
+    }
+
+    /// Returns the shards for which this peer reaches no quorum of the acceptors, or of their predecessors during a
+    /// handover.
+    pub fn list_shards_without_quorum(&self) -> Vec<ShardId> {
+        let roster = self.roster.get_roster();
+        let shards =
+            roster.iterate_shards().filter(|(_, shard)| !keeps_quorum(shard, |server| !self.liveness.is_live(server)));
+        shards.map(|(id, _)| id).collect()
+    }
+
+    /// Returns the conditions of the membership and of the shard table that need attention.
+    pub fn list_problems(&self) -> Vec<Problem> {
+        if self.is_removed() {
+            let remedy = "Ask an admin for a ticket, and run `meshdrive join` with a new data directory.";
+            return vec![create_problem("removed", "This peer was removed from the drive.".to_owned(), remedy)];
+        }
+        let roster = self.roster.get_roster();
+        let problems = [
+            self.describe_missing_quorums(&roster),
+            self.describe_pending_removal(&roster),
+            describe_single_inbound_site(&roster),
+            self.describe_single_admin_peer(&roster),
+            self.describe_cutover(),
+            self.describe_required_upgrade(),
+        ];
+        problems.into_iter().flatten().collect()
+    }
+
+    fn describe_missing_quorums(&self, roster: &Roster) -> Option<Problem> {
+        let shards = Some(self.list_shards_without_quorum()).filter(|shards| !shards.is_empty())?;
+        let acceptor_sets =
+            shards.iter().filter_map(|&id| roster.get_shard(id)).flat_map(|shard| shard.get_active_sets());
+        let mut servers: BTreeSet<PeerId> = acceptor_sets.flat_map(|set| &set.acceptors).copied().collect();
+        servers.retain(|&server| !self.liveness.is_live(server));
+        let detail = format!(
+            "Saves fail in {} of the drive's {} shards, because these servers are unreachable: {}.",
+            shards.len(),
+            roster.iterate_shards().count(),
+            format_peer_names(roster, servers)
+        );
+        let mut remedy = "Start these servers, or restore the connection to them.".to_owned();
+        // A laptop that reaches no server is probably offline.
+        if roster.iterate_servers().any(|server| self.liveness.is_live(server.id)) {
+            remedy = format!("{remedy} {RECOVERY_ADVICE}");
+        }
+        Some(create_problem("no_quorum", detail, &remedy))
+    }
+
+    fn describe_pending_removal(&self, roster: &Roster) -> Option<Problem> {
+        let removal = Some(self.roster.get_pending_removal()).filter(|removal| !removal.is_empty())?;
+        let servers = removal.list_servers(roster);
+        let shards: BTreeSet<ShardId> = servers.iter().flat_map(|&server| list_served_shards(roster, server)).collect();
+        let peers = roster.iterate_peers().filter(|peer| removal.includes_peer(peer)).map(|peer| peer.id);
+        let detail = format!(
+            "A removal waits for other servers to take over {} shards and the replicas of {}. These peers stay in the roster until then: {}.",
+            shards.len(),
+            format_peer_names(roster, servers),
+            format_peer_names(roster, peers)
+        );
+        let remedy = match self.list_shards_without_quorum().is_empty() {
+            true => "It finishes by itself. Use `meshdrive peer remove --lost` for a server that is gone for good.",
+            false => "It cannot finish until the unreachable servers return, or an admin recovers the drive.",
+        };
+        Some(create_problem("removal_pending", detail, remedy))
+    }
+
+    /// Other members' laptops do not report it, since their users cannot act on it.
+    fn describe_single_admin_peer(&self, roster: &Roster) -> Option<Problem> {
+        let own_peer = roster.get_peer(self.environment.peer_id)?;
+        let mut admin_peers =
+            roster.iterate_peers().filter(|peer| roster.get_role_at(peer.id, roster.version) == Some(Role::Admin));
+        let peer = admin_peers.next().filter(|_| admin_peers.next().is_none())?;
+        let detail = format!("{} is the only admin peer. Without it, nobody can join or be removed.", peer.name);
+        let remedy = "On that peer, run `meshdrive recovery-key create`, or invite a second admin.";
+        (own_peer == peer || own_peer.kind == PeerKind::Server)
+            .then(|| create_problem("single_admin_peer", detail, remedy))
+    }
+
+    fn describe_required_upgrade(&self) -> Option<Problem> {
+        let detail = "The drive uses a feature that this release lacks, so this peer's roster is out of date.";
+        let remedy = "Upgrade meshdrive on this peer.";
+        self.roster.is_upgrade_required().then(|| create_problem("upgrade_required", detail.to_owned(), remedy))
+    }
+
+    fn describe_cutover(&self) -> Option<Problem> {
+        let cutovers = self.cutovers.lock();
+        let (key_version, shards) = cutovers.last_key_value().filter(|(_, shards)| !shards.is_empty())?;
+        let detail = format!(
+            "The cutover to key version {key_version} waits for shards {}.",
+            format_list(shards.iter().collect())
+        );
+        Some(create_problem("cutover_pending", detail, "It finishes by itself once each of these shards has a quorum."))
+    }
+}
+
+/// Reports a drive with servers at several sites, of which fewer than two accept inbound connections.
+fn describe_single_inbound_site(roster: &Roster) -> Option<Problem> {
+    let sites: BTreeSet<_> = roster.iterate_servers().map(|server| server.site).collect();
+    let sites = sites.iter().map(|site| &roster.sites[usize::from(site.0)]);
+    let (inbound_sites, other_sites): (Vec<_>, Vec<_>) = sites.partition(|site| site.inbound);
+    let detail = match (&inbound_sites[..], other_sites.len()) {
+        ([], 2..) => "No site accepts inbound connections, so the sites cannot reach each other.".to_owned(),
+        ([site], 1..) => {
+            format!("Only site {} accepts inbound connections. Without it, no peer reaches another site.", site.name)
+        }
+        _ => return None,
+    };
+    let remedy = "Add a server with a public address at another site, or forward a port to one and repeat its \
+                  `meshdrive join` with --inbound.";
+    Some(create_problem("single_inbound_site", detail, remedy))
+}
+
+/// Returns the problem `code` of `status`.
+pub fn create_problem(code: &str, detail: String, remedy: &str) -> Problem {
+    Problem { code: code.to_owned(), detail, remedy: remedy.to_owned() }
+}
+
+/// Lists the names of the first few `peers`, and the number of the others.
+pub fn format_peer_names(roster: &Roster, peers: impl IntoIterator<Item = PeerId>) -> String {
+    format_list(peers.into_iter().filter_map(|id| roster.get_peer(id)).map(|peer| &peer.name).collect())
+}
+
+fn format_list(values: Vec<impl Display>) -> String {
+    let listed = values.iter().take(MAX_LISTED_COUNT).map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    match values.len().saturating_sub(MAX_LISTED_COUNT) {
+        0 => listed,
+        omitted_count => format!("{listed} and {omitted_count} more"),
+    }
+}

@@ -1,0 +1,71 @@
+//! Assembles the parts of the protocol that every peer runs.
+
+use std::sync::Arc;
+
+use futures::Stream;
+use meshdrive_core::content::ContentHolder;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::PeerId;
+use meshdrive_roster::RosterStore;
+use prometheus_client::registry::Registry;
+
+use crate::heads::HeadStore;
+use crate::paxos::acceptor::Acceptor;
+use crate::paxos::client::AcceptorClient;
+use crate::paxos::events::{CommitEvent, EventSender};
+use crate::paxos::history::History;
+use crate::paxos::logs::Logs;
+use crate::paxos::metrics::Metrics;
+use crate::paxos::{LogReader, Proposer, Recovery, RosterLease};
+
+/// The commit protocol on one peer. On a server it also runs the acceptor, which only other peers' requests reach.
+pub struct Consensus {
+    /// Reads logs.
+    pub reader: Arc<LogReader>,
+    /// Adds records to logs.
+    pub proposer: Arc<Proposer>,
+    /// Catches up, and tells whether that has finished.
+    pub recovery: Arc<Recovery>,
+    /// Allows fast commits.
+    pub roster_lease: Arc<RosterLease>,
+    events: EventSender,
+}
+
+impl Consensus {
+    /// Starts the service. No head may be added to `heads` before this call, since history is written with each head.
+    ///
+    /// `is_suspect` tells whether a server has probably failed. A fast proposal does not wait for its vote.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        heads: Arc<HeadStore>,
+        holder: Arc<dyn ContentHolder>,
+        is_suspect: impl Fn(PeerId) -> bool + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let reader = Arc::new(LogReader {
+            logs: Arc::new(Logs::new(environment.clone(), roster.clone(), heads.clone())),
+            client: Arc::new(AcceptorClient::new(environment.clone(), roster.clone())),
+            history: History::start(environment.clone(), roster.clone(), heads),
+            metrics: Metrics::default(),
+            environment,
+            roster,
+        });
+        let events = EventSender::new();
+        let roster_lease = Arc::new(RosterLease::new(reader.environment.clone()));
+        let acceptor = Acceptor::start(reader.clone(), holder, events.clone());
+        let proposer =
+            Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), Box::new(is_suspect)));
+        let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone());
+        Arc::new(Self { reader, proposer, recovery, roster_lease, events })
+    }
+
+    /// Returns the steps of this peer's commits and votes from now on, in order.
+    pub fn subscribe_events(&self) -> impl Stream<Item = CommitEvent> + use<> {
+        self.events.subscribe()
+    }
+
+    /// Adds this service's metrics to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.reader.metrics.register_counters(registry);
+    }
+}

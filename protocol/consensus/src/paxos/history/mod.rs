@@ -1,0 +1,161 @@
+//! The decided records below the heads of the file logs for which this peer is an acceptor.
+//!
+//! A head moves here, with its request IDs, in the database write that replaces it. If the new head skips slots, the
+//! same write records the gap. An acceptor votes in slot `n + 1` only while its head is at slot `n`, so each record
+//! below a decided one is in the history of a quorum. A lookup at any quorum is therefore complete despite gaps.
+
+mod gaps;
+mod versions;
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::codec::encode;
+use meshdrive_core::environment::{Database, Environment, Table, WriteBatch, get_prefix_end};
+use meshdrive_core::ids::{FileKey, RequestId, ShardId, Slot};
+use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
+use meshdrive_roster::RosterStore;
+use tokio::sync::Semaphore;
+
+use crate::heads::HeadStore;
+use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, SlotRange};
+
+/// Maps a shard, a file key and a slot to the decided [`SignedRecord`].
+const RECORDS: Table = Table(33);
+/// Maps a shard, a file key and a request ID to the slot in [`RECORDS`] that has it.
+const REQUESTS: Table = Table(34);
+/// Has a [`SlotRange`] for each run of slots that [`RECORDS`] may lack. Ranges may overlap.
+const GAPS: Table = Table(35);
+
+/// A reply ends with the record or entry that reaches this size.
+const REPLY_BYTES: usize = 256 << 10;
+/// The most rows in one database scan, and the most ranges in one request.
+const PAGE_LENGTH: usize = 256;
+/// The most history requests in flight for all shards together, which bounds the memory of a catch-up.
+const MAX_CONCURRENT_TRANSFERS: usize = 16;
+
+pub struct History {
+    environment: Environment,
+    database: Arc<dyn Database>,
+    roster: Arc<RosterStore>,
+    heads: Arc<HeadStore>,
+    transfer_permits: Semaphore,
+}
+
+/// Returns the request IDs that `record` decides. An intent's entry is not among them, since it may be aborted.
+pub fn list_request_ids(record: &Record) -> Vec<RequestId> {
+    let entries = if matches!(record.kind, RecordKind::Write { .. }) { record.list_new_entries() } else { Vec::new() };
+    let entry_ids = entries.into_iter().map(|entry| entry.request_id).filter(|id| *id != record.request_id);
+    entry_ids.chain([record.request_id]).collect()
+}
+
+impl History {
+    pub fn start(environment: Environment, roster: Arc<RosterStore>, heads: Arc<HeadStore>) -> Arc<Self> {
+        let (database, transfer_permits) = (environment.database.clone(), Semaphore::new(MAX_CONCURRENT_TRANSFERS));
+        let history = Arc::new(Self { environment, database, roster, heads, transfer_permits });
+        history.serve_requests();
+        history
+    }
+
+    /// Keys begin with the shard, so that a shard's rows can be listed and deleted.
+    fn encode_key(&self, file_key: FileKey, suffix: &[u8]) -> Vec<u8> {
+        let shard = self.roster.get_roster().get_directory_shard(file_key.directory);
+        [&shard.0.to_be_bytes()[..], &file_key.to_bytes(), suffix].concat()
+    }
+
+    /// Adds to `batch` what follows from replacing the head `previous` by one at `new_slot`.
+    pub fn archive_head(
+        &self,
+        file_key: FileKey,
+        previous: Option<&CertifiedRecord>,
+        new_slot: Slot,
+        batch: &mut WriteBatch,
+    ) {
+        if let Some(previous) = previous {
+            self.put_record(file_key, &previous.signed, batch);
+        }
+        let first_slot = previous.map_or(0, |previous| previous.slot) + 1;
+        self.put_gap(&SlotRange { file_key, slots: first_slot..=new_slot - 1 }, batch);
+    }
+
+    fn put_record(&self, file_key: FileKey, record: &SignedRecord, batch: &mut WriteBatch) {
+        batch.put(RECORDS, self.encode_key(file_key, &record.slot.to_be_bytes()), record);
+        for request_id in list_request_ids(record) {
+            batch.put(REQUESTS, self.encode_key(file_key, &request_id.0), &record.slot);
+        }
+    }
+
+    /// Returns the record below the head that has `request_id`.
+    pub fn find_request(&self, file_key: FileKey, request_id: RequestId) -> Option<SignedRecord> {
+        let slot: Slot = self.database.get_value(REQUESTS, &self.encode_key(file_key, &request_id.0))?;
+        self.database.get_value(RECORDS, &self.encode_key(file_key, &slot.to_be_bytes()))
+    }
+
+    /// Returns the decided record of `slot`, if this peer has it.
+    pub fn get_record(&self, file_key: FileKey, slot: Slot) -> Option<SignedRecord> {
+        self.iterate_records(&SlotRange { file_key, slots: slot..=slot }).next()
+    }
+
+    /// Returns this peer's decided records in `range`, the head included, in slot order.
+    fn iterate_records(&self, range: &SlotRange) -> impl Iterator<Item = SignedRecord> + use<'_> {
+        let file_key = range.file_key;
+        // The head is read first, because it may move into the history meanwhile.
+        let head = self.heads.get_head(LogId::File(file_key));
+        let last_slot = (*range.slots.end()).min(head.as_ref().map_or(0, |head| head.slot - 1));
+        let head = head.filter(|head| range.slots.contains(&head.slot)).map(|head| head.signed.clone());
+        // Pages grow, because many callers need only the first record.
+        let (mut next_slot, mut limit) = (*range.slots.start(), 1);
+        let read_page = move || {
+            (next_slot <= last_slot).then_some(())?;
+            let [start, end] = [next_slot, last_slot].map(|slot| self.encode_key(file_key, &slot.to_be_bytes()));
+            let rows = self.database.scan(RECORDS, Bound::Included(&start), Bound::Included(&end), limit);
+            let page: Vec<SignedRecord> = rows.iter().map(|(_, value)| self.database.decode_value(value)).collect();
+            (next_slot, limit) = (page.last()?.slot + 1, (limit * 4).min(PAGE_LENGTH));
+            Some(page)
+        };
+        std::iter::from_fn(read_page).flatten().chain(head)
+    }
+
+    fn read_pages(&self, ranges: &[SlotRange]) -> Vec<RecordPage> {
+        let (mut pages, mut byte_count) = (Vec::new(), 0);
+        for range in ranges.iter().take(PAGE_LENGTH) {
+            let mut records = Vec::new();
+            for record in self.iterate_records(range) {
+                byte_count += encode(&record).len();
+                records.push(record);
+                if byte_count >= REPLY_BYTES {
+                    pages.push(RecordPage { records, is_truncated: true });
+                    return pages;
+                }
+            }
+            pages.push(RecordPage { records, is_truncated: false });
+        }
+        pages
+    }
+
+    /// Deletes one page of the rows of `shard`, and returns whether there were any.
+    pub fn delete_page(&self, shard: ShardId) -> bool {
+        let prefix = shard.0.to_be_bytes();
+        let end = get_prefix_end(&prefix);
+        let mut batch = WriteBatch::default();
+        for table in [GAPS, REQUESTS, RECORDS] {
+            let rows =
+                self.database.scan(table, Bound::Included(&prefix), end.as_ref().map(Vec::as_slice), PAGE_LENGTH);
+            rows.into_iter().for_each(|(key, _)| batch.delete(table, key));
+        }
+        let has_rows = !batch.changes.is_empty();
+        if has_rows {
+            self.database.write(batch);
+        }
+        has_rows
+    }
+
+    /// Decided records never change, so a peer in any state may serve those that it has.
+    fn serve_requests(self: &Arc<Self>) {
+        self.environment.serve(self, |this, _, ReadRecords(ranges)| async move { this.read_pages(&ranges) });
+        self.environment.serve(self, |this, _, ReadVersions { file_key, versions }| async move {
+            this.read_entries(file_key, &versions)
+        });
+    }
+}

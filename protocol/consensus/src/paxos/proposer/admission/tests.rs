@@ -1,0 +1,79 @@
+use futures::FutureExt;
+use futures::future::join_all;
+use meshdrive_core::ids::PeerId;
+use meshdrive_simenv::Simulation;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const ROUND_TRIP: Duration = Duration::from_millis(60);
+
+/// Runs `save_count` saves, one in each `interval`, through servers that need `service_time` for each in turn.
+/// Returns each save's duration, and the refusals that the status reports at the end.
+fn run_saves(
+    save_count: u32,
+    interval: Duration,
+    service_time: Duration,
+) -> (Vec<Result<Duration, AdmissionError>>, u64) {
+    let simulation = Simulation::new(1);
+    let environment = &simulation.start_peer(PeerId(0));
+    let (window, busy_until) = (&SaveWindow::default(), &Mutex::new(Duration::ZERO));
+    let run_save = async |index| {
+        environment.sleep(interval * index).await;
+        let arrival_time = environment.get_time();
+        let permit = window.admit_save(environment, TIMEOUT).await?;
+        let now = environment.get_time();
+        let end_time = now.max(*busy_until.lock()) + service_time;
+        *busy_until.lock() = end_time;
+        environment.sleep(end_time - now + ROUND_TRIP).await;
+        window.add_sample(end_time - now);
+        permit.record_success();
+        Ok(environment.get_time() - arrival_time)
+    };
+    let results = simulation.block_on(join_all((0..save_count).map(run_save)));
+    (results, window.backlog.lock().count_recent_refusals(environment.get_time()))
+}
+
+fn acquire_free_permits(window: &SaveWindow) -> Vec<SavePermit<'_>> {
+    std::iter::from_fn(|| window.acquire_permit().now_or_never()).collect()
+}
+
+#[test]
+fn window_grows_when_used_shrinks_under_queueing_and_recovers() {
+    let window = SaveWindow::default();
+    let add_samples = |delay| (0..200).for_each(|_| window.add_sample(delay));
+    let permits = acquire_free_permits(&window);
+    add_samples(Duration::ZERO);
+    assert_eq!(permits.len() + acquire_free_permits(&window).len(), INITIAL_WINDOW_SIZE * 2);
+    add_samples(TARGET_QUEUEING_DELAY * 2);
+    assert!(acquire_free_permits(&window).is_empty());
+    drop(permits);
+    assert_eq!(acquire_free_permits(&window).len(), MIN_WINDOW_SIZE);
+    add_samples(Duration::ZERO);
+    assert_eq!(acquire_free_permits(&window).len(), INITIAL_WINDOW_SIZE);
+}
+
+#[test]
+fn twice_the_capacity_keeps_the_goodput_and_admitted_saves_short() {
+    for interval in [1, 10].map(Duration::from_millis) {
+        let (results, refusal_count) = run_saves(12_000, interval, 2 * interval);
+        let later_durations: Vec<_> = results[4000..].iter().flatten().collect();
+        assert!(later_durations.len() >= 3600, "{interval:?}: {} of 8000 saves succeeded", later_durations.len());
+        assert!(later_durations.iter().all(|duration| duration.as_secs() < 1), "{interval:?}: {later_durations:?}");
+        let errors: Vec<_> = results.iter().filter_map(|result| result.err()).collect();
+        assert_eq!(errors, vec![AdmissionError::Overload; refusal_count as usize]);
+    }
+}
+
+#[test]
+fn burst_that_takes_many_timeouts_is_not_refused() {
+    let (results, refusal_count) = run_saves(500, Duration::from_millis(1), Duration::from_millis(100));
+    assert!(results.iter().all(Result::is_ok) && results[499].unwrap() > 4 * TIMEOUT);
+    assert_eq!(refusal_count, 0);
+}
+
+#[test]
+fn waiting_save_fails_when_no_other_succeeds_for_its_timeout() {
+    let (results, _) = run_saves(INITIAL_WINDOW_SIZE as u32 + 1, Duration::from_millis(1), 2 * TIMEOUT);
+    assert_eq!(results[INITIAL_WINDOW_SIZE], Err(AdmissionError::Timeout(TIMEOUT)));
+}

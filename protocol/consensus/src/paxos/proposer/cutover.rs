@@ -1,0 +1,50 @@
+//! Waits for a shard's cutover, which its acceptors drive.
+
+use std::time::Duration;
+
+use meshdrive_core::ids::{KeyVersion, ShardId};
+
+use super::Proposer;
+use crate::paxos::ConsensusError;
+use crate::paxos::messages::{AwaitCutover, Rejection};
+use crate::paxos::quorum::{Group, Round};
+use crate::paxos::retry::Retry;
+
+impl Proposer {
+    /// Completes when no record of `shard` under a key before `key_version` can become decided any more.
+    pub async fn drive_cutover(
+        &self,
+        shard: ShardId,
+        key_version: KeyVersion,
+        timeout: Duration,
+    ) -> Result<(), ConsensusError> {
+        let (request, mut retry) = (
+            AwaitCutover { key_version, needs_completion: true },
+            Retry::new(&self.environment, &self.metrics, timeout),
+        );
+        while let Err(rejection) = self.request_cutover(shard, request, retry.get_remaining_time()).await {
+            retry.wait_after(rejection).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the acceptors this peer's roster, which makes them drive the cutover, and stores its record.
+    pub(crate) async fn request_cutover(
+        &self,
+        shard: ShardId,
+        request: AwaitCutover,
+        timeout: Duration,
+    ) -> Result<(), Rejection> {
+        if shard == ShardId::ROSTER || self.logs.has_cutover(shard, request) {
+            return Ok(());
+        }
+        // The answer rests on certified records only, so one acceptor's is enough.
+        let group = Group { quorum_size: 1, ..self.client.get_newest_group(shard)? };
+        let send_request = |acceptor| self.client.call_in_batch(&self.cutover_requests, &group, acceptor, request);
+        let answers = Round::new(&self.environment, &group, send_request).collect_quorum(timeout).await?;
+        for answer in answers {
+            self.logs.adopt_head(answer.value, answer.acceptor).await?;
+        }
+        Ok(())
+    }
+}

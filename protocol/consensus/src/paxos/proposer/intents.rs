@@ -1,0 +1,87 @@
+//! Decides the outcomes of intents.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::Entry;
+use meshdrive_core::record::{Intent, LogId};
+
+use super::Proposer;
+use crate::paxos::messages::Rejection;
+use crate::paxos::reader::QuorumView;
+use crate::paxos::retry::Retry;
+use crate::paxos::{CommitRequest, ConsensusError};
+
+/// How often a blocked proposer reads the primary log before it aborts the transaction. Each read takes a round trip,
+/// and the transaction's owner needs about four.
+const OUTCOME_READ_COUNT: u32 = 5;
+/// The delay after each of those reads.
+const OUTCOME_READ_DELAY: Duration = Duration::from_millis(40);
+
+impl Proposer {
+    /// Returns the head that shows an acceptor the outcome of the intent in `head`, if there is one.
+    pub(super) fn get_primary_head(&self, head: Option<&CertifiedRecord>) -> Option<Arc<CertifiedRecord>> {
+        self.logs.get_head(LogId::File(head?.get_intent()?.primary))
+    }
+
+    /// Returns the current version of the log of `head`. An intent that stays undecided is aborted.
+    ///
+    /// The future is boxed because it is recursive: filling the primary slot settles that log's head too.
+    pub(super) fn settle_entry<'a>(
+        &'a self,
+        head: Option<&'a CertifiedRecord>,
+        timeout: Duration,
+    ) -> BoxFuture<'a, Result<Option<Entry>, Rejection>> {
+        let entry = head.and_then(|head| head.entry.clone());
+        let Some(intent) = head.and_then(|head| head.get_intent()) else {
+            return std::future::ready(Ok(entry)).boxed();
+        };
+        async move {
+            let is_committed = self.decide_outcome(intent, timeout).await?;
+            Ok(if is_committed { Some(intent.entry.clone()) } else { entry })
+        }
+        .boxed()
+    }
+
+    /// Returns whether the decided `intent` takes effect. If that stays open, it aborts the intent.
+    pub async fn decide_intent(&self, intent: &Intent, timeout: Duration) -> Result<bool, ConsensusError> {
+        Ok(self.decide_outcome(intent, timeout).await?)
+    }
+
+    async fn decide_outcome(&self, intent: &Intent, timeout: Duration) -> Result<bool, Rejection> {
+        let (mut retry, mut read_count) = (Retry::new(&self.environment, &self.metrics, timeout), 0);
+        loop {
+            read_count += 1;
+            match self.reader.trace_outcome(intent, &mut retry).await? {
+                Ok(is_committed) => return Ok(is_committed),
+                Err(_) if read_count < OUTCOME_READ_COUNT => self.environment.sleep(OUTCOME_READ_DELAY).await,
+                Err((log, slot)) => self.decide_slot(log, slot, &mut retry).await?,
+            }
+        }
+    }
+
+    /// Makes `view` show each parent intent of `request` that takes effect or, without `needs_effect`, that is decided.
+    pub(super) async fn resolve_request_intents(
+        &self,
+        view: &mut QuorumView,
+        request: &CommitRequest,
+        needs_effect: bool,
+        timeout: Duration,
+    ) -> Result<(), Rejection> {
+        let is_own = |intent: &Intent| request.list_request_ids().contains(&intent.entry.request_id);
+        let records = view.iterate_request_records().filter(|record| record.get_parent_intent().is_some_and(is_own));
+        let records: BTreeMap<_, _> = records.map(|record| (record.slot, record.clone())).collect();
+        for record in records.into_values() {
+            if let Some(intent) = record.get_intent()
+                && (!needs_effect || Box::pin(self.decide_outcome(intent, timeout)).await?)
+            {
+                view.request_intents.push(record);
+            }
+        }
+        Ok(())
+    }
+}

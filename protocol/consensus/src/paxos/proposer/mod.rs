@@ -1,0 +1,98 @@
+//! The proposer: commits, renewals and slot completion.
+
+mod accept;
+mod admission;
+mod assembly;
+mod backlog;
+mod commit;
+mod completion;
+mod cutover;
+mod draft;
+mod intents;
+mod locks;
+mod prepare;
+mod renew;
+mod replication;
+
+use std::sync::Arc;
+
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::FAST_QUORUM_SIZE;
+use meshdrive_roster::RosterStore;
+
+use self::admission::SaveWindow;
+pub use self::admission::{AdmissionError, SavePermit};
+pub use self::commit::Commit;
+use self::locks::LogLocks;
+pub use self::locks::QueueWait;
+use crate::paxos::client::AcceptorClient;
+use crate::paxos::client::batcher::{RequestBatcher, create_request_batcher};
+use crate::paxos::events::EventSender;
+use crate::paxos::logs::Logs;
+use crate::paxos::messages::AwaitCutover;
+use crate::paxos::metrics::Metrics;
+use crate::paxos::reader::LogReader;
+use crate::paxos::roster_lease::RosterLease;
+
+type ServerPredicate = Box<dyn Fn(PeerId) -> bool + Send + Sync>;
+
+/// Adds records to logs.
+pub struct Proposer {
+    pub(crate) environment: Environment,
+    pub(crate) roster: Arc<RosterStore>,
+    pub(crate) logs: Arc<Logs>,
+    pub(crate) client: Arc<AcceptorClient>,
+    reader: Arc<LogReader>,
+    pub(crate) roster_lease: Arc<RosterLease>,
+    events: EventSender,
+    is_suspect: ServerPredicate,
+    metrics: Metrics,
+    save_window: SaveWindow,
+    commit_locks: Arc<LogLocks>,
+    cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
+}
+
+impl Proposer {
+    pub(crate) fn new(
+        reader: Arc<LogReader>,
+        roster_lease: Arc<RosterLease>,
+        events: EventSender,
+        is_suspect: ServerPredicate,
+    ) -> Self {
+        let LogReader { environment, roster, logs, client, metrics, .. } = (*reader).clone();
+        let cutover_requests = create_request_batcher(environment.clone());
+        let (save_window, commit_locks) = (SaveWindow::default(), Arc::new(LogLocks::default()));
+        let observer = commit_locks.clone();
+        logs.heads.add_observer(Box::new(move |head| observer.notify_head_change(head.log)));
+        Self {
+            environment,
+            roster,
+            logs,
+            client,
+            reader,
+            roster_lease,
+            events,
+            is_suspect,
+            metrics,
+            save_window,
+            commit_locks,
+            cutover_requests,
+        }
+    }
+
+    /// Returns the acceptors of `log` if this peer may send them a record now without a Prepare.
+    pub fn list_fast_voters(&self, log: LogId) -> Option<Vec<PeerId>> {
+        let roster = self.roster.get_roster();
+        let set = roster.get_shard(roster.get_log_shard(log))?.get_acceptor_set();
+        // A draining server takes no content.
+        let may_vote = |&&acceptor: &&PeerId| {
+            set.get_boot_id(acceptor).is_some() && roster.get_peer(acceptor).is_some_and(|peer| !peer.is_draining)
+        };
+        let is_possible = matches!(log, LogId::File(_))
+            && set.acceptors.iter().filter(may_vote).count() >= FAST_QUORUM_SIZE
+            && self.roster_lease.covers_key(roster.key_version);
+        is_possible.then(|| set.acceptors.clone())
+    }
+}

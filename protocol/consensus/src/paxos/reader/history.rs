@@ -1,0 +1,111 @@
+//! Reads decided records and old versions from whichever acceptor has them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::FutureExt;
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::Request;
+use meshdrive_core::hedging::{Attempt, run_hedged};
+use meshdrive_core::ids::{FileKey, Slot, Version};
+use meshdrive_core::record::{LogId, SignedRecord};
+
+use super::LogReader;
+use crate::paxos::client::STEP_TIMEOUT;
+use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange};
+use crate::paxos::retry::Retry;
+use crate::paxos::{ConsensusError, MAX_VERSIONS_PER_READ};
+
+/// Added to an acceptor's round trip before the next acceptor is asked too.
+const HEDGE_MARGIN: Duration = Duration::from_millis(30);
+
+impl LogReader {
+    /// Returns the entries of `versions`, oldest first and at most [`MAX_VERSIONS_PER_READ`]. They must all exist.
+    pub async fn read_versions(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> Result<Vec<Entry>, ConsensusError> {
+        let first_version = (*versions.start()).max(1);
+        let versions = first_version..=(*versions.end()).min(first_version.saturating_add(MAX_VERSIONS_PER_READ - 1));
+        let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
+        let mut entries = BTreeMap::new();
+        let mut new_entries = self.history.read_entries(file_key, &versions);
+        loop {
+            entries.extend(new_entries.into_iter().map(|entry| (entry.version, entry)));
+            let mut missing = versions.clone().filter(|version| !entries.contains_key(version));
+            let Some(first_missing) = missing.next() else { return Ok(entries.into_values().collect()) };
+            let missing = first_missing..=missing.next_back().unwrap_or(first_missing);
+            new_entries = self.fetch_entries(ReadVersions { file_key, versions: missing }, &mut retry).await?;
+        }
+    }
+
+    /// Returns some of the requested entries, among them the first.
+    async fn fetch_entries(&self, request: ReadVersions, retry: &mut Retry<'_>) -> Result<Vec<Entry>, Rejection> {
+        let (log, first_version) = (LogId::File(request.file_key), *request.versions.start());
+        let select_entries = |mut entries: Vec<Entry>| {
+            entries.retain(|entry| request.versions.contains(&entry.version));
+            (entries.first()?.version == first_version).then_some(entries)
+        };
+        loop {
+            // No acceptor can tell whether an intent at the head is a version.
+            if let Some(head) = self.logs.get_head(log)
+                && let Some(intent) = head.get_intent().filter(|intent| intent.entry.version == first_version)
+                && self.read_outcome(intent, retry).await? == Some(true)
+            {
+                return Ok(vec![intent.entry.clone()]);
+            }
+            if let Some(entries) = self.ask_nearest_acceptors(log, &request, select_entries, retry).await? {
+                return Ok(entries);
+            }
+            retry
+                .wait_after(Rejection::Unavailable(format!("no reachable acceptor has version {first_version}")))
+                .await?;
+            // The acceptors may lack the newest head, or may have been replaced.
+            self.send_missing_head(&self.read_quorum(log, Vec::new(), retry).await?);
+        }
+    }
+
+    /// Returns the record of `slot`, which must be below a decided slot.
+    pub(super) async fn read_record(
+        &self,
+        file_key: FileKey,
+        slot: Slot,
+        retry: &mut Retry<'_>,
+    ) -> Result<SignedRecord, Rejection> {
+        let (log, request) = (LogId::File(file_key), ReadRecords(vec![SlotRange { file_key, slots: slot..=slot }]));
+        let select_record = |pages: Vec<RecordPage>| {
+            pages.into_iter().flat_map(|page| page.records).find(|record| (record.log, record.slot) == (log, slot))
+        };
+        loop {
+            if let Some(record) = self.ask_nearest_acceptors(log, &request, select_record, retry).await? {
+                return Ok(record);
+            }
+            retry.wait_after(Rejection::Unavailable(format!("no reachable acceptor has slot {slot}"))).await?;
+            // The acceptors may have been replaced, which their answers reveal.
+            self.read_quorum(log, Vec::new(), retry).await?;
+        }
+    }
+
+    /// Sends hedged requests, nearest acceptor first, until `select_result` accepts a reply or all have failed.
+    async fn ask_nearest_acceptors<R: Request + Sync, T>(
+        &self,
+        log: LogId,
+        request: &R,
+        select_result: impl Fn(R::Reply) -> Option<T>,
+        retry: &Retry<'_>,
+    ) -> Result<Option<T>, Rejection> {
+        let mut acceptors = self.client.get_log_group(log)?.acceptors;
+        acceptors.sort_by_cached_key(|&acceptor| std::cmp::Reverse(self.client.estimate_round_trip(acceptor)));
+        let select_result = &select_result;
+        let start_attempt = |_| {
+            let acceptor = acceptors.pop()?;
+            let reply = self.environment.call(acceptor, request, retry.get_remaining_time().min(STEP_TIMEOUT));
+            let hedge = self.environment.sleep(self.client.estimate_round_trip(acceptor) + HEDGE_MARGIN);
+            Some(Attempt { result: reply.map(move |reply| select_result(reply.ok()?)), hedge, hedges_on_failure: true })
+        };
+        Ok(run_hedged(start_attempt).await)
+    }
+}

@@ -1,0 +1,199 @@
+//! The catch-up that an acceptor makes after every start, before it counts toward any quorum.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use meshdrive_core::certificate::Incarnation;
+use meshdrive_core::ids::{Generation, PeerId, ShardId};
+
+use super::Recovery;
+use super::transfer::{Source, have_same_incarnations};
+use crate::paxos::acceptor::GenerationState;
+use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
+use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport};
+use crate::paxos::quorum::{Group, Round};
+
+/// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+impl Recovery {
+    /// Makes this acceptor ready whenever it is not, and returns when the generation is retired.
+    pub(super) async fn maintain_readiness(&self, shard: ShardId, generation: Generation) {
+        loop {
+            let changes = self.acceptor.get_shard(shard).generation_changes.listen();
+            let Ok(is_ready) = self.acceptor.update_generation(shard, generation, |state| state.is_ready()) else {
+                return;
+            };
+            if is_ready {
+                changes.await;
+            } else if let Err(cause) = Box::pin(self.recover_state(shard, generation)).await {
+                tracing::debug!(%shard, generation, %cause, "the shard is not caught up yet");
+                // A change, such as another acceptor's start, ends the delay early.
+                let _ = self.environment.run_with_timeout(RETRY_DELAY, changes).await;
+            } else {
+                self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
+            }
+        }
+    }
+
+    /// Takes the next step toward readiness.
+    async fn recover_state(&self, shard: ShardId, generation: Generation) -> Result<(), Rejection> {
+        let read_flags = |state: &mut GenerationState| (state.has_gap_index(), state.is_caught_up);
+        let (has_gap_index, is_caught_up) = self.acceptor.update_generation(shard, generation, read_flags)?;
+        if !has_gap_index {
+            self.history.build_gap_index(shard).await?;
+            return self
+                .acceptor
+                .update_generation(shard, generation, |state| state.mark_gap_index(&*self.environment.database));
+        }
+        let roster = self.roster.get_roster();
+        let is_handover_open = roster.get_shard(shard).is_some_and(|row| row.complete_generation < generation);
+        if !is_caught_up {
+            self.catch_up(&self.client.get_group(&roster, shard, generation)?).await
+        } else if is_handover_open {
+            self.take_over_state(&self.client.get_group(&roster, shard, generation - 1)?).await
+        } else {
+            // After a handover the old acceptors have dropped their state, and a quorum of the new ones has it.
+            self.inherit_state(self.client.get_group(&roster, shard, generation)?).await
+        }
+    }
+
+    /// Merges the state of one ready acceptor of `group`, which includes that of a quorum of the previous generation.
+    ///
+    /// This is no catch-up and needs no quorum: a caught-up acceptor has forgotten nothing in its own generation.
+    async fn inherit_state(&self, group: Group) -> Result<(), Rejection> {
+        let group = &Group { quorum_size: 1, ..group };
+        let changes = self.acceptor.get_shard(group.shard).generation_changes.listen();
+        let is_ready = |report: &ShardReport| report.is_caught_up && report.has_previous_state;
+        let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Any, None);
+        let answers = run_until_change(self.call_other_acceptors(group, read_source, is_ready), changes).await?;
+        let source = answers.into_iter().find(|answer| is_ready(&answer.value)).ok_or(Rejection::CatchingUp)?;
+        self.merge_sources(group, &[source]).await?;
+        self.finish_handover(group.shard, group.generation)
+    }
+
+    async fn catch_up(&self, group: &Group) -> Result<(), Rejection> {
+        let Group { shard, generation, .. } = *group;
+        // A round that waits for an acceptor begins again as soon as that acceptor announces its start.
+        let changes = self.acceptor.get_shard(shard).generation_changes.listen();
+        let incarnation = self.acceptor.update_generation(shard, generation, |state| state.get_incarnation())?;
+        // Otherwise a start after a power loss could repeat the counter, and later be superseded by this incarnation.
+        self.environment.database.sync().await?;
+        let sources = run_until_change(self.find_sources(group, incarnation), changes).await?;
+        self.merge_sources(group, &sources).await?;
+        self.acceptor
+            .update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
+    }
+
+    /// Returns a quorum of other acceptors that are caught up or, in a cold start, all others that are not lost.
+    async fn find_sources(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+        let has_quorum =
+            |sources: &[Source]| sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size;
+        self.reserve_incarnation(group, incarnation).await?;
+        let first_round = self.run_catch_up_round(group, incarnation).await?;
+        if has_quorum(&first_round) {
+            return Ok(first_round);
+        }
+        // During one round, state may move from an acceptor that has not answered yet to one that has, and the former
+        // may then lose its disk. A second round with the same incarnations rules that out.
+        let second_round = self.run_catch_up_round(group, incarnation).await?;
+        let is_complete = has_quorum(&second_round) || have_same_incarnations(&first_round, &second_round);
+        is_complete.then_some(second_round).ok_or(Rejection::Outdated)
+    }
+
+    /// Stores `incarnation` on a quorum of other acceptors before any of them uses it to supersede an answer.
+    ///
+    /// Every later start meets that reservation and picks a higher incarnation, even with an empty disk. Otherwise an
+    /// incarnation that reached only one acceptor could supersede its successor after that has become ready.
+    async fn reserve_incarnation(&self, group: &Group, incarnation: Incarnation) -> Result<(), Rejection> {
+        if self.acceptor.update_generation(group.shard, group.generation, |state| state.is_reserved)? {
+            return Ok(());
+        }
+        let action = ShardAction::ReserveIncarnation(incarnation);
+        let query = ShardQuery { required_state: RequiredState::Any, incarnation: None, action };
+        let send_reservation = move |acceptor| async move {
+            let source = self.send_query(group, acceptor, query).await?;
+            self.check_own_incarnation(group, incarnation, &source.value.reservations).map(|()| source)
+        };
+        self.call_other_acceptors(group, send_reservation, |_| true).await?;
+        self.acceptor.update_generation(group.shard, group.generation, |state| {
+            state.is_reserved = state.get_incarnation() == incarnation;
+        })
+    }
+
+    async fn run_catch_up_round(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+        let read_source = move |acceptor| async move {
+            let source = self.read_votes(group, acceptor, RequiredState::Any, Some(incarnation)).await?;
+            self.check_own_incarnation(group, incarnation, &source.incarnations).map(|()| source)
+        };
+        self.call_other_acceptors(group, read_source, |report| report.is_caught_up).await
+    }
+
+    /// Returns a quorum of other acceptors' answers that pass `is_preferred`, or else those of all that are not lost.
+    async fn call_other_acceptors<F: Future<Output = Result<Source, Rejection>> + Send>(
+        &self,
+        group: &Group,
+        call: impl Fn(PeerId) -> F + Send + Sync,
+        is_preferred: fn(&ShardReport) -> bool,
+    ) -> Result<Vec<Source>, Rejection> {
+        let is_excluded = |&acceptor: &PeerId| acceptor == self.environment.peer_id || self.roster.is_lost(acceptor);
+        let (excluded, others): (Vec<PeerId>, Vec<PeerId>) = group.acceptors.iter().copied().partition(is_excluded);
+        let resend_period = compute_resend_period(self.roster.get_roster().iterate_servers().count());
+        let round = Round::new(&self.environment, group, call).exclude_acceptors(excluded);
+        let mut round = round.align_resends(resend_period).await_pending_calls();
+        let answers = round.collect_answers(is_preferred, others.len(), BATCH_TIMEOUT);
+        run_until_change(answers, self.roster.wait_for_lost_peer(&others)).await
+    }
+
+    /// Fails, and begins a higher incarnation, if this acceptor's entry of `vector` is above `incarnation`.
+    fn check_own_incarnation(
+        &self,
+        group: &Group,
+        incarnation: Incarnation,
+        vector: &[Incarnation],
+    ) -> Result<(), Rejection> {
+        match group.acceptors.iter().zip(vector).find(|(acceptor, _)| **acceptor == self.environment.peer_id) {
+            Some((_, &known)) if known > incarnation => {
+                self.acceptor.observe_own_incarnation(group.shard, group.generation, known);
+                Err(Rejection::Outdated)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn finish_catch_up(
+        &self,
+        state: &mut GenerationState,
+        incarnation: Incarnation,
+        sources: &[Source],
+    ) -> Result<(), Rejection> {
+        let database = &*self.environment.database;
+        if state.get_incarnation() != incarnation {
+            return Err(Rejection::Outdated);
+        }
+        for (index, &known) in sources.iter().flat_map(|source| source.incarnations.iter().enumerate()) {
+            state.raise_incarnation(index, known, database);
+        }
+        for (index, &reserved) in sources.iter().flat_map(|source| source.value.reservations.iter().enumerate()) {
+            state.raise_reservation(index, reserved, database);
+        }
+        if sources.iter().any(|source| source.value.has_previous_state) {
+            state.mark_previous_state(database);
+        }
+        (state.is_caught_up, state.ready_time) = (true, self.environment.get_time());
+        self.metrics.catch_ups.inc();
+        Ok(())
+    }
+}
+
+/// Returns the result of `round`, or [`Rejection::Outdated`] if `change` completes first.
+async fn run_until_change<T>(
+    round: impl Future<Output = Result<T, Rejection>>,
+    change: impl Future,
+) -> Result<T, Rejection> {
+    match select(pin!(round), pin!(change)).await {
+        Either::Left((result, _)) => result,
+        Either::Right(_) => Err(Rejection::Outdated),
+    }
+}

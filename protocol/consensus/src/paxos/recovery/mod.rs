@@ -1,0 +1,129 @@
+//! A server's background work: catch-up, handover, quorum sync and periodic maintenance.
+
+mod catch_up;
+mod cutover;
+mod handover;
+mod lease_rounds;
+mod maintenance;
+mod roster_finalization;
+mod sync;
+mod transfer;
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use futures::FutureExt;
+use futures::future::select;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::{Generation, ShardId};
+use meshdrive_core::roster::{PeerKind, Roster};
+use meshdrive_roster::RosterStore;
+
+pub use self::roster_finalization::ReadinessSuspension;
+pub use self::sync::MAX_CONCURRENT_COMPLETIONS;
+use crate::paxos::acceptor::{Acceptor, is_acceptor};
+use crate::paxos::client::AcceptorClient;
+use crate::paxos::client::batcher::{RequestBatcher, create_request_batcher};
+use crate::paxos::history::History;
+use crate::paxos::logs::Logs;
+use crate::paxos::messages::ShardQuery;
+use crate::paxos::metrics::Metrics;
+use crate::paxos::proposer::Proposer;
+use crate::paxos::reader::LogReader;
+
+/// Keeps this server's acceptor ready, and finishes what failed peers have left undecided.
+pub struct Recovery {
+    environment: Environment,
+    roster: Arc<RosterStore>,
+    logs: Arc<Logs>,
+    client: Arc<AcceptorClient>,
+    history: Arc<History>,
+    reader: Arc<LogReader>,
+    pub(crate) acceptor: Arc<Acceptor>,
+    proposer: Arc<Proposer>,
+    metrics: Metrics,
+    shard_queries: Arc<RequestBatcher<ShardQuery>>,
+    /// Whether [`Self::finalize_roster`] has finished.
+    is_roster_finalized: AtomicBool,
+    /// Has one more reference for each [`ReadinessSuspension`].
+    suspension_marker: Arc<()>,
+}
+
+impl Recovery {
+    pub(crate) fn start(reader: Arc<LogReader>, acceptor: Arc<Acceptor>, proposer: Arc<Proposer>) -> Arc<Self> {
+        let LogReader { environment, roster, logs, client, history, metrics } = (*reader).clone();
+        let shard_queries = create_request_batcher(environment.clone());
+        let recovery = Arc::new(Self {
+            environment,
+            roster,
+            logs,
+            client,
+            history,
+            reader,
+            acceptor,
+            proposer,
+            metrics,
+            shard_queries,
+            is_roster_finalized: false.into(),
+            suspension_marker: Arc::default(),
+        });
+        recovery.environment.spawn(recovery.clone().run_server_tasks());
+        recovery
+    }
+
+    /// Runs the background tasks if this peer is a server. An idle laptop has none.
+    async fn run_server_tasks(self: Arc<Self>) {
+        let mut roster = self.roster.get_roster();
+        while !self.is_server(&roster) {
+            roster = self.roster.wait_for_version(roster.version + 1).await;
+        }
+        self.environment.spawn(self.clone().finalize_roster().then({
+            let this = self.clone();
+            |()| this.maintain_roster_lease()
+        }));
+        self.environment.spawn(self.clone().maintain_shards());
+        self.environment.spawn(self.clone().exchange_incarnations());
+        self.environment.spawn(self.clone().repair_history());
+        self.environment.spawn(self.clone().complete_handovers());
+        // The shards that may have rows on this disk. At a start that is any shard.
+        let mut stored_shards: BTreeSet<ShardId> = roster.iterate_shards().map(|(shard, _)| shard).collect();
+        loop {
+            self.acceptor.handle_new_head(&self.roster.get_head());
+            let mut retired_shards = Vec::new();
+            for (shard, _) in roster.iterate_shards() {
+                self.start_generation_tasks(shard);
+                if is_acceptor(&roster, shard, self.environment.peer_id) {
+                    stored_shards.insert(shard);
+                } else {
+                    retired_shards.extend(stored_shards.take(&shard));
+                }
+            }
+            self.environment.spawn(self.clone().delete_retired_shards(retired_shards));
+            roster = self.roster.wait_for_version(roster.version + 1).await;
+        }
+    }
+
+    pub(crate) fn is_server(&self, roster: &Roster) -> bool {
+        roster.get_peer(self.environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server)
+    }
+
+    fn start_generation_tasks(self: &Arc<Self>, shard: ShardId) {
+        let (mut state, _) = self.acceptor.lock_shard(shard);
+        for state in state.generations.iterate_states().filter(|state| !state.has_task) {
+            state.has_task = true;
+            self.environment.spawn(self.clone().run_generation(shard, state.generation));
+        }
+        self.acceptor.get_shard(shard).generation_changes.notify(usize::MAX);
+    }
+
+    /// Does this acceptor's work in one generation, until the generation is retired.
+    async fn run_generation(self: Arc<Self>, shard: ShardId, generation: Generation) {
+        if shard == ShardId::ROSTER {
+            // The roster log has no encrypted records, and so no cutover.
+            return self.maintain_readiness(shard, generation).await;
+        }
+        select(pin!(self.maintain_readiness(shard, generation)), pin!(self.drive_cutovers(shard, generation))).await;
+    }
+}

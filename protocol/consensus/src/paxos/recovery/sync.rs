@@ -1,0 +1,82 @@
+//! Quorum sync: brings all heads of a shard on this peer up to date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::environment::wait_until;
+use meshdrive_core::ids::ShardId;
+
+use super::Recovery;
+use crate::paxos::client::batcher::compute_resend_period;
+use crate::paxos::messages::{Rejection, RequiredState, Vote};
+use crate::paxos::quorum::{Group, Round};
+use crate::paxos::retry::Retry;
+
+/// The most slots of one shard that a task completes at once.
+pub const MAX_CONCURRENT_COMPLETIONS: usize = 64;
+
+impl Recovery {
+    /// Returns those of `shards` for which this peer now has every record that was certified before this call.
+    ///
+    /// It copies every head of the shards, so it is meant for servers. A transfer that keeps making progress may take
+    /// longer than `timeout`.
+    pub async fn sync_shards(&self, shards: &[ShardId], timeout: Duration) -> Vec<ShardId> {
+        let roster = self.roster.get_roster();
+        let rows = shards.iter().filter_map(|&shard| roster.get_shard(shard));
+        let acceptor_count = BTreeSet::from_iter(rows.flat_map(|row| &row.get_acceptor_set().acceptors)).len();
+        let resend_period = compute_resend_period(acceptor_count);
+        let sync_shard = |&shard| async move {
+            let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
+            while let Err(rejection) = self.attempt_sync(shard, resend_period, retry.get_remaining_time()).await {
+                retry.wait_after(rejection).await.ok()?;
+            }
+            Some(shard)
+        };
+        join_all(shards.iter().map(sync_shard)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns when this acceptor has no shard left to catch up on.
+    pub async fn wait_for_catch_up(&self) {
+        while let Some(&shard) = self.list_catching_up_shards().first() {
+            let is_caught_up = || (!self.list_catching_up_shards().contains(&shard)).then_some(());
+            wait_until(&self.acceptor.get_shard(shard).generation_changes, is_caught_up).await;
+        }
+    }
+
+    async fn attempt_sync(&self, shard: ShardId, resend_period: Duration, timeout: Duration) -> Result<(), Rejection> {
+        let votes = self.collect_shard(&self.client.get_newest_group(shard)?, resend_period, timeout).await?;
+        let mut positions: Vec<_> = votes.iter().map(Vote::get_position).collect();
+        positions.sort_unstable();
+        let highest_slots = BTreeMap::from_iter(positions);
+        stream::iter(highest_slots)
+            .map(|(log, slot)| async move {
+                self.reader
+                    .wait_for_slot(log, slot, &[], &mut Retry::new(&self.environment, &self.metrics, timeout))
+                    .await
+                    .map(drop)
+            })
+            .buffer_unordered(MAX_CONCURRENT_COMPLETIONS)
+            .try_collect()
+            .await
+    }
+
+    /// Copies the heads of a quorum of `group`, and returns the quorum's votes after those heads.
+    ///
+    /// Each acceptor of the quorum has synced this peer's roster, so it is fenced at that roster's key version.
+    pub(crate) async fn collect_shard(
+        &self,
+        group: &Group,
+        resend_period: Duration,
+        timeout: Duration,
+    ) -> Result<Vec<Vote>, Rejection> {
+        let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Active, None);
+        let mut round = Round::new(&self.environment, group, read_source).align_resends(resend_period);
+        let sources = round.collect_quorum(timeout).await?;
+        let pulled_sources = self.copy_heads(group, &sources).await?;
+        self.confirm_sources(group, &pulled_sources).await?;
+        let votes = sources.into_iter().flat_map(|source| source.value.votes);
+        Ok(votes.filter(|vote| vote.proposal.record.slot > self.logs.get_head_slot(vote.proposal.record.log)).collect())
+    }
+}

@@ -1,0 +1,244 @@
+//! The rules that a record must meet to get a vote. Proposers check them too, so an invalid record never leaves.
+
+use std::collections::BTreeSet;
+
+use meshdrive_core::codec::encode;
+use meshdrive_core::content::{Content, Holder, REPLICA_COUNT};
+use meshdrive_core::entry::{Entry, compute_delegation_digest};
+use meshdrive_core::environment::Senders;
+use meshdrive_core::ids::{BootId, FileKey, PeerId, RecordHash};
+use meshdrive_core::record::{LogId, MAX_INTENT_DEPTH, Record, RecordKind};
+use meshdrive_core::roster::{PeerKind, Role, Roster};
+use meshdrive_core::signing::Signer;
+use meshdrive_roster::RosterStore;
+
+use crate::paxos::cutover::Cutover;
+use crate::paxos::messages::{Proposal, Rejection, require};
+
+/// The largest encoded record of a file log, with its receipts.
+const MAX_FILE_PROPOSAL_BYTES: usize = 1 << 20;
+
+/// Checks everything about `proposal` but its signatures and whether its key version is still allowed.
+///
+/// `base` is the version that `head` leaves, which for an intent depends on its outcome.
+pub fn check_proposal(
+    store: &RosterStore,
+    proposal: &Proposal,
+    head: Option<&Record>,
+    base: Option<&Entry>,
+    roster: &Roster,
+) -> Result<(), Rejection> {
+    let record: &Record = &proposal.record;
+    let expected = head.map_or((1, RecordHash::EMPTY_LOG), |head| (head.slot + 1, head.compute_hash()));
+    require!((record.slot, record.previous_hash) == expected, "slot {} does not follow the head", record.slot);
+    require!(
+        roster.get_role_at(record.writer, record.roster_version).is_some(),
+        "peer {} is not a member in roster version {}",
+        record.writer,
+        record.roster_version
+    );
+    match record.log {
+        LogId::File(_) => {
+            let byte_count = encode(proposal).len();
+            require!(
+                byte_count <= MAX_FILE_PROPOSAL_BYTES,
+                "the record has {byte_count} bytes, and the limit is {MAX_FILE_PROPOSAL_BYTES}"
+            );
+            check_key_version(store, record, roster)?;
+            check_roles(record, roster)?;
+            check_versions(record, base)?;
+            check_delta(record, base)?;
+            check_lease(record, head, roster)?;
+            check_replicas(record, roster)
+        }
+        LogId::Control(_) => Cutover::check_successor(record, head, roster),
+        LogId::Roster => store.validate_record(record).map_err(|error| {
+            let is_decided = store.get_head().slot >= record.slot;
+            if is_decided { Rejection::Outdated } else { Rejection::from_invalid(error) }
+        }),
+    }
+}
+
+/// Without this check, a demoted writer could pair the newest key with a roster in which it had its old role.
+fn check_key_version(store: &RosterStore, record: &Record, roster: &Roster) -> Result<(), Rejection> {
+    let key_version = if record.roster_version == roster.version {
+        Some(roster.key_version)
+    } else {
+        // A roster record names the key version of the roster that it changes.
+        store.get_record(record.roster_version.saturating_add(1)).map(|next| next.key_version)
+    };
+    let is_sealed_with_it = |entry: &&Entry| entry.manifest.key_version == record.key_version;
+    require!(
+        key_version == Some(record.key_version) && record.list_new_entries().iter().all(is_sealed_with_it),
+        "the record does not use the key version of roster version {}",
+        record.roster_version
+    );
+    Ok(())
+}
+
+/// Checks that `peer` may use ballots in `log`. Whoever may do so can also delay the log's other proposers.
+pub fn check_proposer_role(roster: &Roster, peer: PeerId, log: LogId) -> Result<(), Rejection> {
+    let (role, name) = if matches!(log, LogId::File(_)) { (Role::Writer, "writer") } else { (Role::Admin, "admin") };
+    let is_server = Senders::Servers.contains(roster, peer);
+    require!(
+        roster.get_role_at(peer, roster.version) >= Some(role) || is_server,
+        "the member of peer {peer} does not have the {name} role"
+    );
+    Ok(())
+}
+
+/// Roles come from the roster that the record names, so a vote that a cutover lists can be completed after a removal.
+fn check_roles(record: &Record, roster: &Roster) -> Result<(), Rejection> {
+    let authors = record.list_new_entries().into_iter().map(|entry| entry.author);
+    for peer in authors.chain((record.kind != RecordKind::Noop).then_some(record.writer)) {
+        let role = roster.get_role_at(peer, record.roster_version);
+        require!(role >= Some(Role::Writer), "the member of peer {peer} does not have the writer role");
+    }
+    Ok(())
+}
+
+/// Checks that `record` builds on `base`, which is the current version with any intent at the head settled.
+fn check_versions(record: &Record, base: Option<&Entry>) -> Result<(), Rejection> {
+    let new_entries = record.list_new_entries();
+    let is_write = matches!(record.kind, RecordKind::Write { .. });
+    let first_version = base.map_or(0, |entry| entry.version) + 1;
+    let is_consecutive = new_entries.iter().zip(first_version..).all(|(entry, version)| entry.version == version);
+    require!(
+        is_consecutive && if is_write { record.entry.is_some() } else { record.entry.as_ref() == base },
+        "the versions in slot {} do not continue the log",
+        record.slot
+    );
+    let request_ids: BTreeSet<_> = new_entries.iter().map(|entry| entry.request_id).collect();
+    require!(request_ids.len() == new_entries.len(), "slot {} repeats a request ID", record.slot);
+    if let Some(intent) = record.get_intent() {
+        require!(
+            intent.entry.transaction.is_some() != intent.parent.is_some()
+                && intent.primary_slot > 0
+                && LogId::File(intent.primary) != record.log,
+            "an intent needs either a transaction or a parent, and a primary slot in another log"
+        );
+        require!(
+            intent.parent.is_none_or(|link| {
+                link.depth <= MAX_INTENT_DEPTH && record.request_id == intent.entry.request_id.derive_intent_id()
+            }),
+            "a parent intent needs its request's intent ID, and a depth of at most {MAX_INTENT_DEPTH}"
+        );
+    }
+    Ok(())
+}
+
+/// The fencing rule: a record continues or ends the head's lease for the same member, or takes the next epoch.
+fn check_lease(record: &Record, head: Option<&Record>, roster: &Roster) -> Result<(), Rejection> {
+    let (epoch, lease) = head.map_or((0, None), |head| (head.lease_epoch, head.lease));
+    let is_holder = lease.is_some_and(|lease| is_same_member(roster, lease.holder, record.writer));
+    let is_unchanged = (record.lease_epoch, record.lease) == (epoch, lease);
+    let mut entry_epochs = record.list_new_entries().into_iter().map(|entry| entry.lease_epoch);
+    let is_valid = match record.kind {
+        RecordKind::Noop => is_unchanged,
+        RecordKind::Acquire => {
+            record.lease_epoch == epoch + 1 && record.lease.is_some_and(|lease| lease.holder == record.writer)
+        }
+        RecordKind::Release if record.lease_epoch == epoch => is_holder && record.lease.is_none(),
+        RecordKind::Release => {
+            let is_admin = roster.get_role_at(record.writer, record.roster_version) == Some(Role::Admin);
+            is_admin && (record.lease_epoch, record.lease) == (epoch + 1, None)
+        }
+        RecordKind::Write { .. } | RecordKind::Intent(_) | RecordKind::ParentIntent(_) if record.lease.is_some() => {
+            is_holder && is_unchanged && entry_epochs.all(|entry_epoch| entry_epoch == epoch)
+        }
+        RecordKind::Write { .. } if record.lease_epoch == epoch => {
+            is_holder && entry_epochs.all(|entry_epoch| entry_epoch == epoch)
+        }
+        RecordKind::Write { .. } | RecordKind::Intent(_) | RecordKind::ParentIntent(_) => {
+            entry_epochs.eq(epoch + 1..=record.lease_epoch)
+        }
+        RecordKind::Control(_) => false,
+    };
+    require!(is_valid, "slot {} with lease epoch {} does not follow epoch {epoch}", record.slot, record.lease_epoch);
+    Ok(())
+}
+
+pub fn is_same_member(roster: &Roster, first: PeerId, second: PeerId) -> bool {
+    roster.get_peer(first).zip(roster.get_peer(second)).is_some_and(|(first, second)| first.member == second.member)
+}
+
+fn check_replicas(record: &Record, roster: &Roster) -> Result<(), Rejection> {
+    for entry in record.list_new_entries() {
+        let is_replica = |holder: &Holder| {
+            holder.peer != entry.author
+                && roster.get_role_at(holder.peer, record.roster_version).is_some()
+                && roster.get_peer(holder.peer).is_some_and(|peer| peer.kind == PeerKind::Server)
+        };
+        let replica_count = entry.content.as_ref().map_or(REPLICA_COUNT, |content| content.count_replicas(is_replica));
+        if replica_count < REPLICA_COUNT {
+            // A holder may just have been removed, so new receipts can help.
+            return Err(Rejection::Unavailable(format!(
+                "version {} has receipts from {replica_count} servers besides its author, and needs {REPLICA_COUNT}",
+                entry.version
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// A delta is not a version by itself, so it must directly follow content under the same key version.
+fn check_delta(record: &Record, base: Option<&Entry>) -> Result<(), Rejection> {
+    let entries = record.list_new_entries();
+    let has_delta = entries.iter().flat_map(|entry| &entry.content).any(Content::has_delta);
+    let has_base = base.is_some_and(|base| base.content.is_some() && base.manifest.key_version == record.key_version);
+    require!(
+        !has_delta || has_base && entries.len() == 1,
+        "the delta in slot {} is not a single write to content under key version {}",
+        record.slot,
+        record.key_version
+    );
+    Ok(())
+}
+
+/// Checks that every holder of the new content has signed its receipt, and every other author its delegation.
+///
+/// The delegations follow the receipts. `sender` is the peer that proposes the record now.
+pub fn verify_receipts(
+    proposal: &Proposal,
+    file_key: FileKey,
+    sender: PeerId,
+    roster: &Roster,
+    verifier: &dyn Signer,
+) -> Result<(), Rejection> {
+    let mut receipts = proposal.receipts.iter();
+    for content in proposal.record.list_new_entries().into_iter().flat_map(|entry| &entry.content) {
+        // Whoever votes for content that names a holder without a boot ID has stored it, or its delta.
+        for holder in content.list_tree_holders().iter().filter(|holder| holder.boot_id != BootId::NULL) {
+            let digest = holder.compute_receipt_digest(roster.drive_id, file_key, content.root);
+            let signed_receipt = roster.get_peer(holder.peer).zip(receipts.next());
+            require!(
+                signed_receipt.is_some_and(|(peer, receipt)| verifier.verify(&peer.public_key, &digest, receipt)),
+                "the receipt of peer {} is missing or invalid",
+                holder.peer
+            );
+        }
+    }
+    let record: &Record = &proposal.record;
+    let mut delegated_entries = record.list_new_entries();
+    delegated_entries.retain(|entry| entry.author != record.writer);
+    // Release 0.1.0 signed no delegations. Another acceptor completes a vote that a server of that release left open.
+    if receipts.len() == 0 && sender != record.writer && is_acceptor_pair(roster, record.log, [sender, record.writer]) {
+        return Ok(());
+    }
+    for Entry { author, request_id, .. } in delegated_entries {
+        let digest = compute_delegation_digest(roster.drive_id, file_key, *request_id, record.key_version);
+        let delegation = roster.get_peer(*author).zip(receipts.next());
+        require!(
+            delegation.is_some_and(|(peer, signature)| verifier.verify(&peer.public_key, &digest, signature)),
+            "peer {author} has not delegated its version to peer {}",
+            record.writer
+        );
+    }
+    require!(receipts.next().is_none(), "the record has more signatures than holders and authors");
+    Ok(())
+}
+
+fn is_acceptor_pair(roster: &Roster, log: LogId, peers: [PeerId; 2]) -> bool {
+    let sets = roster.get_shard(roster.get_log_shard(log)).map_or(&[][..], |shard| shard.get_active_sets());
+    peers.iter().all(|peer| sets.iter().any(|set| set.acceptors.contains(peer)))
+}

@@ -1,0 +1,246 @@
+//! One version of one path.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::codec::{decode, encode, hash_value};
+use crate::content::Content;
+use crate::encryption::{DecryptionError, SecretKey};
+use crate::ids::{DirectoryId, DriveId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, TransactionId, Version};
+
+/// What a path is in one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// A file.
+    File,
+    /// A directory, whose ID is [`Entry::directory_id`].
+    Directory,
+    /// The path was deleted or moved away.
+    Tombstone,
+}
+
+/// One version of one path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Rises by 1 with each entry of the log.
+    pub version: Version,
+    /// What the path is.
+    pub kind: EntryKind,
+    /// The write that made this version.
+    pub request_id: RequestId,
+    /// The peer whose client saved this version.
+    pub author: PeerId,
+    /// The lease epoch under which it was saved.
+    pub lease_epoch: LeaseEpoch,
+    /// The directory that is at this path, or that was removed from it. Recreating that directory reuses the ID.
+    pub directory_id: Option<DirectoryId>,
+    /// The content of a file that is not empty.
+    pub content: Option<Content>,
+    /// The move or file set that this version is a part of.
+    pub transaction: Option<Transaction>,
+    /// The newest earlier version of this log that is a part of a move or file set, or 0. It may skip parts whose
+    /// transactions [`Entry::transaction`] supersedes in every log.
+    pub previous_part_version: Version,
+    /// The name, size and content key.
+    pub manifest: SealedManifest,
+}
+
+/// Returns the digest that a peer signs to let a server add a version of `file_key` in its name, under `key_version`.
+pub fn compute_delegation_digest(
+    drive_id: DriveId,
+    file_key: FileKey,
+    request_id: RequestId,
+    key_version: KeyVersion,
+) -> [u8; 32] {
+    hash_value("delegation", &(drive_id, file_key, request_id, key_version))
+}
+
+impl Entry {
+    /// Returns the [`Entry::previous_part_version`] of the next version.
+    pub fn get_last_part_version(&self) -> Version {
+        if self.transaction.is_some() { self.version } else { self.previous_part_version }
+    }
+
+    /// Makes this successor of `base` a part of `transaction`.
+    ///
+    /// Saving the same file set, or renaming the same temporary name, again and again leaves one part for readers to
+    /// check. Directories keep every link, by which a peer that skipped versions notices their moves.
+    pub fn into_part(self, transaction: Transaction, base: Option<&Self>) -> Self {
+        let file_keys: BTreeSet<FileKey> = transaction.other_parts.iter().map(|&(file_key, _)| file_key).collect();
+        let is_superseded = |base: &&Self| {
+            let mut earlier_parts = base.transaction.iter().flat_map(|earlier| &earlier.other_parts);
+            base.directory_id.or(self.directory_id).is_none()
+                && earlier_parts.all(|(file_key, _)| file_keys.contains(file_key))
+        };
+        let previous_part_version = base.filter(is_superseded).unwrap_or(&self).previous_part_version;
+        Self { transaction: Some(transaction), previous_part_version, ..self }
+    }
+}
+
+/// The encoding of [`Entry::transaction`] and [`Entry::previous_part_version`]. The first two variants encode like an
+/// `Option`, so records that were signed without the second field keep their hashes.
+#[derive(Serialize, Deserialize)]
+enum TransactionLinks<T> {
+    None,
+    FirstPart(T),
+    AfterPart(Version, Option<T>),
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { version, kind, request_id, author, lease_epoch, directory_id, content, manifest, .. } = self;
+        let links = match (self.previous_part_version, self.transaction.as_ref()) {
+            (0, None) => TransactionLinks::None,
+            (0, Some(transaction)) => TransactionLinks::FirstPart(transaction),
+            (part_version, transaction) => TransactionLinks::AfterPart(part_version, transaction),
+        };
+        (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest) =
+            Deserialize::deserialize(deserializer)?;
+        let (previous_part_version, transaction) = match links {
+            TransactionLinks::None => (0, None),
+            TransactionLinks::FirstPart(transaction) => (0, Some(transaction)),
+            TransactionLinks::AfterPart(part_version, transaction) => (part_version, transaction),
+        };
+        Ok(Self {
+            version,
+            kind,
+            request_id,
+            author,
+            lease_epoch,
+            directory_id,
+            content,
+            transaction,
+            previous_part_version,
+            manifest,
+        })
+    }
+}
+
+/// Links the parts of a move or a file set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Equal in all parts.
+    pub id: TransactionId,
+    /// The versions that the transaction adds to other logs. The visibility filter makes them visible together with
+    /// this one.
+    pub other_parts: Vec<(FileKey, Version)>,
+}
+
+/// A hash of the method and the body of a request.
+pub type RequestFingerprint = [u8; 16];
+
+/// The confidential part of an entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The name as it was spelled.
+    pub name: String,
+    /// Plaintext length in bytes.
+    pub size: u64,
+    /// The key of the root object of [`Entry::content`]. Each index page holds the keys of its children.
+    pub content_key: Option<SecretKey>,
+    /// The author's wall clock at the save, in nanoseconds since 1970. It is only displayed.
+    pub saved_ns: i64,
+    /// Modification time in nanoseconds since 1970.
+    pub modified_ns: i64,
+    /// Unix permission bits.
+    pub mode: u32,
+    /// Whether the content is the target of a symbolic link.
+    pub is_symlink: bool,
+    /// Distinguishes a retry of the write from another use of its idempotency key. If present, it is sealed after the
+    /// encoding of the other fields, so that manifests without it keep their format.
+    #[serde(skip)]
+    pub request_fingerprint: Option<RequestFingerprint>,
+}
+
+/// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedManifest {
+    /// The drive key that opens it.
+    pub key_version: KeyVersion,
+    /// Random, so that each manifest has its own key and its own etag.
+    pub salt: [u8; 16],
+    /// The encrypted manifest.
+    pub ciphertext: Bytes,
+}
+
+impl Manifest {
+    /// Encrypts this manifest for `position` under `drive_key`, whose version is `key_version`. `salt` must be random.
+    pub fn seal(
+        &self,
+        drive_key: &SecretKey,
+        key_version: KeyVersion,
+        position: (FileKey, Version),
+        salt: [u8; 16],
+    ) -> SealedManifest {
+        let mut buffer =
+            self.request_fingerprint.map_or_else(|| encode(self), |fingerprint| encode(&(self, fingerprint)));
+        drive_key.derive_key("manifest", &salt).encrypt_once(&encode(&position), &mut buffer);
+        SealedManifest { key_version, salt, ciphertext: buffer.into() }
+    }
+}
+
+impl SealedManifest {
+    /// The inverse of [`Manifest::seal`].
+    pub fn open(&self, drive_key: &SecretKey, position: (FileKey, Version)) -> Result<Manifest, DecryptionError> {
+        let mut buffer = zeroize::Zeroizing::new(self.ciphertext.to_vec());
+        drive_key.derive_key("manifest", &self.salt).decrypt(&encode(&position), &mut buffer)?;
+        let (manifest, suffix) = postcard::take_from_bytes(&buffer).or(Err(DecryptionError))?;
+        let request_fingerprint = (!suffix.is_empty()).then(|| decode(suffix)).transpose().or(Err(DecryptionError))?;
+        Ok(Manifest { request_fingerprint, ..manifest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_successor(base: Option<&Entry>, other_names: &[u8]) -> Entry {
+        let entry = Entry {
+            version: base.map_or(1, |base| base.version + 1),
+            kind: EntryKind::File,
+            request_id: RequestId([1; 16]),
+            author: PeerId(2),
+            lease_epoch: 3,
+            directory_id: None,
+            content: None,
+            transaction: None,
+            previous_part_version: base.map_or(0, Entry::get_last_part_version),
+            manifest: SealedManifest::default(),
+        };
+        let other_parts = other_names.iter().map(|&name| (FileKey::from_bytes([name; 32]), 1)).collect();
+        let transaction = Transaction { id: TransactionId([4; 16]), other_parts };
+        if other_names.is_empty() { entry } else { entry.into_part(transaction, base) }
+    }
+
+    #[test]
+    fn link_skips_only_transactions_that_are_superseded_in_every_log() {
+        let mut base = None;
+        let versions: [(&[u8], Version); 6] = [(&[], 0), (&[1], 0), (&[1, 2], 0), (&[2], 3), (&[2], 3), (&[], 5)];
+        for (other_names, expected_link) in versions {
+            let entry = create_successor(base.as_ref(), other_names);
+            assert_eq!(entry.previous_part_version, expected_link, "version {}", entry.version);
+            assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));
+            base = Some(entry);
+        }
+    }
+
+    #[test]
+    fn manifest_opens_only_with_its_key_and_position() {
+        let manifest =
+            Manifest { name: "plan.dwg".into(), size: 3, request_fingerprint: Some([5; 16]), ..Manifest::default() };
+        let (drive_key, file_key) = (SecretKey::generate(), FileKey::from_bytes([1; 32]));
+        let sealed = manifest.seal(&drive_key, 1, (file_key, 4), [9; 16]);
+        assert_eq!(sealed.open(&drive_key, (file_key, 4)), Ok(manifest));
+        assert!(sealed.open(&drive_key, (file_key, 5)).is_err());
+        assert!(sealed.open(&drive_key, (FileKey::from_bytes([2; 32]), 4)).is_err());
+        assert!(sealed.open(&SecretKey::generate(), (file_key, 4)).is_err());
+    }
+}

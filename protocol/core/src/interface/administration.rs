@@ -1,0 +1,221 @@
+//! Status and membership operations.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::interface::{
+    AuditPage, DirectoryPage, DriveResult, DriveSettings, PageRequest, SettingsChange, SiteConnectivity, SyncStatus,
+    TicketInfo,
+};
+use crate::path::DrivePath;
+pub use crate::roster::{LinkClass, PeerKind, Role};
+
+/// The health and membership of a drive. Changes need the admin role.
+#[async_trait]
+pub trait Administration: Send + Sync {
+    /// Describes this peer and its view of the drive.
+    async fn get_status(&self) -> DriveResult<Status>;
+    /// Returns [`Status::drive_id`], without asking any other peer.
+    async fn get_drive_id(&self) -> DriveResult<String>;
+    /// Returns the drive's ID until its first recovery, and another value after each.
+    ///
+    /// A recovery may undo versions, so base versions that were recorded under another value prove nothing.
+    async fn get_history_id(&self) -> DriveResult<String>;
+    /// Returns this peer's metrics in the Prometheus text format.
+    async fn render_metrics(&self) -> DriveResult<String>;
+    /// Tests the connections from this peer to each site with a server.
+    async fn check_network(&self) -> DriveResult<Vec<SiteConnectivity>>;
+    /// Returns the last report of each synchronized directory that uses this peer.
+    async fn list_syncs(&self) -> DriveResult<Vec<SyncStatus>>;
+    /// Replaces the report with the ID of `status`.
+    async fn report_sync(&self, status: SyncStatus) -> DriveResult<()>;
+    /// Returns the members that are not removed.
+    async fn list_members(&self) -> DriveResult<Vec<MemberInfo>>;
+    /// Returns the peers that are not removed.
+    async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>>;
+    /// Issues a ticket with which new peers join.
+    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation>;
+    /// Changes the role of `member`. Revoking write permission rotates the drive key.
+    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation>;
+    /// Removes members and peers in one key rotation, and returns when the cutover is complete.
+    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation>;
+    /// Continues the drive without servers that were a quorum of some shards. Saves that only they had are lost.
+    async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation>;
+    /// Lists the directory at `path`. A file is available only if the live servers have a replica of its newest version.
+    /// One that is not keeps its version if this peer has it in its cache.
+    async fn list_replicas(&self, path: &DrivePath, page: PageRequest, timeout: Duration)
+    -> DriveResult<DirectoryPage>;
+    /// Returns the drive's settings.
+    async fn get_settings(&self) -> DriveResult<DriveSettings>;
+    /// Changes the settings of the drive, a site or a peer.
+    async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()>;
+    /// Returns the tickets with which peers can still join.
+    async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>>;
+    /// Ends the ticket `id`.
+    async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()>;
+    /// Returns one page of the changes of the membership and the settings.
+    async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage>;
+    /// Ends the retention period of a superseded version.
+    async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()>;
+    /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
+    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()>;
+    /// Ends the lease of `path`, whoever holds it.
+    async fn break_lease(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()>;
+}
+
+/// One peer's view of itself and of the drive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The drive's name.
+    pub drive: String,
+    /// The drive's random identifier, in hexadecimal.
+    pub drive_id: String,
+    /// This peer's name.
+    pub peer: String,
+    /// The member who owns this peer.
+    pub member: String,
+    /// This peer's site.
+    pub site: String,
+    /// Server or laptop.
+    pub kind: PeerKind,
+    /// Whether this peer has caught up and can read and save.
+    pub ready: bool,
+    /// The newest version of the drive key.
+    pub key_version: u32,
+    /// The newest roster version.
+    pub roster_version: u64,
+    /// Bytes of replicas, pins and cache on this peer.
+    pub stored_bytes: u64,
+    /// Every site.
+    pub sites: Vec<SiteStatus>,
+    /// Everything that needs attention.
+    pub problems: Vec<Problem>,
+}
+
+/// The health of one site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteStatus {
+    /// The site's name.
+    pub name: String,
+    /// Its link to the backbone.
+    pub link: LinkClass,
+    /// Enrolled servers.
+    pub server_count: usize,
+    /// Servers that this peer can reach.
+    pub live_server_count: usize,
+    /// Enrolled laptops.
+    pub laptop_count: usize,
+    /// Bytes that the peers at the site have sent over its WAN link in this calendar month of UTC; null if unknown.
+    pub wan_sent_bytes: Option<u64>,
+    /// The same for received bytes.
+    pub wan_received_bytes: Option<u64>,
+}
+
+/// A condition that needs attention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// Stable identifier, such as `no_quorum`.
+    pub code: String,
+    /// What is wrong.
+    pub detail: String,
+    /// What to do.
+    pub remedy: String,
+}
+
+/// One member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberInfo {
+    /// The member's name.
+    pub name: String,
+    /// What the member may do.
+    pub role: Role,
+    /// The names of the member's peers.
+    pub peers: Vec<String>,
+}
+
+/// One peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PeerInfo {
+    /// The peer's name.
+    pub name: String,
+    /// Its owner.
+    pub member: String,
+    /// Its home site.
+    pub site: String,
+    /// Its failure domain.
+    pub host: String,
+    /// Server or laptop.
+    pub kind: PeerKind,
+    /// The address that other peers dial.
+    pub address: String,
+    /// Whether this peer can reach the server; null for a laptop.
+    pub live: Option<bool>,
+    /// Whether the server is being drained.
+    pub draining: bool,
+    /// Shards of which it is an acceptor.
+    pub shard_count: usize,
+    /// The release of meshdrive in its last report.
+    pub version: Option<String>,
+    /// The bytes of replicas, pins and cache in its last report.
+    pub stored_bytes: Option<u64>,
+    /// The time of that report, in nanoseconds since 1970. A server reports every 30 s, and a laptop every 10 minutes.
+    pub last_contact_ns: Option<i64>,
+}
+
+/// The terms of a ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvitationRequest {
+    /// The member who will own the new peers. It is created at the first join if it does not exist.
+    pub member: String,
+    /// The role of a new member, by default writer. For an existing member it must be null or the current role.
+    pub role: Option<Role>,
+    /// The kind of the new peers.
+    pub kind: PeerKind,
+    /// How many peers may join with the ticket.
+    #[schema(minimum = 1)]
+    pub max_uses: u32,
+    /// How long the ticket is valid.
+    #[schema(minimum = 1, maximum = 31_536_000)]
+    pub ttl_seconds: u64,
+}
+
+/// A ticket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Invitation {
+    /// The secret argument of `meshdrive join`.
+    pub ticket: String,
+}
+
+/// Who loses access in one key rotation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RemovalRequest {
+    /// Members to remove with all their peers.
+    #[schema(max_items = 5000)]
+    pub members: Vec<String>,
+    /// Single peers to remove.
+    #[schema(max_items = 5000)]
+    pub peers: Vec<String>,
+    /// Declares that the removed servers are gone for good, so that catch-up and the removal stop waiting for them.
+    pub lost: bool,
+}
+
+/// The servers that a recovery removes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryRequest {
+    /// Every server that is gone for good. All others must be reachable.
+    #[schema(min_items = 1, max_items = 5000)]
+    pub lost_servers: Vec<String>,
+}
+
+/// The result of a change of access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyRotation {
+    /// The version of the drive key after the change.
+    pub key_version: u32,
+}

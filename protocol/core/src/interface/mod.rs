@@ -1,0 +1,21 @@
+//! The one interface that every front end calls: HTTP, the command line, the mount and WebDAV.
+//!
+//! A running peer implements [`Drive`] and [`Administration`], and so does the HTTP client.
+
+mod administration;
+mod connectivity;
+mod drive;
+mod error;
+mod replies;
+mod requests;
+mod settings;
+mod syncs;
+
+pub use self::administration::*;
+pub use self::connectivity::*;
+pub use self::drive::*;
+pub use self::error::*;
+pub use self::replies::*;
+pub use self::requests::*;
+pub use self::settings::*;
+pub use self::syncs::*;

@@ -1,0 +1,6 @@
+//! Tests of content trees in memory.
+#![cfg(test)]
+
+mod deltas;
+mod support;
+mod trees;

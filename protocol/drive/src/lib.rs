@@ -1,0 +1,125 @@
+//! Files with content: the only code that combines metadata and blocks.
+//!
+//! `saving/save.rs` has the steps of one save in order, and `reading/read.rs` those of one read. `pins` keeps files
+//! readable offline. [`Services`] starts these and every service below them, in a real peer and in the simulator.
+
+mod pins;
+mod reading;
+mod saving;
+mod task;
+
+use std::sync::Arc;
+
+use meshdrive_blocks::repair::Repair;
+use meshdrive_blocks::transfer::{BlockService, VoteHolder};
+use meshdrive_consensus::heads::HeadStore;
+use meshdrive_consensus::membership::Membership;
+use meshdrive_consensus::paxos::Consensus;
+use meshdrive_core::content::Availability;
+use meshdrive_core::environment::Environment;
+use meshdrive_core::liveness::Liveness;
+use meshdrive_metadata::gossip::{MetadataReader, ServerLiveness};
+use meshdrive_metadata::namespace::Namespace;
+use meshdrive_roster::RosterStore;
+use meshdrive_store::ChunkStore;
+
+pub use self::pins::Pins;
+pub use self::saving::FileSaver;
+use self::saving::Uploader;
+
+/// The services of one run of one peer.
+#[expect(missing_docs, reason = "the type of each field describes it")]
+pub struct Services {
+    pub environment: Environment,
+    pub store: Arc<ChunkStore>,
+    pub roster: Arc<RosterStore>,
+    pub heads: Arc<HeadStore>,
+    pub liveness: Arc<ServerLiveness>,
+    pub block_service: Arc<BlockService>,
+    pub consensus: Arc<Consensus>,
+    pub metadata_reader: Arc<MetadataReader>,
+    pub repair: Arc<Repair>,
+    pub membership: Arc<Membership>,
+    pub namespace: Arc<Namespace>,
+    pub pins: Arc<Pins>,
+    pub saver: FileSaver,
+}
+
+impl Services {
+    /// Starts every service. The visibility filter asks the result of `wrap_availability` whether content can be
+    /// fetched.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        store: Arc<ChunkStore>,
+        wrap_availability: impl FnOnce(Arc<BlockService>) -> Arc<dyn Availability>,
+    ) -> Self {
+        let heads = HeadStore::start(environment.clone(), roster.clone());
+        let liveness = ServerLiveness::start(environment.clone(), roster.clone());
+        let block_service = BlockService::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
+        let (holder, servers) = (Arc::new(VoteHolder(block_service.clone())), liveness.clone());
+        let is_suspect = move |server| !servers.is_live(server) || servers.is_suspect(server);
+        let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, is_suspect);
+        let metadata_reader = MetadataReader::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            liveness.clone(),
+            wrap_availability(block_service.clone()),
+        );
+        let repair = Repair::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            liveness.clone(),
+            block_service.clone(),
+            store.clone(),
+        );
+        let membership =
+            Membership::start(environment.clone(), roster.clone(), consensus.clone(), liveness.clone(), repair.clone());
+        let uploader = Arc::new(Uploader::new(block_service.clone(), store.clone(), roster.get_roster().chunk_size));
+        let namespace = Namespace::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            consensus.clone(),
+            metadata_reader.clone(),
+            uploader.clone(),
+        );
+        let pins = Pins::start(
+            environment.clone(),
+            roster.clone(),
+            heads.clone(),
+            namespace.clone(),
+            metadata_reader.clone(),
+            block_service.clone(),
+            store.clone(),
+        );
+        let namespace = namespace.with_retainer(pins.clone());
+        let saver = FileSaver::start(
+            consensus.clone(),
+            environment.clone(),
+            liveness.clone(),
+            namespace.clone(),
+            roster.clone(),
+            uploader,
+        );
+        Self {
+            environment,
+            store,
+            roster,
+            heads,
+            liveness,
+            block_service,
+            consensus,
+            metadata_reader,
+            repair,
+            membership,
+            namespace,
+            pins,
+            saver,
+        }
+    }
+}

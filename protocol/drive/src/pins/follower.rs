@@ -1,0 +1,383 @@
+//! Follows the versions under one pinned path and schedules their downloads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, stream};
+use meshdrive_core::backoff::Backoff;
+use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
+use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveError, DriveResult};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_metadata::gossip::Visibility;
+use meshdrive_metadata::namespace::{DeepestAncestor, FileVersion};
+
+use crate::pins::downloads::UpdateError;
+use crate::pins::progress::{PendingFile, PinProgress};
+use crate::pins::{PEEK, Pins};
+use crate::task::Task;
+
+/// Enough to fill a link with small files; a large file fills it alone.
+const MAX_CONCURRENT_DOWNLOADS: usize = 16;
+/// How often failed downloads are retried and a move of a directory above the pin is detected.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The download of a superseded version goes on if at most this much of it is missing.
+const MAX_SUPERSEDED_BYTES: u64 = 4 << 20;
+/// The pauses after downloads that the disk has refused, and that were therefore wasted.
+const WRITE_ERROR_BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(6 * 3600));
+const MAX_CONCURRENT_RECHECKS: usize = 256;
+const LISTING_PAGE_LENGTH: usize = 1000;
+
+type DownloadResult = Result<Version, UpdateError>;
+
+pub(super) struct PinFollower {
+    pins: Arc<Pins>,
+    pin: PathHash,
+    path: DrivePath,
+    progress: Arc<DiskMutex<PinProgress>>,
+    /// Pending files that wait for a free download, and those that wait for the next recheck.
+    queued: BTreeSet<FileKey>,
+    failed: BTreeSet<FileKey>,
+    running: BTreeMap<FileKey, Task<DownloadResult>>,
+    /// The end of the last pause after a write error, and the backoff for the next.
+    pause: Option<(MonotonicTime, Backoff)>,
+    listed_ancestors: BTreeSet<DirectoryId>,
+    /// The existing directories below the pin whose files are tracked.
+    tracked_directories: BTreeSet<DirectoryId>,
+}
+
+impl PinFollower {
+    pub fn new(pins: Arc<Pins>, pin: PathHash, path: DrivePath, progress: Arc<DiskMutex<PinProgress>>) -> Self {
+        let (queued, failed, running, listed_ancestors, tracked_directories) = Default::default();
+        Self { pins, pin, path, progress, pause: None, queued, failed, running, listed_ancestors, tracked_directories }
+    }
+
+    pub async fn follow_pin(mut self) {
+        self.pins.verify_pin(self.pin).await;
+        self.progress.lock().is_checked = true;
+        loop {
+            if let Err(error) = self.follow_ancestor().await {
+                tracing::debug!(pin = %self.pin, %error, "cannot list a pinned path");
+                self.pins.environment.sleep(RECHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Lists the pinned path, then applies each change. Returns when the path must be listed again.
+    async fn follow_ancestor(&mut self) -> DriveResult<()> {
+        let namespace = self.pins.namespace.clone();
+        let ancestor = namespace.find_deepest_ancestor(&self.path, PEEK).await?;
+        if ancestor.next_component.is_some() && self.has_entries() {
+            self.pins.follow_move(&self.path, ancestor, &self.progress).await?;
+            if namespace.find_deepest_ancestor(&self.path, PEEK).await? != ancestor {
+                return Ok(());
+            }
+        }
+        let mut changes = namespace.watch_tree(ancestor.directory, Visibility::Peek).await?;
+        self.list_ancestors().await?;
+        self.list_files(ancestor).await?;
+        let mut recheck = self.pins.environment.sleep(Duration::ZERO);
+        loop {
+            self.start_downloads();
+            tokio::select! {
+                biased;
+                () = &mut recheck => {
+                    self.queue_retries();
+                    self.recheck_unannounced_files().await?;
+                    if self.recheck_outdated_files().await.is_break()
+                        || namespace.find_deepest_ancestor(&self.path, PEEK).await? != ancestor
+                    {
+                        return Ok(());
+                    }
+                    recheck = self.pins.environment.sleep(RECHECK_INTERVAL);
+                }
+                (file_key, result) = wait_for_download(&mut self.running) => self.finish_download(file_key, result),
+                change = changes.next() => {
+                    let Some(version) = change.transpose()? else { return Ok(()) };
+                    if self.apply_change(ancestor, &version).is_break() {
+                        return Ok(());
+                    }
+                    if ancestor.next_component.is_none() {
+                        self.track_directory(&version).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the last listing found something at the pinned path.
+    fn has_entries(&self) -> bool {
+        !self.tracked_directories.is_empty()
+            || !self.progress.lock().pending.is_empty()
+            || self.pins.trees.iterate_files(self.pin).next().is_some()
+    }
+
+    /// Lists a directory that has appeared. Its files have no events if they reached this peer before the pin began, or
+    /// were saved while it was removed or elsewhere.
+    async fn track_directory(&mut self, version: &FileVersion) -> DriveResult<()> {
+        let Some(directory) = version.entry.directory_id else { return Ok(()) };
+        if version.get_directory_id().is_none() {
+            self.tracked_directories.remove(&directory);
+        } else if self.tracked_directories.insert(directory) || version.entry.transaction.is_some() {
+            self.list_tree(directory, &mut BTreeSet::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Breaks if the change replaces the pinned tree, or may take a subtree out of it.
+    fn apply_change(&mut self, ancestor: DeepestAncestor, version: &FileVersion) -> ControlFlow<()> {
+        let mut other_parts = version.entry.transaction.iter().flat_map(|transaction| &transaction.other_parts);
+        let may_leave_pin = other_parts
+            .any(|(file_key, _)| !file_key.is_internal() && !self.tracked_directories.contains(&file_key.directory));
+        let is_tracked = self.get_tracked_version(version.file_key) > 0;
+        let changes_subtree = match ancestor.next_component {
+            Some(file_key) if file_key != version.file_key => return ControlFlow::Continue(()),
+            Some(_) => version.get_directory_id().is_some() || !ancestor.is_parent,
+            None => may_leave_pin && version.is_tombstone() && !is_tracked,
+        };
+        if changes_subtree {
+            return ControlFlow::Break(());
+        }
+        self.track_version(version);
+        ControlFlow::Continue(())
+    }
+
+    /// Stores the directories from the root to the pin, so that they can be listed offline.
+    async fn list_ancestors(&mut self) -> DriveResult<()> {
+        let namespace = &self.pins.namespace;
+        let Some((parent, _)) = self.path.split_last() else { return Ok(()) };
+        let (_, directories) = namespace.resolve_directories(&parent).await?;
+        for directory in [DirectoryId::ROOT].into_iter().chain(directories) {
+            if !self.listed_ancestors.contains(&directory) {
+                let mut cursor = namespace.list_entries(directory, None, LISTING_PAGE_LENGTH, PEEK).await?.next;
+                while cursor.is_some() {
+                    cursor = namespace.list_entries(directory, cursor, LISTING_PAGE_LENGTH, PEEK).await?.next;
+                }
+                self.listed_ancestors.insert(directory);
+            }
+        }
+        Ok(())
+    }
+
+    async fn list_files(&mut self, ancestor: DeepestAncestor) -> DriveResult<()> {
+        let mut listed = BTreeSet::new();
+        self.tracked_directories.clear();
+        match ancestor.next_component {
+            None => self.list_tree(ancestor.directory, &mut listed).await?,
+            Some(file_key) if ancestor.is_parent => {
+                if let Some(version) = self.pins.namespace.read_version(file_key, PEEK).await? {
+                    listed.insert(file_key);
+                    self.track_version(&version);
+                }
+            }
+            Some(_) => {}
+        }
+        let mut tracked: BTreeSet<FileKey> = self.progress.lock().pending.keys().copied().collect();
+        tracked.extend(self.progress.lock().outdated.keys());
+        tracked.extend(self.pins.trees.iterate_files(self.pin).map(|file| file.file_key));
+        tracked.difference(&listed).for_each(|&file_key| self.untrack_file(file_key));
+        self.progress.lock().is_listed = true;
+        Ok(())
+    }
+
+    async fn list_tree(&mut self, top: DirectoryId, listed: &mut BTreeSet<FileKey>) -> DriveResult<()> {
+        let mut unvisited = vec![(top, None)];
+        while let Some((directory, cursor)) = unvisited.pop() {
+            let page = self.pins.namespace.list_logs(directory, cursor, LISTING_PAGE_LENGTH, PEEK).await?;
+            self.tracked_directories.insert(directory);
+            unvisited.extend(page.next.map(|next| (directory, Some(next))));
+            for entry in page.entries {
+                if entry.entry.kind == EntryKind::Tombstone && !self.has_newer_head(entry.file_key, entry.entry.version)
+                {
+                    continue;
+                }
+                let version = self.pins.namespace.open_any_version(entry.file_key, entry.entry, "")?;
+                unvisited.extend(version.get_directory_id().map(|child| (child, None)));
+                listed.insert(version.file_key);
+                if !version.is_damaged {
+                    self.track_version(&version);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn recheck_unannounced_files(&mut self) -> DriveResult<()> {
+        let file_keys = std::mem::take(&mut self.progress.lock().unannounced);
+        for file_key in file_keys {
+            if let Some(version) = self.pins.namespace.read_version(file_key, PEEK).await? {
+                self.track_version(&version);
+            }
+        }
+        Ok(())
+    }
+
+    /// Breaks if a directory or a transaction has passed the visibility filter, because the listing may have omitted
+    /// its files or other parts.
+    async fn recheck_outdated_files(&mut self) -> ControlFlow<()> {
+        let (namespace, outdated) = (self.pins.namespace.clone(), self.progress.lock().outdated.clone());
+        let reads = stream::iter(outdated.clone().into_keys()).map(|file_key| namespace.read_version(file_key, PEEK));
+        let versions: Vec<_> = reads.buffered(MAX_CONCURRENT_RECHECKS).collect().await;
+        for version in versions.into_iter().flatten().flatten() {
+            let may_add_files = version.entry.transaction.is_some() || version.get_directory_id().is_some();
+            if may_add_files && version.entry.version > outdated[&version.file_key] {
+                return ControlFlow::Break(());
+            }
+            self.track_version(&version);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn has_newer_head(&self, file_key: FileKey, version: Version) -> bool {
+        self.pins.heads.get_head(LogId::File(file_key)).is_some_and(|head| head.get_version() > version)
+    }
+
+    /// Returns the newest version of `file_key` that is pending or complete.
+    fn get_tracked_version(&self, file_key: FileKey) -> Version {
+        let pending = self.progress.lock().pending.get(&file_key).map(|file| file.version);
+        pending.or_else(|| Some(self.pins.trees.get_file(self.pin, file_key)?.version)).unwrap_or(0)
+    }
+
+    fn track_version(&mut self, version: &FileVersion) {
+        let file_key = version.file_key;
+        if !version.is_file() && version.entry.version > self.get_tracked_version(file_key) {
+            self.untrack_file(file_key);
+        }
+        if self.has_newer_head(file_key, version.entry.version) {
+            self.progress.lock().outdated.insert(file_key, version.entry.version);
+        } else {
+            self.progress.lock().outdated.remove(&file_key);
+        }
+        if !version.is_file() {
+            return;
+        }
+        if version.entry.version <= self.get_tracked_version(file_key) {
+            // A pin from an older release has not recorded its entries.
+            if self.pins.trees.get_file(self.pin, file_key).is_some_and(|file| file.version == version.entry.version) {
+                self.pins.metadata_reader.record_pinned(file_key, &version.entry);
+            }
+            return;
+        }
+        // Only a download with far to go is abandoned, or else a file that is saved often would never be complete.
+        let is_long = |file: &PendingFile| file.size.saturating_sub(file.local_bytes) > MAX_SUPERSEDED_BYTES;
+        if self.progress.lock().pending.get(&file_key).is_some_and(is_long) {
+            self.cancel_download(file_key);
+        }
+        let mut progress = self.progress.lock();
+        let replaced_size = self.pins.trees.get_file(self.pin, file_key).map_or(0, |file| file.size);
+        let file =
+            PendingFile { version: version.entry.version, size: version.manifest.size, local_bytes: 0, replaced_size };
+        progress.pending.insert(file_key, file);
+        self.failed.remove(&file_key);
+        if !self.running.contains_key(&file_key) {
+            self.queued.insert(file_key);
+        }
+    }
+
+    fn untrack_file(&mut self, file_key: FileKey) {
+        self.cancel_download(file_key);
+        let mut progress = self.progress.lock();
+        progress.pending.remove(&file_key);
+        progress.outdated.remove(&file_key);
+        progress.damaged.remove(&file_key);
+        progress.blocked.remove(&file_key);
+        if let Some(file) = self.pins.trees.get_file(self.pin, file_key) {
+            progress.complete_bytes -= file.size;
+            self.pins.trees.remove_file(self.pin, file_key);
+            drop(progress);
+            self.pins.release_file(file_key);
+        }
+    }
+
+    fn cancel_download(&mut self, file_key: FileKey) {
+        self.queued.remove(&file_key);
+        self.failed.remove(&file_key);
+        self.running.remove(&file_key);
+    }
+
+    /// Queues the failed and the damaged files, and the blocked ones that fit now.
+    fn queue_retries(&mut self) {
+        self.queued.append(&mut self.failed);
+        let is_paused = self.is_paused();
+        let mut progress = self.progress.lock();
+        if progress.pending.is_empty() && progress.damaged.is_empty() {
+            (self.pause, progress.write_error) = (None, None);
+        }
+        let mut available_bytes =
+            if is_paused || progress.blocked.is_empty() { 0 } else { self.pins.space.get_available_bytes() };
+        let fitting = progress.blocked.iter().filter_map(|(file_key, &byte_count)| {
+            available_bytes = available_bytes.checked_sub(byte_count)?;
+            Some(file_key)
+        });
+        let damaged = progress.damaged.keys().filter(|file_key| !progress.blocked.contains_key(file_key));
+        self.queued.extend(fitting.chain(damaged).filter(|file_key| !self.running.contains_key(file_key)));
+    }
+
+    fn is_paused(&self) -> bool {
+        self.pause.is_some_and(|(end_time, _)| self.pins.environment.get_time() < end_time)
+    }
+
+    fn pause_downloads(&mut self, error: &DriveError) {
+        self.progress.lock().write_error = Some(error.to_string());
+        if !self.is_paused() {
+            let mut backoff = self.pause.map_or(WRITE_ERROR_BACKOFF, |(_, backoff)| backoff);
+            self.pause = Some((self.pins.environment.get_time() + backoff.take_delay(), backoff));
+        }
+    }
+
+    fn start_downloads(&mut self) {
+        while !self.is_paused()
+            && self.running.len() < MAX_CONCURRENT_DOWNLOADS
+            && let Some(file_key) = self.queued.pop_first()
+        {
+            {
+                let mut progress = self.progress.lock();
+                progress.blocked.remove(&file_key);
+                progress.write_error = None;
+            }
+            let min_version = self.get_tracked_version(file_key);
+            let (pins, pin) = (self.pins.clone(), self.pin);
+            let download = async move { pins.update_file(pin, file_key, min_version, DEFAULT_TIMEOUT).await };
+            self.running.insert(file_key, Task::spawn(&self.pins.environment, download));
+        }
+    }
+
+    fn finish_download(&mut self, file_key: FileKey, result: DownloadResult) {
+        self.running.remove(&file_key);
+        let mut progress = self.progress.lock();
+        match (result, progress.pending.get_mut(&file_key)) {
+            (Err(UpdateError::DoesNotFit(byte_count)), _) => _ = progress.blocked.insert(file_key, byte_count),
+            (Err(UpdateError::Failed(error)), _) => {
+                drop(progress);
+                if matches!(error, DriveError::NoSpace(_)) || self.pins.store.get_health().has_io_errors {
+                    self.pause_downloads(&error);
+                }
+                tracing::warn!(%file_key, %error, "cannot download a pinned file");
+                self.failed.insert(file_key);
+            }
+            (Ok(version), Some(newer)) if newer.version > version => {
+                newer.local_bytes = 0;
+                self.queued.insert(file_key);
+            }
+            (Ok(_), _) => drop(progress.pending.remove(&file_key)),
+        }
+    }
+}
+
+/// Returns the first of `downloads` that has finished. The caller must remove it.
+async fn wait_for_download(downloads: &mut BTreeMap<FileKey, Task<DownloadResult>>) -> (FileKey, DownloadResult) {
+    std::future::poll_fn(|context| {
+        let finished = downloads.iter_mut().find_map(|(&file_key, download)| match download.poll_unpin(context) {
+            Poll::Ready(result) => Some((file_key, result?)),
+            Poll::Pending => None,
+        });
+        finished.map_or(Poll::Pending, Poll::Ready)
+    })
+    .await
+}

@@ -1,0 +1,215 @@
+//! Pins: paths whose newest versions this peer downloads and never evicts.
+
+mod downloads;
+mod follower;
+mod own_saves;
+mod pinned_trees;
+mod progress;
+mod relocation;
+mod space;
+mod verification;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use meshdrive_blocks::transfer::BlockService;
+use meshdrive_consensus::heads::HeadStore;
+use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::entry::{Manifest, SealedManifest};
+use meshdrive_core::environment::{Environment, Table};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PathHash};
+use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, PinStatus};
+use meshdrive_core::path::DrivePath;
+use meshdrive_metadata::gossip::{MetadataReader, ReadPolicy, Visibility};
+use meshdrive_metadata::namespace::Namespace;
+use meshdrive_roster::RosterStore;
+use meshdrive_store::ChunkStore;
+
+use crate::pins::follower::PinFollower;
+use crate::pins::pinned_trees::PinnedTrees;
+use crate::pins::progress::PinProgress;
+use crate::pins::space::PinSpace;
+use crate::task::Task;
+
+/// Maps each pin's path hash to a sealed manifest whose name is the path.
+const PINS: Table = Table(100);
+/// Each pin has a task and a subscription. A pin of a directory covers any number of files.
+const MAX_PIN_COUNT: usize = 256;
+/// How often a stored pin asks for the drive key that seals its path.
+const KEY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A pin sees new versions without raising the read watermark, so the last complete version stays readable offline.
+const PEEK: ReadPolicy = ReadPolicy {
+    consistency: Consistency::Local,
+    min_version: 0,
+    timeout: DEFAULT_TIMEOUT,
+    visibility: Visibility::Peek,
+};
+
+/// The pins of this peer.
+pub struct Pins {
+    environment: Environment,
+    roster: Arc<RosterStore>,
+    heads: Arc<HeadStore>,
+    namespace: Arc<Namespace>,
+    metadata_reader: Arc<MetadataReader>,
+    block_service: Arc<BlockService>,
+    store: Arc<ChunkStore>,
+    space: PinSpace,
+    trees: Arc<PinnedTrees>,
+    /// The store's count of lost pinned objects when the last finished verification began.
+    verified_lost_count: AtomicU64,
+    active: DiskMutex<BTreeMap<PathHash, ActivePin>>,
+}
+
+struct ActivePin {
+    path: DrivePath,
+    progress: Arc<DiskMutex<PinProgress>>,
+    follower: Task<()>,
+}
+
+fn get_seal_position(pin: PathHash) -> (FileKey, u64) {
+    (FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(pin.0) }, 0)
+}
+
+impl Pins {
+    /// Resumes the stored pins.
+    pub(crate) fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        heads: Arc<HeadStore>,
+        namespace: Arc<Namespace>,
+        metadata_reader: Arc<MetadataReader>,
+        block_service: Arc<BlockService>,
+        store: Arc<ChunkStore>,
+    ) -> Arc<Self> {
+        let trees = PinnedTrees::start(&environment, store.clone());
+        let (space, verified_lost_count) = (PinSpace::new(store.clone()), store.get_lost_pin_count().into());
+        let pins = Arc::new(Self {
+            environment,
+            roster,
+            heads,
+            namespace,
+            metadata_reader,
+            block_service,
+            store,
+            space,
+            trees,
+            verified_lost_count,
+            active: DiskMutex::default(),
+        });
+        let database = &pins.environment.database;
+        for (_, (pin, sealed)) in database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, MAX_PIN_COUNT) {
+            if pins.roster.get_drive_key(sealed.key_version).is_some() {
+                pins.resume_pin(pin, &sealed);
+            } else {
+                pins.environment.spawn(pins.clone().resume_pin_later(pin, sealed));
+            }
+        }
+        pins.environment.spawn(pins.clone().run_verification());
+        pins
+    }
+
+    fn resume_pin(self: &Arc<Self>, pin: PathHash, sealed: &SealedManifest) {
+        let drive_key = self.roster.get_drive_key(sealed.key_version);
+        let manifest = drive_key.and_then(|drive_key| sealed.open(&drive_key, get_seal_position(pin)).ok());
+        match manifest.and_then(|manifest| manifest.name.parse().ok()) {
+            Some(path) => drop(self.activate_pin(pin, path)),
+            None => tracing::warn!(%pin, "cannot decrypt the path of a pin"),
+        }
+    }
+
+    /// After the recovery from a damaged database, the newer drive keys arrive only with the roster.
+    async fn resume_pin_later(self: Arc<Self>, pin: PathHash, sealed: SealedManifest) {
+        while self.roster.get_drive_key(sealed.key_version).is_none() {
+            self.environment.sleep(KEY_POLL_INTERVAL).await;
+        }
+        if self.environment.database.get(PINS, &pin.0).is_some() {
+            self.resume_pin(pin, &sealed);
+        }
+    }
+
+    /// Pins `path` durably, and begins its download.
+    pub async fn add_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<PinStatus> {
+        let pin = self.hash_path(path)?;
+        if self.active.lock().keys().filter(|&&other| other != pin).count() >= MAX_PIN_COUNT {
+            return Err(DriveError::TooLarge(format!("this peer has {MAX_PIN_COUNT} pins; pin a directory instead")));
+        }
+        let key_version = self.roster.get_roster().key_version;
+        let manifest = Manifest { name: path.to_string(), ..Manifest::default() };
+        let drive_key = self.namespace.get_drive_key(key_version)?;
+        let sealed = manifest.seal(&drive_key, key_version, get_seal_position(pin), self.environment.generate_bytes());
+        self.environment.database.put_value(PINS, pin.0, &(pin, sealed));
+        self.environment.database.sync().await?;
+        Ok(self.activate_pin(pin, path.clone()))
+    }
+
+    /// Ends the pin of `path`.
+    pub async fn remove_pin(&self, path: &DrivePath) -> DriveResult<()> {
+        let pin = self.hash_path(path)?;
+        let removed = self.change_active_pins(|active| active.remove(&pin));
+        let build_error =
+            || DriveError::NotFound { detail: format!("{:?} is not pinned", path.as_str()), version: None };
+        let follower = removed.ok_or_else(build_error)?.follower;
+        // The follower must have stopped before its rows are deleted.
+        follower.cancel().await;
+        self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
+        self.trees.remove_pin(pin);
+        self.environment.database.delete_value(verification::VERIFIED_PINS, pin.0);
+        self.environment.database.delete_value(PINS, pin.0);
+        Ok(self.environment.database.sync().await?)
+    }
+
+    /// Returns the progress of each pin, ordered by path.
+    pub fn list_pins(&self) -> Vec<PinStatus> {
+        let mut pins: Vec<_> = self
+            .active
+            .lock()
+            .values()
+            .filter(|pin| !pin.progress.lock().is_moved)
+            .map(|pin| pin.progress.lock().describe_pin(&pin.path, self.is_verified()))
+            .collect();
+        pins.sort_by(|left, right| left.path.cmp(&right.path));
+        pins
+    }
+
+    /// Returns whether `path` is pinned, or is a directory that directly contains a pinned path.
+    pub fn overlaps_path(&self, path: &DrivePath) -> bool {
+        let is_parent_of =
+            |pinned: &DrivePath| pinned.split_last().is_some_and(|(parent, _)| parent.fold() == path.fold());
+        self.active.lock().values().any(|pin| path.starts_with(&pin.path) || is_parent_of(&pin.path))
+    }
+
+    /// Makes the metadata reader forget the pinned version of `file_key`, unless an active pin still has the file.
+    fn release_file(&self, file_key: FileKey) {
+        let active = self.active.lock();
+        if active.keys().all(|&pin| self.trees.get_file(pin, file_key).is_none()) {
+            self.metadata_reader.record_unpinned(file_key);
+        }
+    }
+
+    fn activate_pin(self: &Arc<Self>, pin: PathHash, path: DrivePath) -> PinStatus {
+        self.change_active_pins(|active| {
+            let active_pin = active.entry(pin).or_insert_with(|| {
+                let progress = Arc::new(DiskMutex::new(PinProgress::new(self.trees.sum_sizes(pin))));
+                let follower = PinFollower::new(self.clone(), pin, path.clone(), progress.clone());
+                ActivePin { path, progress, follower: Task::spawn(&self.environment, follower.follow_pin()) }
+            });
+            active_pin.progress.lock().is_moved = false;
+            active_pin.progress.lock().describe_pin(&active_pin.path, self.is_verified())
+        })
+    }
+
+    fn change_active_pins<T>(&self, change: impl FnOnce(&mut BTreeMap<PathHash, ActivePin>) -> T) -> T {
+        let mut active = self.active.lock();
+        let result = change(&mut active);
+        self.block_service.set_pinned_paths(active.keys().copied().collect());
+        result
+    }
+
+    fn hash_path(&self, path: &DrivePath) -> DriveResult<PathHash> {
+        let hashes = path.hash_ancestors(&self.namespace.get_naming_key()?);
+        Ok(hashes[hashes.len() - 1])
+    }
+}

@@ -1,0 +1,145 @@
+//! One read, from the client's path to its bytes.
+//!
+//! [`Services::open_file`] selects one version. [`FileReader::read_range`] then fetches, verifies and decrypts its content.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use meshdrive_blocks::transfer::BlockService;
+use meshdrive_core::content::Holder;
+use meshdrive_core::environment::Priority;
+use meshdrive_core::interface::{DriveError, DriveResult, DriveStream, FileReader, ReadOptions, VersionInfo};
+use meshdrive_core::path::DrivePath;
+use meshdrive_metadata::gossip::{ReadPolicy, Visibility};
+use meshdrive_metadata::namespace::{FileVersion, Namespace};
+
+use super::OpenContent;
+use super::budgeted_stream::stream_within_budget;
+use super::windowed_stream::{FIRST_WINDOW_BYTES, stream_in_windows};
+use crate::Services;
+
+impl Services {
+    /// Selects the version of `path` that `options` names, and returns a reader of it. No content is fetched yet.
+    pub async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
+        let policy = self.build_read_policy(path, options);
+        // Each name of the path resolves to the newest version whose key and content this peer can get.
+        let selected = self.namespace.select_version(path, options.into(), policy).await;
+        // The reply names a version, also as an error, so no read after a crash may return an older one.
+        self.namespace.sync_watermarks().await;
+        let (version, info) = selected?;
+        if !version.is_file() {
+            return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
+        }
+        self.saver.record_read(path, &version);
+        Ok(self.open_version(version, info, options.version.is_some() || options.at.is_some()))
+    }
+
+    /// Returns how recent the metadata for a read of `path` must be, and whether a pinned version is preferred.
+    pub fn build_read_policy(&self, path: &DrivePath, options: ReadOptions) -> ReadPolicy {
+        let visibility = if options.prefer_pinned && self.pins.overlaps_path(path) {
+            Visibility::Returned
+        } else {
+            Visibility::Newest
+        };
+        ReadPolicy {
+            consistency: options.consistency,
+            min_version: options.min_version,
+            timeout: options.timeout,
+            visibility,
+        }
+    }
+
+    /// Returns a reader of the file `version`. With `is_explicit_version`, the client has asked for it by number or time.
+    pub fn open_version(
+        &self,
+        version: FileVersion,
+        info: VersionInfo,
+        is_explicit_version: bool,
+    ) -> Arc<dyn FileReader> {
+        let (namespace, block_service) = (self.namespace.clone(), self.block_service.clone());
+        Arc::new(VersionReader { namespace, block_service, version, info, is_explicit_version })
+    }
+}
+
+/// Reads the content of one version.
+pub(crate) struct VersionReader {
+    pub namespace: Arc<Namespace>,
+    pub block_service: Arc<BlockService>,
+    pub version: FileVersion,
+    pub info: VersionInfo,
+    /// Whether the client asked for this version by number. Otherwise `not_found` would say that the file does not exist.
+    pub is_explicit_version: bool,
+}
+
+#[async_trait]
+impl FileReader for VersionReader {
+    fn get_info(&self) -> &VersionInfo {
+        &self.info
+    }
+
+    async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
+        self.namespace.check_not_purged(&self.version)?;
+        let range = range.start..range.end.min(self.info.size);
+        // Every chunk is local and verified before the first byte is returned, so a failure never truncates a reply.
+        let stream = match OpenContent::open(&self.block_service, &self.version, Priority::Interactive, timeout) {
+            Some(content) if !range.is_empty() => match content.fetch_range(range.clone(), drop).await {
+                Ok(()) => stream_within_budget(&self.block_service, content.tree, range, content.download),
+                Err(error) if self.is_explicit_version => {
+                    return Err(self.explain_missing_content(error, timeout).await);
+                }
+                Err(error) => return Err(error),
+            },
+            None if !range.is_empty() => {
+                return Err(DriveError::Unavailable(format!(
+                    "version {} has a size but no content",
+                    self.info.version
+                )));
+            }
+            _ => stream::empty().boxed(),
+        };
+        self.namespace.record_delivered(&self.version).await;
+        Ok(stream)
+    }
+
+    async fn stream_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
+        let end = range.end.min(self.info.size);
+        let first_end = end.min(range.start.saturating_add(FIRST_WINDOW_BYTES));
+        let first_window = self.read_range(range.start..first_end, timeout).await?;
+        Ok(first_window
+            .chain(stream_in_windows(self.block_service.clone(), &self.version, first_end..end, timeout))
+            .boxed())
+    }
+}
+
+impl VersionReader {
+    /// Returns `not_found` in place of `error` if the content has been collected.
+    ///
+    /// Wall clocks may be wrong, so they are not enough: each of the version's holders must answer that it has none.
+    async fn explain_missing_content(&self, error: DriveError, timeout: Duration) -> DriveError {
+        let (Some(content), DriveError::Unavailable(_)) = (&self.version.entry.content, &error) else { return error };
+        let trees = [(self.version.file_key, content.root)];
+        let has_released = async |holder: &Holder| {
+            let reply = self
+                .block_service
+                .get_environment()
+                .run_with_timeout(timeout, self.block_service.confirm_references(holder.peer, &trees))
+                .await;
+            reply.ok().flatten().is_some_and(|references| references.iter().all(|reference| reference.stripes.0 == 0))
+        };
+        let holders = content.holders.iter().filter(|holder| self.namespace.is_enrolled(holder.peer));
+        if !self.namespace.is_past_retention(&self.version, timeout).await
+            || join_all(holders.map(has_released)).await.contains(&false)
+        {
+            return error;
+        }
+        DriveError::NotFound {
+            detail: format!("version {} is past the retention period", self.info.version),
+            version: None,
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! A writer's side of a hot file.
+//!
+//! Writers take turns of two round trips at a log, so one file admits about 8 saves a second at 60 ms. A writer that
+//! finds a queue forwards its append to one agreed server instead, which commits many in one exclusive period.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshdrive_consensus::paxos::QueueWait;
+use meshdrive_core::ids::{FileKey, PeerId, Slot, compute_rendezvous_weight};
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteMode};
+use meshdrive_core::roster::{LinkClass, Role, Roster};
+use meshdrive_metadata::namespace::{PendingWrite, PredictedHead};
+
+use crate::saving::append_batcher::ForwardedAppend;
+use crate::saving::{CONTENTION_PERIOD, FileSaver};
+
+/// A writer that has waited this many round trips for its exclusive period is behind several others.
+const MAX_QUEUE_ROUND_TRIPS: u32 = 6;
+/// Longer than a forwarded append normally takes on fibre.
+const SLOW_REPLY_TIME: Duration = Duration::from_millis(600);
+/// On a LAN, processing outweighs the round trip.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// A file counts as hot for this long after a batch or a wait. Wall clocks affect only the route here, never the result.
+const HOT_DURATION: Duration = Duration::from_secs(1);
+/// The same after a batch of one append. It covers a chance gap in a busy stream, after which all writers would
+/// otherwise queue at the log, and lets a sparse stream return to direct commits.
+const SINGLE_APPEND_HOT_DURATION: Duration = Duration::from_millis(400);
+
+enum Forwarding {
+    Saved(Box<VersionInfo>),
+    /// The batcher leaves this append to its author.
+    Declined,
+    Unanswered,
+}
+
+enum DirectCommit {
+    Saved(Box<VersionInfo>),
+    /// The append has left the log's queue. A fast proposal of it may take a slot up to this one.
+    Abandoned(Slot),
+}
+
+impl FileSaver {
+    /// Appends `body`, for which the client has named no base, lease or attributes.
+    ///
+    /// All routes share one deadline. Only this append's own transfers may last beyond it.
+    pub(super) async fn append_unconditionally(
+        &self,
+        write: &PendingWrite<'_>,
+        body: Bytes,
+    ) -> DriveResult<VersionInfo> {
+        let deadline = self.environment.get_time().saturating_add(write.get_timeout());
+        let get_remaining_time = || {
+            let remaining_time = deadline.checked_sub(self.environment.get_time());
+            remaining_time
+                .ok_or_else(|| DriveError::Unavailable("no quorum admitted the append within the timeout".to_owned()))
+        };
+        // An earlier attempt may take a slot up to `open_slot`. The last one has searched the log up to `known_slot`.
+        let (mut open_slot, mut known_slot) = (0, 0);
+        let attempts = async {
+            let head = write.predict_head().await;
+            if !self.is_hot(write.get_file_key(), &head) {
+                match self.append_directly(write, head, &body, true, get_remaining_time()?).await? {
+                    DirectCommit::Saved(info) => return Ok(*info),
+                    DirectCommit::Abandoned(slot) => open_slot = slot,
+                }
+            }
+            loop {
+                let is_unleased = write.prepare_forwarding(get_remaining_time()?).await?;
+                let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
+                if let Some(batcher) = batcher {
+                    let (request, timeout) = (self.seal_append(write, &body)?, get_remaining_time()?);
+                    open_slot = Slot::MAX;
+                    match self.forward_append(write, batcher, &request, timeout).await {
+                        Forwarding::Saved(info) => return Ok(*info),
+                        Forwarding::Unanswered => continue,
+                        Forwarding::Declined => {}
+                    }
+                }
+                if let Ok(head) = self.environment.run_with_timeout(get_remaining_time()?, write.predict_head()).await {
+                    known_slot = head.record.as_ref().map_or(0, |record| record.slot);
+                    let commit = self.append_directly(write, head, &body, batcher.is_some(), get_remaining_time()?);
+                    if let DirectCommit::Saved(info) = commit.await? {
+                        return Ok(*info);
+                    }
+                }
+            }
+        };
+        // A forwarded request or a fast proposal may still be applied, unless its request ID was decided for another body.
+        attempts.await.map_err(|error| match error {
+            DriveError::InvalidRequest(_) => error,
+            DriveError::LeaseHeld(_) if open_slot <= known_slot => error,
+            _ if open_slot > 0 => DriveError::OutcomeUnknown,
+            _ => error,
+        })
+    }
+
+    fn seal_append(&self, write: &PendingWrite<'_>, body: &[u8]) -> DriveResult<ForwardedAppend> {
+        let key_version = self.roster.get_roster().key_version;
+        let drive_key = self.namespace.get_drive_key(key_version)?;
+        let delegation = write.sign_delegation(key_version);
+        Ok(ForwardedAppend::seal(
+            write.get_file_key(),
+            write.get_request_id(),
+            key_version,
+            delegation,
+            &drive_key,
+            body,
+        ))
+    }
+
+    /// Commits the append from this peer. With `leaves_queue`, it gives up if other writers are ahead for too long.
+    async fn append_directly(
+        &self,
+        write: &PendingWrite<'_>,
+        head: PredictedHead,
+        body: &Bytes,
+        leaves_queue: bool,
+        timeout: Duration,
+    ) -> DriveResult<DirectCommit> {
+        let mut chunker = self.uploader.open_body(body.clone().into(), &WriteMode::Append, write.get_timeout()).await?;
+        let mut content = self.stage_content(write, head, WriteMode::Append, &mut chunker, true).await?;
+        let find_open_slot = content.watch_first_attempt();
+        let mut commit = pin!(self.commit_content(write, &mut content, timeout, QueueWait::WithinTimeout));
+        match self
+            .environment
+            .run_with_timeout(self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS, &mut commit)
+            .await
+        {
+            Ok(result) => result.map(Box::new).map(DirectCommit::Saved),
+            // The commit holds no exclusive period. The request ID keeps a fast proposal of it from applying twice.
+            Err(_) if leaves_queue && let Some(slot) = find_open_slot() => {
+                self.mark_congested(write.get_file_key());
+                Ok(DirectCommit::Abandoned(slot))
+            }
+            Err(_) => commit.await.map(Box::new).map(DirectCommit::Saved),
+        }
+    }
+
+    /// Waits for as long as `batcher` is live. Writers that gave up on a slow batcher would take its exclusive periods
+    /// at the log, and so make it slower still.
+    async fn forward_append(
+        &self,
+        write: &PendingWrite<'_>,
+        batcher: PeerId,
+        request: &ForwardedAppend,
+        timeout: Duration,
+    ) -> Forwarding {
+        let deadline = self.environment.get_time().saturating_add(timeout);
+        let mut reply = pin!(self.environment.call_while_live(&*self.liveness, batcher, request, timeout));
+        loop {
+            match self.environment.run_with_timeout(SLOW_REPLY_TIME, &mut reply).await {
+                Ok(Ok(Some((entry, head)))) => {
+                    // Otherwise one direct commit, as the head, would send this peer back to the log's queue too.
+                    if head.list_new_entries().len() > 1 {
+                        self.mark_congested(write.get_file_key());
+                    }
+                    let info = write.acknowledge_batch(entry, head, batcher).await;
+                    return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));
+                }
+                Ok(Ok(None)) => return Forwarding::Declined,
+                Ok(Err(_)) => {
+                    if self.liveness.is_live(batcher) {
+                        self.environment
+                            .sleep(SLOW_REPLY_TIME.min(self.environment.get_remaining_time(deadline)))
+                            .await;
+                    }
+                    return Forwarding::Unanswered;
+                }
+                Err(_) if self.choose_batcher(write.get_file_key()).is_none() => return Forwarding::Declined,
+                Err(_) => self.mark_congested(write.get_file_key()),
+            }
+        }
+    }
+
+    fn mark_congested(&self, file_key: FileKey) {
+        let (now, mut congested_files) = (self.environment.get_time(), self.congested_files.lock());
+        congested_files.retain(|_, time| now < *time + HOT_DURATION);
+        congested_files.insert(file_key, now);
+    }
+
+    /// A file is hot if this peer has just waited for it or shared a batch, or if its head is a recent batch.
+    fn is_hot(&self, file_key: FileKey, head: &PredictedHead) -> bool {
+        if self
+            .congested_files
+            .lock()
+            .get(&file_key)
+            .is_some_and(|&time| self.environment.get_time() < time + HOT_DURATION)
+        {
+            return true;
+        }
+        // An exclusive period over a geostationary link stops other writers for up to 2 s, so there any recent save
+        // counts.
+        let roster = self.roster.get_roster();
+        let link = roster.get_peer(self.environment.peer_id).map(|peer| roster.get_site(peer).link);
+        if link == Some(LinkClass::Geo) && self.is_saved_within(head, CONTENTION_PERIOD) {
+            return true;
+        }
+        head.record.as_ref().is_some_and(|record| match record.list_new_entries()[..] {
+            [] => false,
+            [entry] => entry.author != record.writer && self.is_saved_within(head, SINGLE_APPEND_HOT_DURATION),
+            _ => self.is_saved_within(head, HOT_DURATION),
+        })
+    }
+
+    /// Returns the server that all writers with the same view of the servers choose.
+    ///
+    /// A batch needs its replicas besides the batcher, which is one server more than a direct commit needs.
+    fn choose_batcher(&self, file_key: FileKey) -> Option<PeerId> {
+        self.uploader
+            .block_service
+            .has_spare_server(file_key, None, |server| !self.liveness.is_suspect(server))
+            .then_some(())?;
+        let roster = self.roster.get_roster();
+        let can_write = |&server: &PeerId| {
+            self.liveness.is_live(server) && roster.get_role_at(server, roster.version) >= Some(Role::Writer)
+        };
+        list_acceptors(&roster, file_key)
+            .iter()
+            .copied()
+            .filter(can_write)
+            .max_by_key(|server| compute_rendezvous_weight(&file_key, server))
+    }
+
+    /// Returns the longest round trip to the acceptors of `file_key`.
+    fn estimate_round_trip(&self, file_key: FileKey) -> Duration {
+        let roster = self.roster.get_roster();
+        let acceptors = list_acceptors(&roster, file_key).iter();
+        acceptors.map(|&acceptor| self.roster.estimate_round_trip_time(acceptor)).fold(MIN_ROUND_TRIP, Duration::max)
+    }
+}
+
+fn list_acceptors(roster: &Roster, file_key: FileKey) -> &[PeerId] {
+    roster
+        .get_shard(roster.get_directory_shard(file_key.directory))
+        .map_or(&[], |shard| &shard.get_acceptor_set().acceptors)
+}

@@ -1,0 +1,72 @@
+//! Saves several files in one transaction.
+
+use futures::TryStreamExt;
+use meshdrive_core::interface::{
+    DriveError, DriveResult, DriveStream, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionInfo, WriteMode,
+    WriteOptions,
+};
+use meshdrive_metadata::namespace::BaseRule;
+
+use crate::saving::{FileSaver, chunker, declare_body};
+
+/// The acceptors hold the first parts of a set up to these limits. Later parts need fewer copies, but wait for receipts.
+const MAX_VOTER_BYTES: u64 = 4 << 20;
+const MAX_VOTER_PARTS: usize = 64;
+
+impl FileSaver {
+    /// Saves all of `parts`, or none.
+    pub async fn save_file_set(
+        &self,
+        mut parts: DriveStream<FileSetPart>,
+        options: WriteOptions,
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let WriteOptions { mut idempotency_key, releases_lease, timeout, .. } = options;
+        let _permit = self.acquire_permit(timeout).await?;
+        let has_key = idempotency_key.is_some();
+        let (mut writes, mut contents, mut total_length) = (Vec::new(), Vec::new(), 0_u64);
+        while let Some(part) = chunker::wait_for_client(&self.environment, timeout, parts.try_next()).await? {
+            if writes.len() == MAX_FILE_SET_PARTS {
+                return Err(DriveError::TooLarge(format!("a file set has at most {MAX_FILE_SET_PARTS} files")));
+            }
+            let FileSetPart { path, base_etag, lease_epoch, attributes, change, body } = part;
+            let is_deletion = change == PartChange::Delete;
+            if is_deletion && body.length != Some(0) {
+                return Err(DriveError::InvalidRequest(format!("the part that deletes {path} must have size 0")));
+            }
+            let (mode, base_rule) = match change {
+                PartChange::Replace => (WriteMode::Replace, BaseRule::RequiredIfExists),
+                PartChange::Delete => (WriteMode::Replace, BaseRule::Required),
+                PartChange::Edit { ranges, size } => {
+                    let ranges = ranges.into_iter().map(|[start, end]| start..end).collect();
+                    (WriteMode::Edit { ranges, size }, BaseRule::Required)
+                }
+            };
+            let options = WriteOptions {
+                base_etag,
+                lease_epoch,
+                idempotency_key: idempotency_key.take(),
+                releases_lease: releases_lease && writes.is_empty(),
+                attributes,
+                timeout,
+            };
+            let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
+            if has_key {
+                chunker.start_digest();
+            }
+            let mut write = self.namespace.begin_write(&path, base_rule, options).await?;
+            total_length = total_length.saturating_add(chunker.get_length().unwrap_or(u64::MAX));
+            let is_small = total_length <= MAX_VOTER_BYTES && writes.len() < MAX_VOTER_PARTS;
+            contents.push(
+                self.stage_content(&write, write.predict_head().await, mode.clone(), &mut chunker, is_small).await?,
+            );
+            declare_body(&mut write, &mode, &mut chunker).await?;
+            if is_deletion {
+                write.set_deletion();
+            }
+            writes.push(write);
+        }
+        let versions = self.namespace.commit_file_set(&writes, &mut contents).await?;
+        writes.iter().zip(&contents).for_each(|(write, content)| self.record_saved(write, content));
+        Ok(versions)
+    }
+}

@@ -1,0 +1,217 @@
+//! One save, from the client's body to its reply.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
+use meshdrive_blocks::transfer::UploadOptions;
+use meshdrive_consensus::paxos::QueueWait;
+use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::interface::{Attributes, Body, DriveError, DriveResult, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_metadata::namespace::{BaseRule, BodyDigest, ContentBuilder, PendingWrite, PredictedHead, WriteStep};
+
+use crate::saving::append_batcher::MAX_FORWARDED_BYTES;
+use crate::saving::chunker::Chunker;
+use crate::saving::resumption::Resumption;
+use crate::saving::staged_content::{StagedContent, reuses_base};
+use crate::saving::{CONTENTION_PERIOD, FileSaver, declare_body};
+
+/// A longer body has its preconditions checked before the upload too, at the cost of one round trip, unless they
+/// probably hold and the upload is short.
+const EARLY_CHECK_BYTES: u64 = 4 << 20;
+/// An upload of up to this length takes only a few round trips on a fast link. So does a patch to a file of any length.
+const MAX_SHORT_UPLOAD_BYTES: u64 = 16 << 20;
+/// A new file of up to this length is sent during the lookup of its head, and again if that finds a tombstone.
+const MAX_SPECULATIVE_BYTES: u64 = 128 << 10;
+/// A body of more chunks than this can be resumed.
+const MAX_UNRESUMABLE_CHUNKS: u64 = 2;
+
+impl FileSaver {
+    /// Resolves the path, encrypts and sends the body, and commits the version.
+    pub async fn save_file(
+        &self,
+        path: &DrivePath,
+        mode: WriteMode,
+        mut body: Body,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        let timeout = options.timeout;
+        let _permit = self.acquire_permit(timeout).await?;
+        let base_rule = match mode {
+            WriteMode::Append => BaseRule::Optional,
+            WriteMode::Replace | WriteMode::Restore { .. } => BaseRule::RequiredIfExists,
+            WriteMode::Patch { .. } | WriteMode::Edit { .. } => BaseRule::Required,
+        };
+        if let WriteMode::Restore { version } = mode {
+            body = self.read_past_version(path, version, timeout).await?;
+        }
+        let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
+        if options.idempotency_key.is_some() {
+            chunker.start_digest();
+        }
+        let is_plain_append = mode == WriteMode::Append
+            && (&options.base_etag, options.lease_epoch, options.attributes) == (&None, None, Attributes::default());
+        let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
+        let mut write = self.namespace.begin_early_write(path, base_rule, options).await?;
+        if is_large {
+            write.wait_for_directories().await?;
+        }
+        if let Some(body) =
+            chunker.peek_whole_body().filter(|body| is_plain_append && body.len() <= MAX_FORWARDED_BYTES)
+            && !write.has_proposed_parent()
+        {
+            write.set_body(&mode, BodyDigest::compute(body));
+            return self.append_unconditionally(&write, Bytes::copy_from_slice(body)).await;
+        }
+        // A large save is paced by its upload, and would hold a permit for too long.
+        let admission = chunker.peek_whole_body().map(|_| self.consensus.proposer.admit_save(timeout));
+        let window_permit = OptionFuture::from(admission).await.transpose();
+        let window_permit = window_permit.map_err(|error| DriveError::Overloaded(error.to_string()))?;
+        let is_small = chunker.get_length().is_some_and(|length| length <= MAX_SPECULATIVE_BYTES);
+        let assumed_head = write.assume_new_file().filter(|_| is_small);
+        let needs_lookup = assumed_head.is_some();
+        let mut head = match assumed_head {
+            Some(head) => head,
+            None => write.predict_head().await,
+        };
+        if is_large && self.needs_early_check(&write, &head, &mode, &mut chunker).await {
+            if let Some(earlier_commit) = write.check_early().await? {
+                declare_body(&mut write, &mode, &mut chunker).await?;
+                return write.acknowledge_commit(&earlier_commit).await;
+            }
+            head = write.predict_head().await;
+        }
+        let lookup = OptionFuture::from(needs_lookup.then(|| write.predict_head()));
+        let mut content = join(lookup, self.stage_content(&write, head, mode.clone(), &mut chunker, true)).await.1?;
+        declare_body(&mut write, &mode, &mut chunker).await?;
+        loop {
+            let file_key = write.get_file_key();
+            match self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing).await {
+                Ok(saved) => {
+                    window_permit.inspect(|permit| permit.record_success());
+                    return Ok(saved);
+                }
+                // It fails unless another write may have taken the name of a missing directory.
+                Err(error) => write.relocate_after(error).await?,
+            }
+            if write.get_file_key() != file_key {
+                let mut chunker = self.uploader.open_body(content.read_body(), &mode, timeout).await?;
+                content =
+                    self.stage_content(&write, write.predict_head().await, mode.clone(), &mut chunker, true).await?;
+            }
+        }
+    }
+
+    /// Returns whether the large body of `chunker` waits for a quorum to check the preconditions of `write`.
+    async fn needs_early_check(
+        &self,
+        write: &PendingWrite<'_>,
+        head: &PredictedHead,
+        mode: &WriteMode,
+        chunker: &mut Chunker,
+    ) -> bool {
+        let is_short = chunker.get_length().is_some_and(|length| length <= MAX_SHORT_UPLOAD_BYTES);
+        reuses_base(mode)
+            || !write.is_based_on(head)
+            || !(is_short || self.is_probably_patch(write, head, chunker).await)
+    }
+
+    /// Encrypts the body and sends it to the holders. The receipts are collected in the background, beside the commit.
+    ///
+    /// With `may_commit_fast`, a small tree goes to the acceptors, so that their votes stand in for receipts.
+    pub(super) async fn stage_content(
+        &self,
+        write: &PendingWrite<'_>,
+        head: PredictedHead,
+        mode: WriteMode,
+        chunker: &mut Chunker,
+        may_commit_fast: bool,
+    ) -> DriveResult<StagedContent> {
+        let is_contended = self.is_saved_within(&head, CONTENTION_PERIOD);
+        let reference = self.choose_reference(write, &head, &mode, chunker).await;
+        let head_slot = head.record.map_or(0, |record| record.slot);
+        let base = head.file;
+        let options = UploadOptions {
+            file_key: write.get_file_key(),
+            author: None,
+            path_hashes: write.get_path().hash_ancestors(&self.namespace.get_naming_key()?),
+            base: match &reference {
+                Some(open) => Some(open.reference.content.clone()),
+                None => base.as_ref().filter(|_| reuses_base(&mode)).and_then(|base| base.entry.content.clone()),
+            },
+            length: chunker.get_length(),
+            voters: if may_commit_fast { self.list_voters(write.get_file_key()) } else { Vec::new() },
+            timeout: write.get_timeout(),
+        };
+        let roster = self.roster.get_roster();
+        let is_long =
+            options.length.is_none_or(|length| length > MAX_UNRESUMABLE_CHUNKS * u64::from(roster.chunk_size));
+        let resumption = is_long
+            .then(|| Resumption::begin(&self.environment, &self.active_uploads, options.file_key, roster.key_version));
+        let body = self.uploader.upload_body(options, chunker, reference, resumption.flatten()).await?;
+        let mut content = StagedContent::new(body, mode);
+        let key_version = self.roster.get_roster().key_version;
+        content.start_build(base.as_ref(), key_version, head_slot);
+        if content.has_voters() {
+            return Ok(content);
+        }
+        if write.is_unconditional() {
+            content.follow_proposals(self.namespace.clone(), key_version, head_slot);
+        }
+        content.wait_for_upload(is_contended).await;
+        Ok(content)
+    }
+
+    /// Returns the acceptors of `file_key` if its next version can be committed fast, and otherwise none.
+    ///
+    /// Such a commit is decided before its receipts arrive and so cannot be refused cleanly. It needs a server to spare.
+    fn list_voters(&self, file_key: FileKey) -> Vec<PeerId> {
+        let voters = self.consensus.proposer.list_fast_voters(LogId::File(file_key));
+        let writer = Some(self.environment.peer_id);
+        voters.filter(|_| self.uploader.block_service.has_spare_server(file_key, writer, |_| true)).unwrap_or_default()
+    }
+
+    /// Proposes `content` as the next version until the log has the write or refuses it.
+    pub(super) async fn commit_content(
+        &self,
+        write: &PendingWrite<'_>,
+        content: &mut StagedContent,
+        timeout: Duration,
+        queue_wait: QueueWait,
+    ) -> DriveResult<VersionInfo> {
+        let mut commit = write.begin_commit(timeout, queue_wait).await?;
+        if !content.has_voters() {
+            // The round trip for the receipts overlaps that of a Prepare.
+            commit = commit.without_fast_attempts();
+        }
+        let committed = loop {
+            let state = match commit.prepare().await? {
+                WriteStep::Build(state) => state,
+                WriteStep::Committed(committed) => break committed,
+            };
+            let draft = async {
+                let base = write.check_file_base(&state)?;
+                write.seal_file(&state, content.build_for_state(base, &state).await?)
+            };
+            let draft = draft.await;
+            commit.propose_during(draft, content.wait_for_receipts().map(|content| content.is_some())).await?;
+        };
+        // The next commit to this log waits neither for the receipts nor for a pin's download.
+        drop(commit);
+        content.record_decision();
+        // An earlier call may have decided the record. This call's tree is then unused, and its base may be collected.
+        let is_proposed = content.get_proposed_slot() == committed.record.slot;
+        let stored_content = if is_proposed { content.wait_for_receipts().await } else { None };
+        self.record_saved(write, content);
+        write.acknowledge_stored(&committed, stored_content).await
+    }
+
+    /// Ends the upload of the committed `content`, and makes it a candidate reference of later saves.
+    pub(super) fn record_saved(&self, write: &PendingWrite<'_>, content: &StagedContent) {
+        content.finish_upload();
+        self.recent_files.record_file(write.get_path(), content.describe_reference());
+    }
+}

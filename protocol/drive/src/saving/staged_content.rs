@@ -1,0 +1,333 @@
+//! Combines an uploaded body with the base version that the commit finds.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
+use meshdrive_core::content::{Content, TreeRoot};
+use meshdrive_core::content_tree::{Edit, Tree, apply_edits, replace_chunks};
+use meshdrive_core::environment::{Environment, MonotonicTime};
+use meshdrive_core::ids::{BootId, KeyVersion, Slot};
+use meshdrive_core::interface::{Body, DriveError, DriveResult, WriteMode};
+use meshdrive_metadata::namespace::{ContentBuilder, FileVersion, LogState, Namespace, PreparedContent};
+use parking_lot::Mutex;
+
+use crate::reading::{convert_content_error, stream_plaintext};
+use crate::saving::references::DeltaReference;
+use crate::saving::resumption::Resumption;
+use crate::saving::uploader::{BodyObjects, ReencryptedTree, UploadedBody, collect_receipts};
+use crate::task::Task;
+
+/// A build that replaces an unfinished one sends the body again, so a prediction does that only up to this length.
+const MAX_RESENT_BYTES: u64 = 256 << 10;
+/// A shorter upload runs beside the Prepare.
+const MAX_UPLOAD_TIME_IN_EXCLUSIVE_PERIOD: Duration = Duration::from_millis(30);
+
+/// Returns whether a write in `mode` keeps bytes of its base version.
+pub(crate) fn reuses_base(mode: &WriteMode) -> bool {
+    !matches!(mode, WriteMode::Replace | WriteMode::Restore { .. })
+}
+
+/// The content of one write. It is built for the predicted base at once, and again only if the commit finds another
+/// head or key version.
+pub(crate) struct StagedContent {
+    environment: Environment,
+    state: Arc<Mutex<BuildState>>,
+    /// The task of [`Self::follow_proposals`].
+    follower: Option<Task<()>>,
+    has_voters: bool,
+}
+
+struct BuildState {
+    body: Arc<UploadedBody>,
+    mode: WriteMode,
+    /// The key version of the first manifest that held any of this body's keys, which may be that of its reference or
+    /// of an interrupted attempt. That manifest may have left this peer.
+    first_key_version: Option<KeyVersion>,
+    /// Whether a commit has asked for the content with its receipts, or is decided.
+    is_requested: bool,
+    /// The last slot for which a commit has asked for the content, or 0.
+    proposed_slot: Slot,
+    build: Option<Build>,
+}
+
+#[derive(Clone)]
+struct Build {
+    inputs: (Option<TreeRoot>, KeyVersion, Slot),
+    /// The tree with the voters as its holders, as soon as it is built. It is canceled if they are not sent the tree.
+    voter_content: Shared<oneshot::Receiver<PreparedContent>>,
+    /// The tree, once it has had receipts, if all of it was encrypted again. Builds that differ only in their slot
+    /// share it. Otherwise each would abandon a tree, and the no-ops that collect that tree would void the next build.
+    reencrypted_tree: Arc<OnceLock<ReencryptedTree>>,
+    /// The outcome and the time of its arrival.
+    result: Shared<BoxFuture<'static, (DriveResult<PreparedContent>, MonotonicTime)>>,
+}
+
+impl StagedContent {
+    pub fn new(body: UploadedBody, mode: WriteMode) -> Self {
+        let environment = body.uploader.block_service.get_environment().clone();
+        let reference_version = body.reference.as_ref().map(|(reference, _)| reference.key_version);
+        let resumed_version = body.resumption.as_ref().and_then(|resumption| resumption.earlier_key_version);
+        let first_key_version = reference_version.into_iter().chain(resumed_version).min();
+        let state = BuildState {
+            body: Arc::new(body),
+            mode,
+            first_key_version,
+            is_requested: false,
+            proposed_slot: 0,
+            build: None,
+        };
+        Self { environment, state: Arc::new(Mutex::new(state)), follower: None, has_voters: false }
+    }
+
+    /// Starts to build the content for these inputs in the background, unless a usable build exists.
+    pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
+        let mut state = self.state.lock();
+        let base = state.select_base(base);
+        state.get_build(base, key_version, head_slot);
+        let is_key_current = base.is_none_or(|base| base.entry.manifest.key_version == key_version);
+        let size =
+            base.map_or(0, |base| base.manifest.size).max(state.body.chunks.iter().map(|chunk| chunk.size).sum());
+        let upload = &state.body.upload;
+        self.has_voters =
+            is_key_current && (upload.get_voters(size).is_some() || base.is_some() && upload.may_send_delta());
+    }
+
+    /// Builds on each record that other writers propose after `head_slot`, until the commit has its exclusive period.
+    /// So the round trip for the new receipts overlaps the predecessor's Accept instead of following it.
+    pub fn follow_proposals(&mut self, namespace: Arc<Namespace>, key_version: KeyVersion, mut head_slot: Slot) {
+        let (state, body) = (self.state.clone(), self.state.lock().body.clone());
+        let is_long = body.options.length.is_none_or(|length| length > MAX_RESENT_BYTES);
+        let first_build = self.state.lock().build.clone().filter(|_| is_long);
+        self.follower = Some(Task::spawn(&self.environment, async move {
+            OptionFuture::from(first_build.map(|build| build.result)).await;
+            while let Some((slot, base)) = namespace.predict_next_head(body.options.file_key, head_slot).await {
+                let mut state = state.lock();
+                if state.is_requested {
+                    return;
+                }
+                head_slot = slot;
+                state.get_build(base.as_ref(), key_version, head_slot);
+            }
+        }));
+    }
+
+    /// Waits until the Prepare should leave. From the promise on, the commit holds the log's exclusive period and other
+    /// writers wait, so the upload must be nearly done by then. For a file with other writers, `is_contended`, it must
+    /// be done.
+    pub async fn wait_for_upload(&self, is_contended: bool) {
+        let (body, build) = {
+            let state = self.state.lock();
+            (state.body.clone(), state.build.clone())
+        };
+        let upload_time = body.upload.wait_for_stream().await;
+        if let Some(build) = build.filter(|_| upload_time > MAX_UPLOAD_TIME_IN_EXCLUSIVE_PERIOD) {
+            let timeout = if is_contended { Duration::MAX } else { upload_time };
+            self.environment.run_with_timeout(timeout, build.result).await.ok();
+        }
+    }
+
+    /// Returns whether the content for the predicted base goes to the voters of a fast commit.
+    pub fn has_voters(&self) -> bool {
+        self.has_voters
+    }
+
+    /// Returns the last slot for which a commit has asked for the content, or 0.
+    pub(super) fn get_proposed_slot(&self) -> Slot {
+        self.state.lock().proposed_slot
+    }
+
+    /// Returns the plaintext of the body again.
+    pub fn read_body(&self) -> Body {
+        let body = self.state.lock().body.clone();
+        let length = Some(body.chunks.iter().map(|chunk| chunk.size).sum());
+        let chunks = stream::iter(body.chunks.clone());
+        let source = Arc::new(BodyObjects { other_objects: Arc::new(body.uploader.clone()), body });
+        let read_chunk = move |chunk: Tree| stream_plaintext(chunk.clone(), 0..chunk.size, source.clone());
+        Body { stream: chunks.flat_map(read_chunk).boxed(), length }
+    }
+
+    /// Records that no later attempt continues this upload.
+    pub(super) fn finish_upload(&self) {
+        self.state.lock().body.resumption.iter().for_each(Resumption::finish);
+    }
+
+    /// Returns the last build, if it is complete, as the reference of a later save.
+    pub(super) fn describe_reference(&self) -> Option<DeltaReference> {
+        let state = self.state.lock();
+        let Build { inputs: (_, key_version, _), result, .. } = state.build.as_ref()?;
+        DeltaReference::from_prepared(state.body.options.file_key, result.peek()?.0.clone().ok()?, *key_version)
+    }
+
+    /// Records that the log has this write, so that the save no longer counts as waiting for its exclusive period.
+    pub(super) fn record_decision(&self) {
+        self.state.lock().is_requested = true;
+    }
+
+    /// Returns a function that tells whether the commit can be dropped because it has not had an exclusive period. If
+    /// so, it returns the highest slot that a fast proposal of it may take, or 0.
+    pub fn watch_first_attempt(&self) -> impl Fn() -> Option<Slot> + use<> {
+        let state = self.state.clone();
+        move || Some(state.lock()).filter(|state| !state.is_requested).map(|state| state.proposed_slot)
+    }
+}
+
+impl BuildState {
+    /// Returns `base` if the result keeps objects of it.
+    fn select_base<'a>(&self, base: Option<&'a FileVersion>) -> Option<&'a FileVersion> {
+        let reference_root = self.body.reference.as_ref().map(|(reference, _)| reference.content.root);
+        let is_kept = |content: &Content| reuses_base(&self.mode) || Some(content.root) == reference_root;
+        base.filter(|base| base.entry.content.as_ref().is_some_and(is_kept))
+    }
+
+    fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {
+        let base = self.select_base(base);
+        let inputs =
+            (base.and_then(|base| base.entry.content.as_ref()).map(|content| content.root), key_version, head_slot);
+        let environment = self.body.uploader.block_service.get_environment();
+        let previous_build = self.build.take_if(|build| {
+            build.inputs != inputs
+                || build.result.peek().is_some_and(|(_, time)| {
+                    environment.get_time().saturating_sub(*time) > PreparedContent::MAX_RECEIPT_AGE
+                })
+        });
+        self.build.get_or_insert_with(|| {
+            let mut earlier_versions =
+                base.map(|base| base.entry.manifest.key_version).into_iter().chain(self.first_key_version);
+            let needs_new_keys = earlier_versions.any(|earlier_version| earlier_version < key_version);
+            let (sender, voter_content) = oneshot::channel();
+            let reencrypted_tree = previous_build
+                .filter(|build| (build.inputs.0, build.inputs.1) == (inputs.0, key_version))
+                .map_or_else(Arc::default, |build| build.reencrypted_tree);
+            let (body, mode) = (self.body.clone(), self.mode.clone());
+            let build = build_content(body, mode, base.cloned(), needs_new_keys, reencrypted_tree.clone(), sender);
+            let clock = environment.clone();
+            let task = Task::spawn(environment, build.map(move |result| (result, clock.get_time())));
+            let stop_error = (Err(DriveError::Unavailable("this peer is stopping".to_owned())), MonotonicTime::MAX);
+            let result = task.map(|result| result.unwrap_or(stop_error)).boxed().shared();
+            Build { inputs, voter_content: voter_content.shared(), reencrypted_tree, result }
+        })
+    }
+}
+
+#[async_trait]
+impl ContentBuilder for StagedContent {
+    async fn build_for_state(&mut self, base: Option<&FileVersion>, state: &LogState) -> DriveResult<PreparedContent> {
+        let LogState { key_version, head_slot, .. } = *state;
+        self.state.lock().proposed_slot = head_slot + 1;
+        if let Some(voters) = &state.fast_voters {
+            let voter_content = self.state.lock().get_build(base, key_version, head_slot).voter_content.clone();
+            let names_voters = |prepared: &PreparedContent| {
+                let holders = prepared.content.iter().flat_map(|content| &content.holders);
+                holders.filter(|holder| holder.boot_id == BootId::NULL).map(|holder| &holder.peer).eq(voters)
+            };
+            if let Some(prepared) = voter_content.await.ok().filter(names_voters) {
+                self.state.lock().first_key_version.get_or_insert(key_version);
+                return Ok(prepared);
+            }
+        }
+        self.build_content(base, key_version, head_slot).await
+    }
+
+    fn wait_for_receipts(&self) -> BoxFuture<'static, Option<Content>> {
+        let result = self.state.lock().build.as_ref().map(|build| build.result.clone());
+        async move { result?.await.0.ok()?.content }.boxed()
+    }
+
+    async fn build_content(
+        &mut self,
+        base: Option<&FileVersion>,
+        key_version: KeyVersion,
+        head_slot: Slot,
+    ) -> DriveResult<PreparedContent> {
+        self.state.lock().is_requested = true;
+        loop {
+            let build = self.state.lock().get_build(base, key_version, head_slot).clone();
+            let (result, time) = build.result.await;
+            if self.environment.get_time().saturating_sub(time) <= PreparedContent::MAX_RECEIPT_AGE {
+                self.state.lock().first_key_version.get_or_insert(key_version);
+                return result;
+            }
+        }
+    }
+}
+
+/// With `needs_new_keys`, a removed member may know keys of `base` or of `body`, so the result shares no object with them.
+/// Such a result is stored in `reencrypted_tree`. If that is set already, only its receipts are collected again.
+async fn build_content(
+    body: Arc<UploadedBody>,
+    mode: WriteMode,
+    base: Option<FileVersion>,
+    needs_new_keys: bool,
+    reencrypted_tree: Arc<OnceLock<ReencryptedTree>>,
+    voter_content: oneshot::Sender<PreparedContent>,
+) -> DriveResult<PreparedContent> {
+    if let Some(tree) = reencrypted_tree.get() {
+        return tree.collect_receipts().await;
+    }
+    let UploadedBody { uploader, options, upload, chunks, reference, .. } = &*body;
+    let (base_content, other_objects) =
+        uploader.open_base(base.as_ref().filter(|_| reuses_base(&mode)), options.timeout);
+    let source = Arc::new(BodyObjects { body: body.clone(), other_objects });
+    let base_tree = base_content.as_ref().map(|content| &content.tree);
+    let (edits, size) = plan_edits(&mode, base_tree.map_or(0, |tree| tree.size), chunks)?;
+    let tree = match reference.as_ref().filter(|_| !reuses_base(&mode)) {
+        Some((reference, objects)) => replace_chunks(&reference.tree, chunks, &**objects, upload).await,
+        None => apply_edits(base_tree, &edits, size, &*source, upload).await,
+    };
+    let tree = tree.map_err(convert_content_error)?;
+    if let Some(tree) = tree.clone().filter(|_| needs_new_keys) {
+        let other_objects = match &base_content {
+            Some(content) => uploader.open_sequential_source(content, size).await?,
+            None => source.other_objects.clone(),
+        };
+        let source = Arc::new(BodyObjects { body: body.clone(), other_objects });
+        let tree = uploader.encrypt_again(tree, source, options.clone()).await?;
+        return tree.collect_receipts().await.inspect(|_| _ = reencrypted_tree.set(tree));
+    }
+    let reused_content = base.as_ref().and_then(|base| base.entry.content.as_ref());
+    let reference = reference.as_ref().map(|(reference, _)| &reference.content);
+    // The holders of the base need not have the objects of another reference.
+    let delta_base = reused_content.filter(|base| reference.is_none_or(|reference| reference.root == base.root));
+    if let Some(tree) = &tree
+        && let Some(content) = upload.name_voters(tree, delta_base).await
+    {
+        let (content, content_key) = (Some(content), Some(tree.key.clone()));
+        _ = voter_content.send(PreparedContent { size, content, content_key, receipts: Vec::new() });
+    }
+    collect_receipts(upload, tree, reused_content.or(reference)).await
+}
+
+/// Returns where `chunks` go in a file of `base_size` bytes, and the file's new size.
+fn plan_edits(mode: &WriteMode, base_size: u64, chunks: &[Tree]) -> DriveResult<(Vec<Edit>, u64)> {
+    let offset = match *mode {
+        WriteMode::Replace | WriteMode::Restore { .. } | WriteMode::Append => base_size,
+        WriteMode::Patch { offset } if offset <= base_size => offset,
+        WriteMode::Patch { offset } => {
+            return Err(DriveError::InvalidRequest(format!(
+                "offset {offset} is past the end of the file, at {base_size}"
+            )));
+        }
+        WriteMode::Edit { ref ranges, size } => {
+            let (mut index, mut used_length) = (0, 0);
+            let edits = ranges.iter().map(|range| {
+                let (mut edit, mut end) = (Edit { offset: range.start, chunks: Vec::with_capacity(1) }, range.start);
+                while end < range.end
+                    && let Some(chunk) = chunks.get(index)
+                {
+                    let length = (chunk.size - used_length).min(range.end - end);
+                    edit.chunks.push(chunk.slice_chunk(used_length..used_length + length));
+                    (end, used_length) = (end + length, (used_length + length) % chunk.size);
+                    index += usize::from(used_length == 0);
+                }
+                edit
+            });
+            return Ok((edits.collect(), size));
+        }
+    };
+    let end = offset + chunks.iter().map(|chunk| chunk.size).sum::<u64>();
+    Ok((vec![Edit { offset, chunks: chunks.to_vec() }], base_size.max(end)))
+}

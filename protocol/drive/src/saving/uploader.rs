@@ -1,0 +1,218 @@
+//! Encrypts bodies, hands their objects to the block service and collects the receipts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use meshdrive_blocks::transfer::{BlockService, Upload, UploadOptions};
+use meshdrive_core::content::{Content, TreeRoot};
+use meshdrive_core::content_tree::{ContentError, Edit, ObjectSource, Tree, apply_edits};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId};
+use meshdrive_core::interface::{Body, DriveResult, WriteMode};
+use meshdrive_metadata::namespace::{ContentCopier, FileVersion, PreparedContent};
+use meshdrive_store::ChunkStore;
+
+use crate::reading::{OpenContent, SequentialSource, convert_content_error, stream_plaintext};
+use crate::saving::chunker::Chunker;
+use crate::saving::encoder::Encoder;
+use crate::saving::references::{DeltaReference, LocalObjects, OpenReference};
+use crate::saving::resumption::Resumption;
+
+#[derive(Clone)]
+pub(crate) struct Uploader {
+    pub block_service: Arc<BlockService>,
+    pub store: Arc<ChunkStore>,
+    encoder: Arc<Encoder>,
+    chunk_size: usize,
+}
+
+/// The encrypted chunks of one body. They are on their way to the holders.
+pub(crate) struct UploadedBody {
+    pub uploader: Uploader,
+    pub options: UploadOptions,
+    pub upload: Upload,
+    pub chunks: Vec<Tree>,
+    /// The version of which `chunks` name objects, and the guard that keeps those on this peer.
+    pub(super) reference: Option<(DeltaReference, Arc<LocalObjects>)>,
+    pub(super) resumption: Option<Resumption>,
+}
+
+/// The result of [`Uploader::encrypt_again`].
+pub(crate) struct ReencryptedTree {
+    upload: Upload,
+    tree: Option<Tree>,
+}
+
+impl ReencryptedTree {
+    /// Requests new receipts on each call, and waits for them.
+    pub async fn collect_receipts(&self) -> DriveResult<PreparedContent> {
+        collect_receipts(&self.upload, self.tree.clone(), None).await
+    }
+}
+
+/// Reads the objects of `body`, which this peer may have evicted, and takes all others from `other_objects`.
+pub(super) struct BodyObjects {
+    pub body: Arc<UploadedBody>,
+    pub other_objects: Arc<dyn ObjectSource>,
+}
+
+#[async_trait]
+impl ObjectSource for BodyObjects {
+    async fn get_object(&self, object: TreeRoot) -> Result<Bytes, ContentError> {
+        match self.body.upload.load_streamed_object(object).await {
+            Some(result) => result,
+            None => self.other_objects.get_object(object).await,
+        }
+    }
+}
+
+impl Uploader {
+    pub fn new(block_service: Arc<BlockService>, store: Arc<ChunkStore>, chunk_size: u32) -> Self {
+        let encoder = Arc::new(Encoder::new(block_service.get_environment().runtime.clone()));
+        Self { block_service, store, encoder, chunk_size: chunk_size as usize }
+    }
+
+    pub async fn open_body(&self, body: Body, mode: &WriteMode, timeout: Duration) -> DriveResult<Chunker> {
+        Chunker::open(self.block_service.get_environment().clone(), body, mode, self.chunk_size, timeout, None).await
+    }
+
+    /// As [`Self::open_body`], within the memory budget. A save must drop the result before it calls this again.
+    pub async fn open_client_body(&self, body: Body, mode: &WriteMode, timeout: Duration) -> DriveResult<Chunker> {
+        let (environment, budget) =
+            (self.block_service.get_environment().clone(), self.block_service.get_memory_budget());
+        Chunker::open(environment, body, mode, self.chunk_size, timeout, Some(budget)).await
+    }
+
+    /// Stores and sends what the body does not share with `reference`.
+    pub(super) async fn upload_body(
+        &self,
+        options: UploadOptions,
+        chunker: &mut Chunker,
+        reference: Option<OpenReference>,
+        resumption: Option<Resumption>,
+    ) -> DriveResult<UploadedBody> {
+        let attempt = resumption.as_ref().map(Resumption::describe_attempt);
+        let upload = self.block_service.begin_upload(options.clone()).with_attempt(attempt);
+        let secret = resumption.as_ref().map(|resumption| &resumption.secret);
+        let (aligner, reference) = reference.map(|open| (open.aligner, (open.reference, open.objects))).unzip();
+        let (chunks, is_dependent) = self.encoder.encode_body(chunker, aligner, secret, &upload).await?;
+        let reference = reference.filter(|_| is_dependent);
+        Ok(UploadedBody { uploader: self.clone(), options, upload, chunks, reference, resumption })
+    }
+
+    /// Opens the content of `base`, and returns it with a source of both its objects and newly uploaded ones.
+    pub fn open_base(
+        &self,
+        base: Option<&FileVersion>,
+        timeout: Duration,
+    ) -> (Option<OpenContent>, Arc<dyn ObjectSource>) {
+        let content =
+            base.and_then(|base| OpenContent::open(&self.block_service, base, Priority::Interactive, timeout));
+        let source: Arc<dyn ObjectSource> = match &content {
+            Some(content) => content.download.clone(),
+            None => Arc::new(self.clone()),
+        };
+        (content, source)
+    }
+
+    /// Returns the source from which [`Self::encrypt_again`] reads the first `length` bytes of `content`.
+    pub async fn open_sequential_source(
+        &self,
+        content: &OpenContent,
+        length: u64,
+    ) -> DriveResult<Arc<dyn ObjectSource>> {
+        SequentialSource::open(self.block_service.get_environment(), content, length, self.chunk_size as u64).await
+    }
+
+    /// Encrypts all of `tree` under new keys, and uploads the result.
+    pub async fn encrypt_again(
+        &self,
+        tree: Tree,
+        source: Arc<dyn ObjectSource>,
+        options: UploadOptions,
+    ) -> DriveResult<ReencryptedTree> {
+        let size = tree.size;
+        let body = Body { stream: stream_plaintext(tree, 0..size, source), length: Some(size) };
+        // `source` has its own timeout, and delivers a whole window at a time.
+        let mut chunker = self.open_body(body, &WriteMode::Replace, Duration::MAX).await?;
+        let options = UploadOptions { base: None, voters: Vec::new(), length: Some(size), ..options };
+        let UploadedBody { upload, chunks, .. } = self.upload_body(options, &mut chunker, None, None).await?;
+        let tree = apply_edits(None, &[Edit { offset: 0, chunks }], size, self, &upload).await;
+        Ok(ReencryptedTree { upload, tree: tree.map_err(convert_content_error)? })
+    }
+}
+
+/// Waits for the receipts of `tree`. Its objects were put into `upload` or belong to `base`.
+pub(crate) async fn collect_receipts(
+    upload: &Upload,
+    tree: Option<Tree>,
+    base: Option<&Content>,
+) -> DriveResult<PreparedContent> {
+    let Some(tree) = tree else { return Ok(PreparedContent::default()) };
+    let (content, receipts) = upload.collect_receipts(&tree, base).await.map_err(convert_content_error)?;
+    Ok(PreparedContent { size: tree.size, content: Some(content), content_key: Some(tree.key), receipts })
+}
+
+/// Reads the objects that an upload in progress keeps on this peer.
+#[async_trait]
+impl ObjectSource for Uploader {
+    async fn get_object(&self, object: TreeRoot) -> Result<Bytes, ContentError> {
+        let build_error = || ContentError::Corrupt(format!("the local copy of new object {} is damaged", object.id));
+        self.store.get(object.id).await.ok_or_else(build_error)
+    }
+}
+
+#[async_trait]
+impl ContentCopier for Uploader {
+    async fn copy_content(
+        &self,
+        source: &FileVersion,
+        destination: FileKey,
+        key_version: KeyVersion,
+        timeout: Duration,
+    ) -> DriveResult<PreparedContent> {
+        self.replicate_content(source, destination, key_version, None, timeout).await
+    }
+
+    async fn confirm_content(&self, version: &FileVersion, timeout: Duration) -> DriveResult<PreparedContent> {
+        let Entry { author, ref manifest, .. } = version.entry;
+        self.replicate_content(version, version.file_key, manifest.key_version, Some(author), timeout).await
+    }
+}
+
+impl Uploader {
+    /// Implements [`ContentCopier::copy_content`] for a version of `author`, by default this peer.
+    async fn replicate_content(
+        &self,
+        source: &FileVersion,
+        destination: FileKey,
+        key_version: KeyVersion,
+        author: Option<PeerId>,
+        timeout: Duration,
+    ) -> DriveResult<PreparedContent> {
+        let Some(content) = OpenContent::open(&self.block_service, source, Priority::Interactive, timeout) else {
+            return Ok(PreparedContent::default());
+        };
+        // Holders that repair has chosen are found only under the source's file key.
+        let locate_source = |content| self.block_service.locate_content(source.file_key, content, timeout);
+        let base = OptionFuture::from(source.entry.content.as_ref().map(locate_source)).await;
+        let options = UploadOptions {
+            file_key: destination,
+            voters: Vec::new(),
+            author,
+            path_hashes: Vec::new(),
+            base: base.clone(),
+            length: Some(0),
+            timeout,
+        };
+        if source.entry.manifest.key_version < key_version {
+            let source = self.open_sequential_source(&content, content.tree.size).await?;
+            return self.encrypt_again(content.tree, source, options).await?.collect_receipts().await;
+        }
+        collect_receipts(&self.block_service.begin_upload(options), Some(content.tree), base.as_ref()).await
+    }
+}

@@ -1,0 +1,109 @@
+//! The services that every part of `gossip` uses.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use event_listener::Event;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use meshdrive_consensus::heads::{HeadError, HeadStore};
+use meshdrive_consensus::paxos::Consensus;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::environment::{Environment, MonotonicTime, wait_until};
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId};
+use meshdrive_core::liveness::Liveness;
+
+use crate::gossip::ServerLiveness;
+use crate::gossip::hedging::Hedger;
+use crate::gossip::metrics::Metrics;
+
+/// Records that one task verifies, which takes about 5 ms. Larger batches are verified in parallel.
+const RECORDS_PER_TASK: usize = 32;
+
+pub(crate) struct Context {
+    pub environment: Environment,
+    pub roster: Arc<meshdrive_roster::RosterStore>,
+    pub heads: Arc<HeadStore>,
+    pub consensus: Arc<Consensus>,
+    pub liveness: Arc<ServerLiveness>,
+    pub hedger: Hedger,
+    pub metrics: Metrics,
+}
+
+impl Context {
+    pub fn get_shard(&self, directory: DirectoryId) -> ShardId {
+        self.roster.get_roster().get_directory_shard(directory)
+    }
+
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        self.roster.get_roster().iterate_file_shards().map(|(shard, _)| shard).collect()
+    }
+
+    /// Returns the live one of a site's `servers` that `file_key` selects. A suspect is the last choice.
+    pub fn choose_server(&self, servers: &[PeerId], file_key: FileKey) -> Option<PeerId> {
+        let (earlier, later) = servers.split_at(usize::from(file_key.name_hash.0[1]).checked_rem(servers.len())?);
+        let mut live_servers = later.iter().chain(earlier).copied().filter(|&server| self.liveness.is_live(server));
+        live_servers.clone().find(|&server| !self.liveness.is_suspect(server)).or_else(|| live_servers.next())
+    }
+
+    /// Returns the directories above `file_keys`, or `None` if the record of one has not arrived yet.
+    pub fn collect_ancestors(&self, mut file_keys: Vec<FileKey>) -> Option<BTreeSet<DirectoryId>> {
+        let mut ancestors = BTreeSet::from([DirectoryId::ROOT, DirectoryId::INTERNAL]);
+        while let Some(FileKey { directory, .. }) = file_keys.pop() {
+            if ancestors.insert(directory) {
+                file_keys.extend(Some(self.heads.find_directory_logs(directory)).filter(|logs| !logs.is_empty())?);
+            }
+        }
+        Some(ancestors)
+    }
+
+    /// Waits until `condition` holds, testing it after each notification of `changes`. Returns `false` at `deadline`.
+    pub async fn wait_for_condition(
+        &self,
+        changes: &Event,
+        deadline: MonotonicTime,
+        condition: impl Fn() -> bool,
+    ) -> bool {
+        let wait = wait_until(changes, || condition().then_some(()));
+        let timeout = self.environment.get_remaining_time(deadline);
+        condition() || self.environment.run_with_timeout(timeout, wait).await.is_ok()
+    }
+
+    /// Verifies and stores `records`, which came from `source`.
+    pub async fn add_records(&self, records: &[Arc<CertifiedRecord>], source: PeerId) -> Result<(), HeadError> {
+        let add_batch = |batch: &[Arc<CertifiedRecord>]| {
+            let (heads, batch) = (self.heads.clone(), batch.to_vec());
+            async move {
+                for record in batch {
+                    heads.add_record(record, source).await?;
+                }
+                Ok(())
+            }
+        };
+        let result = if records.len() <= RECORDS_PER_TASK {
+            add_batch(records).await
+        } else {
+            let mut handles = Vec::new();
+            for batch in records.chunks(RECORDS_PER_TASK) {
+                let (task, handle) = add_batch(batch).remote_handle();
+                self.environment.spawn(task);
+                handles.push(handle);
+            }
+            try_join_all(handles).await.map(drop)
+        };
+        result.inspect_err(|error| tracing::warn!(%source, %error, "cannot store a received record"))
+    }
+}
+
+/// Wakes the tasks that wait for a file. Files share signals, so a wake-up may be spurious.
+pub(crate) struct FileSignals([Event; 256]);
+
+impl FileSignals {
+    pub fn new() -> Self {
+        Self(std::array::from_fn(|_| Event::new()))
+    }
+
+    pub fn get_signal(&self, file_key: FileKey) -> &Event {
+        &self.0[usize::from(file_key.name_hash.0[0])]
+    }
+}

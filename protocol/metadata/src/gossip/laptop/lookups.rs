@@ -1,0 +1,269 @@
+//! A laptop's requests for heads, and the subscriptions that make most of them unnecessary.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::Shared;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
+use meshdrive_core::content::Availability;
+use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::environment::TransportError;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::liveness::Liveness;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::LinkClass;
+use parking_lot::Mutex;
+
+use super::coverage::CoverageMarks;
+use super::polling::Poller;
+use super::subscriptions::{SubscriptionState, Subscriptions};
+use crate::gossip::context::Context;
+use crate::gossip::hedging::HedgeTiming;
+use crate::gossip::messages::{
+    Coverage, FilesReply, HeadQuery, LookUpFiles, PartRange, QueryHeads, QueryPastParts, QueryReply,
+    SUBSCRIPTION_LIFETIME,
+};
+use crate::gossip::source::CoveredPage;
+
+/// How late a reply may be, besides the round trips, before a read uses the stored heads or asks again.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(750);
+/// Time for a server to read one page of a directory.
+const QUERY_SERVICE_TIME: Duration = Duration::from_millis(25);
+/// Time for a server at a well-connected site to run a quorum sync.
+const SYNC_SERVICE_TIME: Duration = Duration::from_millis(300);
+/// Covers about 10 s of a server that is fetching deferred heads.
+const MAX_CALLS_WHILE_FETCHING: usize = 25;
+
+pub(super) struct LookupClient {
+    context: Arc<Context>,
+    poller: Arc<Poller>,
+    marks: Arc<CoverageMarks>,
+    availability: Arc<dyn Availability>,
+    subscriptions: DiskMutex<Subscriptions>,
+    last_prefetched_file: Mutex<Option<FileKey>>,
+    unanswered_lookups: Mutex<BTreeMap<Vec<FileKey>, Shared<oneshot::Receiver<()>>>>,
+}
+
+impl LookupClient {
+    pub fn new(
+        context: Arc<Context>,
+        poller: Arc<Poller>,
+        marks: Arc<CoverageMarks>,
+        availability: Arc<dyn Availability>,
+    ) -> Arc<Self> {
+        let (subscriptions, last_prefetched_file, unanswered_lookups) = Default::default();
+        Arc::new(Self { context, poller, marks, availability, subscriptions, last_prefetched_file, unanswered_lookups })
+    }
+
+    /// Returns whether a read of `file_key` needs no lookup. It renews a partial subscription in the background.
+    pub fn check_subscription(self: &Arc<Self>, file_key: FileKey) -> bool {
+        let Context { environment, heads, .. } = &*self.context;
+        let (shard, slot) = (self.context.get_shard(file_key.directory), heads.get_slot(LogId::File(file_key)));
+        let connections: Vec<_> =
+            self.poller.attachments.lock().iterate_synced_servers(shard).map(|(_, id)| id).collect();
+        let state = self.subscriptions.lock().get_state(file_key, slot, &connections, environment.get_time());
+        if state == SubscriptionState::Partial {
+            drop(self.start_lookup(&[file_key]));
+        }
+        state != SubscriptionState::Missing
+    }
+
+    fn compute_timeout(&self, server: PeerId) -> Duration {
+        REPLY_TIMEOUT + self.context.liveness.estimate_round_trip(server) * 8
+    }
+
+    /// Asks all connected servers for `file_keys`. The result completes at the first reply with current coverage, or
+    /// after all.
+    ///
+    /// Concurrent calls for the same files share one lookup: every save into a new directory asks for that directory.
+    pub fn start_lookup(self: &Arc<Self>, file_keys: &[FileKey]) -> impl Future<Output = ()> + use<> {
+        let spawn_lookup = || {
+            let (first_reply_guard, first_reply) = oneshot::channel();
+            self.context.environment.spawn(self.clone().collect_replies(file_keys.to_vec(), first_reply_guard));
+            first_reply.shared()
+        };
+        self.unanswered_lookups.lock().entry(file_keys.to_vec()).or_insert_with(spawn_lookup).clone().map(drop)
+    }
+
+    /// Returns how long a lookup waits for a reply before it also fetches the file's content, or `None` if it never does.
+    ///
+    /// Without a server on the LAN, the lookup and the fetch would take a WAN round trip each.
+    fn get_prefetch_delay(&self, file_key: FileKey) -> Option<Duration> {
+        let Context { environment, liveness, .. } = &*self.context;
+        let (topology, shard) = (liveness.get_topology(), self.context.get_shard(file_key.directory));
+        let servers: Vec<_> = self.poller.attachments.lock().iterate_synced_servers(shard).collect();
+        if servers.is_empty() || topology.get_link_class(environment.peer_id) != LinkClass::Fibre {
+            None
+        } else if servers.iter().any(|&(server, _)| topology.is_local(server) && !liveness.is_suspect(server)) {
+            topology
+                .may_lose_all_local_servers()
+                .then(|| liveness.suspicions.get_reply_timeout(environment.get_time()) / 2)
+        } else {
+            Some(Duration::ZERO)
+        }
+    }
+
+    /// Drops `first_reply_guard` at the first current reply. The files are subscribed from the first confirmation on.
+    async fn collect_replies(self: Arc<Self>, file_keys: Vec<FileKey>, first_reply_guard: oneshot::Sender<()>) {
+        let Context { environment, heads, liveness, metrics, .. } = &*self.context;
+        let known_slots = file_keys.iter().map(|&file_key| (file_key, heads.get_slot(LogId::File(file_key)))).collect();
+        let (request, start_time) = (LookUpFiles { boot_id: environment.boot_id, known_slots }, environment.get_time());
+        let (mut calls, mut servers, mut pending) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+        {
+            let attachments = self.poller.attachments.lock();
+            for (server, session_id) in attachments.list_sessions() {
+                servers.push((server, session_id, attachments.get_connection(server)));
+                pending.extend(attachments.get_connection(server));
+            }
+        }
+        for &session in &servers {
+            calls.push(self.call_until_fetched(session.0, &request).map(move |result| (session, result)));
+        }
+        metrics.lookups.inc_by(u64::from(!servers.is_empty()));
+        let mut early_result = None;
+        if let [file_key] = file_keys[..]
+            && let Some(delay) = self.get_prefetch_delay(file_key)
+        {
+            early_result = environment.run_with_timeout(delay, calls.next()).await.ok().flatten();
+            if !matches!(early_result, Some((_, Ok(_)))) {
+                self.availability.clone().prefetch_recent_content(file_key);
+            }
+        }
+        let mut first_reply_guard = Some(first_reply_guard);
+        let mut release_callers = || {
+            if let Some(_guard) = first_reply_guard.take() {
+                self.unanswered_lookups.lock().remove(&file_keys);
+            }
+        };
+        let (mut results, mut confirmations) = (stream::iter(early_result).chain(calls), Vec::new());
+        while let Some(((server, session_id, connection), result)) = results.next().await {
+            if result.is_ok() && liveness.get_topology().is_local(server) {
+                liveness.suspicions.record_reply_time(environment.get_time() - start_time, environment.get_time());
+            }
+            let reply = match result {
+                Ok(reply) if self.store_reply(server, &request, &reply).await => Some(reply),
+                _ => None,
+            };
+            pending.retain(|&other| Some(other) != connection);
+            let confirmation = reply.as_ref().filter(|reply| session_id.is_some() && reply.subscribed_in == session_id);
+            confirmations.extend(connection.zip(confirmation.map(|reply| list_subscribed_slots(&request, reply))));
+            for (index, &file_key) in file_keys.iter().enumerate() {
+                let slots = confirmations.iter().map(|(connection, slots)| (*connection, slots[index]));
+                self.subscriptions.lock().update_file(file_key, slots, &pending, start_time + SUBSCRIPTION_LIFETIME);
+            }
+            if reply.is_some() {
+                release_callers();
+            }
+        }
+        release_callers();
+    }
+
+    /// Each of the servers reports the same first use.
+    fn prefetch_content(&self, file_key: FileKey) {
+        if self.last_prefetched_file.lock().replace(file_key) != Some(file_key) {
+            self.availability.clone().prefetch_recent_content(file_key);
+        }
+    }
+
+    /// Sends `request` at once, and again while `server` is fetching deferred heads for it.
+    fn call_until_fetched(
+        &self,
+        server: PeerId,
+        request: &LookUpFiles,
+    ) -> impl Future<Output = Result<FilesReply, TransportError>> {
+        let send_request = move || self.context.environment.call(server, request, self.compute_timeout(server));
+        let first_call = send_request();
+        async move {
+            let (mut reply, mut call_count) = (first_call.await?, 1);
+            if let Some(&(file_key, _)) = request.known_slots.first().filter(|_| reply.is_first_use) {
+                self.prefetch_content(file_key);
+            }
+            while reply.is_fetching && call_count < MAX_CALLS_WHILE_FETCHING {
+                (reply, call_count) = (send_request().await?, call_count + 1);
+            }
+            Ok(reply)
+        }
+    }
+
+    /// Returns whether `reply` is valid and makes every requested file current.
+    async fn store_reply(&self, server: PeerId, request: &LookUpFiles, reply: &FilesReply) -> bool {
+        let is_complete = reply.coverages.len() == request.known_slots.len();
+        if !is_complete || self.context.add_records(&reply.newer_heads, server).await.is_err() {
+            return false;
+        }
+        for (&(file_key, _), &coverage) in request.known_slots.iter().zip(&reply.coverages) {
+            self.marks.record_file(file_key, coverage);
+        }
+        reply.coverages.iter().all(|&coverage| coverage == Coverage::Current)
+    }
+
+    /// Returns the query for one page of `directory`, which leaves out the heads that are stored here.
+    pub fn build_page_query(&self, directory: DirectoryId, after: Option<NameHash>, limit: usize) -> HeadQuery {
+        let heads = self.context.heads.list_directory(directory, after, limit);
+        let known_slots = heads.iter().filter_map(|head| Some((head.get_file_key()?.name_hash, head.slot))).collect();
+        HeadQuery::Page { directory, after, limit, known_slots }
+    }
+
+    /// Returns the connected servers, the nearest first.
+    fn list_nearest_servers(&self) -> Vec<PeerId> {
+        let mut servers: Vec<PeerId> =
+            self.poller.attachments.lock().list_sessions().iter().map(|session| session.0).collect();
+        servers.sort_by_cached_key(|&server| self.context.liveness.estimate_round_trip(server));
+        servers
+    }
+
+    /// Stores the newest parts of `range` from the first connected server that has any.
+    pub async fn query_past_parts(&self, range: PartRange, timeout: Duration) {
+        let (servers, request) = (self.list_nearest_servers(), QueryPastParts(range));
+        let timing = HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout };
+        let reply = self.context.hedger.call_any(servers, &request, timing, |parts| !parts.is_empty()).await;
+        for part in reply.into_iter().flat_map(|(_, parts)| parts) {
+            self.context.store_past_part(range.file_key, &part);
+        }
+    }
+
+    /// Stores the heads that the nearest connected server finds for `query`.
+    ///
+    /// With `sync_timeout`, the server first runs a quorum sync, for which this call waits at most that long.
+    pub async fn query_heads(&self, query: HeadQuery, sync_timeout: Option<Duration>) -> Option<CoveredPage> {
+        let Context { environment, hedger, .. } = &*self.context;
+        let servers = self.list_nearest_servers();
+        let timing = match sync_timeout {
+            Some(timeout) => HedgeTiming { service_time: SYNC_SERVICE_TIME, timeout },
+            None => {
+                HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout: self.compute_timeout(*servers.last()?) * 2 }
+            }
+        };
+        let request = QueryHeads { boot_id: environment.boot_id, query, is_latest: sync_timeout.is_some() };
+        let is_final = |reply: &QueryReply| reply.coverage == Coverage::Current || reply.is_fetching;
+        // The read's deadline bounds this loop.
+        let (server, reply) = loop {
+            let (server, reply) = hedger.call_any(servers.clone(), &request, timing, is_final).await?;
+            if !reply.is_fetching {
+                break (server, reply);
+            }
+        };
+        self.context.add_records(&reply.heads, server).await.ok()?;
+        let page = CoveredPage { coverage: reply.coverage, end: reply.end };
+        if let HeadQuery::Page { directory, after, .. } = request.query {
+            if page.end.is_some() && page.end <= after {
+                return None;
+            }
+            self.marks.record_page(directory, after, &page);
+        }
+        Some(page)
+    }
+}
+
+/// Returns, for each file of `request`, the slot that the sender of `reply` now knows this laptop to have.
+fn list_subscribed_slots(request: &LookUpFiles, reply: &FilesReply) -> Vec<Slot> {
+    let find_newer_head = |file_key| reply.newer_heads.iter().find(|head| head.log == LogId::File(file_key));
+    request
+        .known_slots
+        .iter()
+        .map(|&(file_key, slot)| find_newer_head(file_key).map_or(slot, |head| head.slot))
+        .collect()
+}

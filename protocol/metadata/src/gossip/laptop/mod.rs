@@ -1,0 +1,185 @@
+//! A laptop stores only the heads that it has used, and asks its servers before it reads one without a subscription.
+
+mod attachments;
+mod catch_up;
+mod coverage;
+mod lease_offers;
+mod lookups;
+mod polling;
+mod subscriptions;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::join_all;
+use meshdrive_core::content::Availability;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+
+use self::coverage::CoverageMarks;
+use self::lookups::LookupClient;
+use self::polling::Poller;
+use crate::gossip::ReadError;
+use crate::gossip::change_feed::ChangeFeed;
+use crate::gossip::context::Context;
+use crate::gossip::messages::{Change, Coverage, HeadQuery, MAX_LOOKUP_LENGTH, PartRange};
+use crate::gossip::policy::Read;
+use crate::gossip::source::{CoveredPage, HeadSource};
+
+/// Time between a read's requests while no session changes.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the other servers get to confirm a new tree after the first has. One that takes longer costs a quorum sync.
+const STANDBY_WATCH_TIMEOUT: Duration = Duration::from_millis(150);
+
+pub(crate) struct LaptopSource {
+    context: Arc<Context>,
+    marks: Arc<CoverageMarks>,
+    poller: Arc<Poller>,
+    lookups: Arc<LookupClient>,
+    is_caught_up: AtomicBool,
+}
+
+impl LaptopSource {
+    pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>, availability: Arc<dyn Availability>) -> Arc<Self> {
+        let marks = Arc::new(CoverageMarks::new(context.environment.clone()));
+        let poller = Poller::start(context.clone(), feed, marks.clone());
+        context.environment.spawn(lease_offers::request_lease_offers(context.clone(), poller.clone()));
+        let lookups = LookupClient::new(context.clone(), poller.clone(), marks.clone(), availability);
+        let source = Arc::new(Self { context, marks, poller, lookups, is_caught_up: AtomicBool::new(false) });
+        source.context.environment.spawn(source.clone().catch_up());
+        source
+    }
+
+    /// Returns the result of `ask_servers`, or else of `read_stored`, and tries again until the read's deadline.
+    /// An `offline` read tries once.
+    async fn retry_request<T, F: Future<Output = Option<T>>>(
+        &self,
+        read: Read,
+        ask_servers: impl Fn() -> F,
+        read_stored: impl Fn() -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let environment = &self.context.environment;
+        loop {
+            let session_change = self.poller.session_changes.listen();
+            let answer =
+                environment.run_with_timeout(environment.get_remaining_time(read.deadline), ask_servers()).await;
+            if let Some(result) = answer.ok().flatten().or_else(&read_stored) {
+                return Ok(result);
+            }
+            let remaining_time = environment.get_remaining_time(read.deadline);
+            if remaining_time.is_zero() || read.is_offline() {
+                return Err(self.describe_failure());
+            }
+            let _ = environment.run_with_timeout(remaining_time.min(RETRY_INTERVAL), session_change).await;
+        }
+    }
+
+    async fn query_heads(&self, query: HeadQuery, read: Read) -> Option<CoveredPage> {
+        let sync_timeout = read.is_latest().then(|| self.context.environment.get_remaining_time(read.deadline));
+        self.lookups.query_heads(query, sync_timeout).await.filter(|page| page.coverage.satisfies(read))
+    }
+
+    fn describe_failure(&self) -> ReadError {
+        let cause = match self.poller.attachments.lock().list_sessions().is_empty() {
+            true => "this laptop cannot reach a server",
+            false => "no server that has synced with a quorum answered this laptop",
+        };
+        match self.is_caught_up.load(Ordering::Acquire) {
+            true => ReadError::Unavailable(cause.to_owned()),
+            false => ReadError::CatchingUp(cause.to_owned()),
+        }
+    }
+}
+
+#[async_trait]
+impl HeadSource for LaptopSource {
+    async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError> {
+        let file_keys: Vec<FileKey> =
+            file_keys.iter().copied().filter(|&file_key| self.needs_lookup(file_key)).collect();
+        if file_keys.is_empty() {
+            return Ok(());
+        }
+        // The replies take effect through the marks.
+        let ask_servers = || async {
+            join_all(file_keys.chunks(MAX_LOOKUP_LENGTH).map(|batch| self.lookups.start_lookup(batch))).await;
+            None
+        };
+        let read_marks = || file_keys.iter().all(|&file_key| self.get_coverage(file_key).satisfies(read)).then_some(());
+        self.retry_request(read, ask_servers, read_marks).await
+    }
+
+    fn needs_lookup(&self, file_key: FileKey) -> bool {
+        !self.lookups.check_subscription(file_key)
+    }
+
+    async fn refresh_page(
+        &self,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        read: Read,
+    ) -> Result<CoveredPage, ReadError> {
+        let ask_servers = || self.query_heads(self.lookups.build_page_query(directory, after, limit), read);
+        let read_mark = || {
+            let coverage = self.marks.get_directory_coverage(directory);
+            (coverage.satisfies(read) && !read.is_latest()).then_some(CoveredPage { coverage, end: None })
+        };
+        self.retry_request(read, ask_servers, read_mark).await
+    }
+
+    async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {
+        let ask_servers = || self.query_heads(HeadQuery::DirectoryLogs(directory), read);
+        self.retry_request(read, ask_servers, || None).await.map(drop)
+    }
+
+    async fn refresh_past_parts(&self, range: PartRange, read: Read) {
+        self.lookups.query_past_parts(range, self.context.environment.get_remaining_time(read.deadline)).await;
+    }
+
+    fn get_coverage(&self, file_key: FileKey) -> Coverage {
+        self.marks.get_file_coverage(file_key)
+    }
+
+    fn record_quorum_access(&self, file_key: FileKey) {
+        self.marks.record_file(file_key, Coverage::Current);
+    }
+
+    /// A laptop's heads also advance when it looks up an old version, so its events come from its servers instead.
+    fn handle_change(&self, _: FileKey, _: &Change) {}
+
+    async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError> {
+        let (attachments, session_changes) = (&self.poller.attachments, &self.poller.session_changes);
+        let is_watching = || attachments.lock().is_watching(tree);
+        if !is_watching() || attachments.lock().has_poll_without(tree) {
+            self.poller.announce_trees();
+        }
+        if !self.context.wait_for_condition(session_changes, deadline, is_watching).await {
+            return Err(self.describe_failure());
+        }
+        let standby_deadline = deadline.min(self.context.environment.get_time() + STANDBY_WATCH_TIMEOUT);
+        self.context
+            .wait_for_condition(session_changes, standby_deadline, || attachments.lock().are_all_watching(tree))
+            .await;
+        attachments.lock().demote_sessions_without(tree);
+        Ok(())
+    }
+
+    async fn flush_feed(&self, deadline: MonotonicTime) -> bool {
+        let request = self.poller.request_flush();
+        let is_flushed = || self.poller.attachments.lock().delivered_sync_request >= request;
+        self.context.wait_for_condition(&self.poller.session_changes, deadline, is_flushed).await
+    }
+
+    fn list_unsynced_shards(&self) -> Vec<ShardId> {
+        if self.is_caught_up.load(Ordering::Acquire) {
+            return Vec::new();
+        }
+        let attachments = self.poller.attachments.lock();
+        let fewest_shards = attachments.iterate_unsynced_shards().min_by_key(|shards| shards.len());
+        fewest_shards
+            .filter(|shards| !shards.is_empty())
+            .map_or_else(|| self.context.list_shards(), <[ShardId]>::to_vec)
+    }
+}

@@ -1,0 +1,372 @@
+//! The versions that this peer makes visible.
+
+pub(crate) mod publisher;
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use meshdrive_consensus::heads::{HeadChange, HeadStore};
+use meshdrive_consensus::paxos::{CommitEvent, Consensus};
+use meshdrive_core::content::Availability;
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::environment::{Environment, StorageError};
+use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
+use meshdrive_core::interface::Consistency;
+use meshdrive_core::record::{LogId, Record, SignedRecord};
+use meshdrive_roster::RosterStore;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+
+use self::publisher::EventPublisher;
+use crate::gossip::change_feed::ChangeFeed;
+use crate::gossip::context::{Context, FileSignals};
+use crate::gossip::dissemination::Disseminator;
+use crate::gossip::hedging::Hedger;
+use crate::gossip::laptop::LaptopSource;
+use crate::gossip::messages::{Change, Coverage};
+use crate::gossip::metrics::Metrics;
+use crate::gossip::policy::Read;
+use crate::gossip::proposals::ProposalExchange;
+use crate::gossip::server::ServerSource;
+use crate::gossip::source::HeadSource;
+use crate::gossip::visibility_filter::{Verdict, VisibilityFilter, get_highest_version, iterate_other_parts};
+use crate::gossip::{ReadError, ReadPolicy, ServerLiveness, Visibility};
+
+/// Time between a waiting read's checks of what no push announces, such as a holder's return.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Bounds the search for the intents that a new directory completes. The readers of the others retry by themselves.
+const MAX_WOKEN_INTENTS: usize = 16;
+/// Bounds [`MetadataReader::new_parts`]. A log that it has dropped is listed as unavailable until its other parts
+/// arrive.
+const MAX_NEW_PARTS: usize = 4096;
+
+type EntryResult = Result<Option<Entry>, ReadError>;
+
+/// Reads, lists and watches entries through the visibility filter.
+pub struct MetadataReader {
+    pub(crate) context: Arc<Context>,
+    pub(crate) source: Arc<dyn HeadSource>,
+    pub(crate) visibility_filter: VisibilityFilter,
+    pub(crate) feed: Arc<ChangeFeed>,
+    pub(crate) signals: FileSignals,
+    /// Some logs that were known to be empty in this start, and then got a part of a transaction.
+    pub(crate) new_parts: Mutex<BTreeSet<FileKey>>,
+    proposals: Arc<ProposalExchange>,
+}
+
+impl MetadataReader {
+    /// Starts gossip and the catch-up, and publishes the records that `consensus` certifies.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        heads: Arc<HeadStore>,
+        consensus: Arc<Consensus>,
+        liveness: Arc<ServerLiveness>,
+        availability: Arc<dyn Availability>,
+    ) -> Arc<Self> {
+        let is_server = liveness.get_topology().is_server(environment.peer_id);
+        let hedger = Hedger::new(environment.clone(), liveness.clone());
+        let context =
+            Arc::new(Context { environment, roster, heads, consensus, liveness, hedger, metrics: Metrics::default() });
+        let (feed, changes) = ChangeFeed::new();
+        let source: Arc<dyn HeadSource> = match is_server {
+            true => ServerSource::start(context.clone(), feed.clone(), availability.clone()),
+            false => LaptopSource::start(context.clone(), feed.clone(), availability.clone()),
+        };
+        let visibility_filter = VisibilityFilter::new(context.clone(), source.clone(), availability);
+        let proposals = ProposalExchange::start(&context, is_server);
+        let metadata_reader = Arc::new(Self {
+            context: context.clone(),
+            source,
+            visibility_filter,
+            feed,
+            signals: FileSignals::new(),
+            new_parts: Mutex::default(),
+            proposals,
+        });
+        let weak_metadata_reader = Arc::downgrade(&metadata_reader);
+        context.heads.add_change_observer(Box::new(move |change| {
+            if let Some(metadata_reader) = weak_metadata_reader.upgrade() {
+                metadata_reader.handle_change(change);
+            }
+        }));
+        let (announcements, source) =
+            (Disseminator::start(&context, is_server), Arc::downgrade(&metadata_reader.source));
+        let proposals = Arc::downgrade(&metadata_reader.proposals);
+        context.environment.spawn(context.consensus.subscribe_events().for_each(move |event| {
+            match event {
+                CommitEvent::Proposed(write) => {
+                    _ = proposals.upgrade().map(|proposals| proposals.publish_update(&write))
+                }
+                CommitEvent::Certified(record) => {
+                    // A quorum has just voted for this slot, so no later one was decided before this peer started.
+                    if let Some((source, file_key)) = source.upgrade().zip(record.get_file_key()) {
+                        source.record_quorum_access(file_key);
+                    }
+                    drop(announcements.try_send(record));
+                }
+            }
+            std::future::ready(())
+        }));
+        EventPublisher::start(metadata_reader.clone(), changes);
+        metadata_reader
+    }
+
+    fn handle_change(&self, &HeadChange { head, previous_head, deferred_head, is_pulled }: &HeadChange) {
+        self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
+        let Some(file_key) = head.get_file_key() else { return };
+        let committed_intents =
+            self.visibility_filter.observe_head(head, previous_head.map(|previous_head| &**previous_head));
+        let mut change = Change::new(head, previous_head, committed_intents);
+        // No stream covered the file when its head was deferred, so those versions are older than every stream.
+        change.previous_version = change.previous_version.max(deferred_head.map_or(0, |head| head.version));
+        let has_part = head.get_intent().is_some() || head.entry.iter().any(|entry| entry.get_last_part_version() > 0);
+        if has_part && change.previous_version == 0 && self.source.get_coverage(file_key) == Coverage::Current {
+            let mut new_parts = self.new_parts.lock();
+            if new_parts.len() == MAX_NEW_PARTS {
+                new_parts.pop_first();
+            }
+            new_parts.insert(file_key);
+        }
+        self.source.handle_change(file_key, &change);
+        let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);
+        for changed_key in part_keys.chain([file_key]).chain(self.list_dependent_intents(head)) {
+            self.signals.get_signal(changed_key).notify(usize::MAX);
+        }
+    }
+
+    /// Returns some of the logs whose parent intents have arrived before `head`, and may take effect through it.
+    fn list_dependent_intents(&self, head: &Record) -> Vec<FileKey> {
+        let list_directories = |record: &Record| {
+            let entries = record.list_new_entries().into_iter().filter(|entry| entry.kind == EntryKind::Directory);
+            Vec::from_iter(entries.filter_map(|entry| entry.directory_id))
+        };
+        let (mut directories, mut file_keys) = (list_directories(head), Vec::new());
+        while let Some(directory) = directories.pop().filter(|_| file_keys.len() < MAX_WOKEN_INTENTS) {
+            let children = self.context.heads.list_directory(directory, None, MAX_WOKEN_INTENTS);
+            for child in children.iter().filter(|child| child.get_parent_intent().is_some()) {
+                directories.extend(list_directories(child));
+                file_keys.extend(child.get_file_key());
+            }
+        }
+        file_keys
+    }
+
+    /// Returns the version of `file_key` that `policy` selects, also a tombstone, or `None` if it has none.
+    ///
+    /// It waits for `policy.min_version`, and for an unavailable file unless the read is `offline`.
+    pub async fn get_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Result<Option<Entry>, ReadError> {
+        self.read_entry(file_key, Read::begin(&self.context.environment, policy)).await
+    }
+
+    async fn read_entry(&self, file_key: FileKey, mut read: Read) -> EntryResult {
+        // An acknowledged transaction raises the read watermarks of parts whose heads may not have arrived.
+        read.policy.min_version = self.visibility_filter.get_min_version(file_key, read);
+        let environment = &self.context.environment;
+        loop {
+            let change = self.signals.get_signal(file_key).listen();
+            let coverage = self.refresh_file(file_key, read).await?;
+            if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
+                return result;
+            }
+            let _ = environment
+                .run_with_timeout(environment.get_remaining_time(read.deadline).min(RECHECK_INTERVAL), change)
+                .await;
+            // A pushed head is evaluated at once. Only if it is not enough does a laptop subscribe again.
+            if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
+                return result;
+            }
+        }
+    }
+
+    /// Answers `read` from the local head, unless it should wait.
+    async fn attempt_read(&self, file_key: FileKey, coverage: Coverage, read: Read) -> ControlFlow<EntryResult> {
+        let min_version = read.policy.min_version;
+        let has_expired = || self.context.environment.get_time() >= read.deadline;
+        ControlFlow::Break(match self.evaluate_file(file_key, coverage, read).await {
+            Verdict::Absent if min_version == 0 => Ok(None),
+            Verdict::Visible(entry) | Verdict::Pinned(entry) if entry.version >= min_version => Ok(Some(entry)),
+            Verdict::Blocked(entry, blocker) if read.is_offline() || has_expired() => {
+                Err(ReadError::Unavailable(format!("version {} is unavailable: {blocker}", entry.version)))
+            }
+            _ if has_expired() => {
+                Err(ReadError::Unavailable(format!("version {min_version} has not reached this peer")))
+            }
+            _ => return ControlFlow::Continue(()),
+        })
+    }
+
+    /// Returns whether a read of `file_key` on this peer begins with a request to its servers.
+    pub fn needs_lookup(&self, file_key: FileKey) -> bool {
+        self.source.needs_lookup(file_key)
+    }
+
+    /// Makes a laptop fetch its servers' heads of `file_keys`, if it can within `timeout`.
+    pub async fn refresh_heads(&self, file_keys: &[FileKey], timeout: Duration) {
+        let read = Read::begin(&self.context.environment, ReadPolicy::new(Consistency::Offline, timeout));
+        _ = self.source.refresh_files(file_keys, read).await;
+    }
+
+    /// Makes the head of `file_key` fit for `read`, and returns its coverage.
+    pub(crate) async fn refresh_file(&self, file_key: FileKey, read: Read) -> Result<Coverage, ReadError> {
+        let Context { environment, heads, consensus, .. } = &*self.context;
+        let log = LogId::File(file_key);
+        self.context.check_acceptors(self.context.get_shard(file_key.directory), read).await?;
+        if read.is_latest() {
+            let latest = consensus.reader.read_latest(log, environment.get_remaining_time(read.deadline)).await;
+            latest.map_err(|error| ReadError::Unavailable(error.to_string()))?;
+            self.source.record_quorum_access(file_key);
+            return Ok(Coverage::Current);
+        }
+        match self.source.refresh_files(&[file_key], read).await {
+            // Only a missing head needs coverage to be an answer.
+            Err(error) if !read.is_offline() || heads.get_slot(log) == 0 => Err(error),
+            _ => Ok(self.source.get_coverage(file_key)),
+        }
+    }
+
+    /// Passes the local head through the visibility filter. One below the read's `min_version` counts as absent: its
+    /// checks could outlast the awaited version's arrival.
+    pub(crate) async fn evaluate_file(&self, file_key: FileKey, coverage: Coverage, read: Read) -> Verdict {
+        let head = self.context.heads.get_head(LogId::File(file_key));
+        let head = head.filter(|head| get_highest_version(head) >= read.policy.min_version);
+        self.visibility_filter.evaluate_heads(head.as_slice(), coverage, read).await.pop().unwrap_or(Verdict::Absent)
+    }
+
+    /// Returns the entry that has the ID `directory`: the directory itself, or what replaced it after its removal.
+    pub async fn find_directory(
+        &self,
+        directory: DirectoryId,
+        policy: ReadPolicy,
+    ) -> Result<Option<(FileKey, Entry)>, ReadError> {
+        let read = Read::begin(&self.context.environment, ReadPolicy { min_version: 0, ..policy });
+        let mut visited_keys = BTreeSet::new();
+        let mut replacement = None;
+        for is_refreshed in [false, true] {
+            // Reading the tombstone of a move fetches the other part, which adds a log.
+            while let Some(file_key) = self
+                .context
+                .heads
+                .find_directory_logs(directory)
+                .into_iter()
+                .find(|file_key| visited_keys.insert(*file_key))
+            {
+                match self.read_entry(file_key, read).await?.filter(|entry| entry.directory_id == Some(directory)) {
+                    Some(entry) if entry.kind == EntryKind::Directory => return Ok(Some((file_key, entry))),
+                    Some(entry) => replacement = Some((file_key, entry)),
+                    None => {}
+                }
+            }
+            if is_refreshed || replacement.is_some() {
+                break;
+            }
+            self.source.refresh_directory_logs(directory, read).await?;
+            visited_keys.clear();
+        }
+        Ok(replacement)
+    }
+
+    /// Waits briefly for a record of `file_key` after `known_slot`. It bypasses the visibility filter and may never be
+    /// decided, so it serves only to predict a commit's base. The slot before it is decided.
+    pub async fn wait_for_proposal(&self, file_key: FileKey, known_slot: Slot) -> Option<SignedRecord> {
+        self.proposals.wait_for_proposal(file_key, known_slot).await
+    }
+
+    /// Records an acknowledged write: `local` reads of `file_key` never show less than `version`.
+    pub fn raise_watermark(&self, file_key: FileKey, version: Version) {
+        self.visibility_filter.record_acknowledged(file_key, version);
+    }
+
+    /// Waits until no read after a restart can be older than what reads and writes have returned so far.
+    pub async fn sync_watermarks(&self) -> Result<(), StorageError> {
+        self.visibility_filter.sync_watermarks().await
+    }
+
+    /// Returns the newest version of `file_key` that this peer has returned or acknowledged.
+    pub fn get_watermark_version(&self, file_key: FileKey) -> Version {
+        self.visibility_filter.get_watermark_version(file_key)
+    }
+
+    /// Returns the versions of other files to which [`MetadataReader::record_returned`] of `entry` would raise their
+    /// read watermarks.
+    pub fn list_unreturned_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
+        self.visibility_filter.list_unreturned_parts(file_key, entry)
+    }
+
+    /// Makes `entry`, which a read with [`Visibility::Peek`] returned, the version that reads fall back to.
+    pub fn record_returned(&self, file_key: FileKey, entry: Entry) {
+        self.visibility_filter.record_returned(file_key, &entry);
+    }
+
+    /// Streams each version at any depth below `directory` that becomes visible after this call returns, in order for
+    /// each file.
+    ///
+    /// The stream ends rather than skip a change: when the consumer lags too far, or when a laptop has lost all of its
+    /// sessions at once.
+    pub async fn watch_tree(
+        &self,
+        directory: DirectoryId,
+        visibility: Visibility,
+        timeout: Duration,
+    ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
+        self.watch_path(directory, Vec::new(), visibility, timeout).await
+    }
+
+    /// Like [`MetadataReader::watch_tree`], but the stream covers the whole drive once a directory leaves one of
+    /// `path_keys`.
+    pub async fn watch_path(
+        &self,
+        directory: DirectoryId,
+        path_keys: Vec<FileKey>,
+        visibility: Visibility,
+        timeout: Duration,
+    ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
+        let deadline = self.context.environment.get_time().saturating_add(timeout);
+        // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
+        self.source.wait_for_feed(None, deadline).await?;
+        let stream = self.feed.add_watcher(directory, path_keys, visibility)?;
+        self.source.wait_for_feed(Some(directory), deadline).await?;
+        Ok(stream)
+    }
+
+    /// Streams the entry of each arriving record that acquires or releases a lease. It bypasses the visibility filter,
+    /// and skips records while the consumer lags.
+    pub fn watch_leases(&self) -> BoxStream<'static, (FileKey, Entry)> {
+        self.feed.add_lease_watcher()
+    }
+
+    /// Returns the shards without a quorum sync since this start. None means that this peer has caught up.
+    pub fn list_unsynced_shards(&self) -> Vec<ShardId> {
+        self.source.list_unsynced_shards()
+    }
+
+    /// Adds the counters of gossip and the visibility filter to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.context.metrics.register_counters(registry);
+    }
+
+    /// Records that a pin keeps the content of `entry`, which has passed the visibility filter, unless it keeps a newer
+    /// version.
+    pub fn record_pinned(&self, file_key: FileKey, entry: &Entry) {
+        self.visibility_filter.record_pinned(file_key, entry);
+    }
+
+    /// Records that no pin keeps `file_key` any more.
+    pub fn record_unpinned(&self, file_key: FileKey) {
+        self.visibility_filter.record_unpinned(file_key);
+    }
+
+    /// Returns the version of `file_key` that a pin keeps.
+    pub fn get_pinned_entry(&self, file_key: FileKey) -> Option<Entry> {
+        self.visibility_filter.get_pinned_entry(file_key)
+    }
+
+    /// Records that a client gets the content of `entry`. No read falls back behind it or its transactions afterwards.
+    pub fn record_delivered(&self, file_key: FileKey, entry: &Entry) {
+        self.visibility_filter.record_delivered(file_key, entry);
+    }
+}

@@ -1,0 +1,322 @@
+//! Passes changes through the visibility filter. Each file has its own task, so a version that waits delays no other
+//! file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::backoff::Backoff;
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::{MonotonicTime, Table};
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
+use meshdrive_core::interface::Consistency;
+use meshdrive_core::record::RecordKind;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::gossip::change_feed::{FeedItem, MAX_BACKLOG};
+use crate::gossip::messages::Change;
+use crate::gossip::policy::Read;
+use crate::gossip::visibility_filter::{Blocker, Verdict};
+use crate::gossip::{MetadataReader, ReadPolicy, Visibility};
+
+/// Maps a file key to its last [`Publication`]. A laptop receives each change from several servers,
+/// and one of them may lag by any amount.
+const PUBLICATIONS: Table = Table(46);
+/// Longest wait for each request that an event needs. The visibility filter gives a check of content half of it.
+const STEP_TIMEOUT: Duration = Duration::from_secs(4);
+/// Time before a blocked file is checked again. It doubles up to the maximum.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
+/// How long a file waits for what may never come: the commit of an intent, or the record of a parent.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a version waits for the skipped versions before it. Then its streams end.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Most versions of one file that become events after an outage. Beyond that, its streams end.
+const MAX_REPLAYED_VERSIONS: Version = 1000;
+
+/// A version that became an event, and the watchers that existed then.
+#[derive(Serialize, Deserialize)]
+struct Publication {
+    version: Version,
+    boot_id: BootId,
+    added_watcher_count: u64,
+}
+
+/// The unpublished versions of one file.
+#[derive(Default)]
+struct Backlog {
+    /// Versions up to this one are published, or older than the streams.
+    base_version: Version,
+    entries: BTreeMap<Version, Entry>,
+    /// A version that a transaction has added or may add, and that only the visibility filter can read from the head.
+    awaited_version: Version,
+    last_change_time: MonotonicTime,
+    /// When the wait for the skipped versions ends.
+    history_deadline: Option<MonotonicTime>,
+    /// When the wait for a conclusive check of a version ends, which a later one has overtaken.
+    omission_deadline: Option<MonotonicTime>,
+}
+
+impl Backlog {
+    fn append_backlog(&mut self, mut later: Self) {
+        self.entries.append(&mut later.entries);
+        self.awaited_version = self.awaited_version.max(later.awaited_version);
+        self.last_change_time = later.last_change_time;
+        self.advance_base(0);
+    }
+
+    fn get_last_version(&self) -> Version {
+        self.entries.last_key_value().map_or(self.base_version, |(&version, _)| version)
+    }
+
+    /// Drops the versions up to `version`, and those beyond the replay limit.
+    fn advance_base(&mut self, version: Version) {
+        let replay_base = self.get_last_version().saturating_sub(MAX_REPLAYED_VERSIONS);
+        self.base_version = self.base_version.max(version);
+        self.entries.retain(|&version, _| version > self.base_version.max(replay_base));
+    }
+
+    fn exceeds_replay_limit(&self) -> bool {
+        self.get_last_version() - self.base_version > MAX_REPLAYED_VERSIONS
+    }
+
+    fn discard_versions(&mut self) {
+        (self.awaited_version, self.history_deadline, self.omission_deadline) = (0, None, None);
+        self.advance_base(self.get_last_version());
+    }
+
+    fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.awaited_version <= self.base_version
+    }
+}
+
+pub(crate) struct EventPublisher {
+    metadata_reader: Arc<MetadataReader>,
+    /// Has a key for each file whose task runs, with the changes that the task has not taken yet.
+    inboxes: Mutex<BTreeMap<FileKey, Option<Backlog>>>,
+}
+
+impl EventPublisher {
+    pub fn start(metadata_reader: Arc<MetadataReader>, mut changes: mpsc::Receiver<FeedItem>) {
+        let environment = metadata_reader.context.environment.clone();
+        let publisher = Arc::new(Self { metadata_reader, inboxes: Mutex::default() });
+        environment.spawn(async move {
+            while let Some(item) = changes.recv().await {
+                match item {
+                    FeedItem::Change(change) => publisher.dispatch_change(&change),
+                    FeedItem::CommittedIntents(intents) => publisher.await_intents(&intents),
+                }
+            }
+        });
+    }
+
+    fn dispatch_change(self: &Arc<Self>, Change { head, previous_version, committed_intents, .. }: &Change) {
+        let Some(file_key) = head.get_file_key() else { return };
+        let batched = if let RecordKind::Write { batched } = &head.kind { &batched[..] } else { &[] };
+        let entries = batched.iter().chain(&head.entry).filter(|entry| entry.version > *previous_version);
+        self.await_intents(committed_intents);
+        let backlog = Backlog {
+            base_version: *previous_version,
+            entries: entries.map(|entry| (entry.version, entry.clone())).collect(),
+            awaited_version: head.get_intent().map_or(0, |intent| intent.entry.version),
+            ..Backlog::default()
+        };
+        self.add_backlog(file_key, backlog);
+    }
+
+    /// Adds a backlog for each of the committed `intents`. A stream that began after an intent has none for it.
+    fn await_intents(self: &Arc<Self>, intents: &[(FileKey, Version)]) {
+        for &(part_key, version) in intents {
+            let base_version = version.saturating_sub(1);
+            self.add_backlog(part_key, Backlog { base_version, awaited_version: version, ..Backlog::default() });
+        }
+    }
+
+    /// Queues the committed `intents` behind their files' own changes, which show the versions that the streams lack.
+    /// A laptop's heads may be ahead of its feed.
+    fn queue_intents(&self, intents: Vec<(FileKey, Version)>) {
+        if intents.is_empty() {
+            return;
+        }
+        let (metadata_reader, environment) = (self.metadata_reader.clone(), &self.metadata_reader.context.environment);
+        let deadline = environment.get_time() + HISTORY_TIMEOUT;
+        environment.spawn(async move {
+            if metadata_reader.source.flush_feed(deadline).await {
+                metadata_reader.feed.push_item(|| FeedItem::CommittedIntents(intents));
+            } else {
+                metadata_reader.feed.end_streams();
+            }
+        });
+    }
+
+    fn add_backlog(self: &Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
+        let environment = &self.metadata_reader.context.environment;
+        if file_key.directory == DirectoryId::INTERNAL || backlog.is_empty() {
+            return;
+        }
+        backlog.last_change_time = environment.get_time();
+        let mut inboxes = self.inboxes.lock();
+        let is_full = inboxes.len() == MAX_BACKLOG;
+        match inboxes.get_mut(&file_key) {
+            Some(Some(inbox)) => inbox.append_backlog(backlog),
+            Some(inbox) => {
+                *inbox = Some(backlog);
+                self.metadata_reader.signals.get_signal(file_key).notify(usize::MAX);
+            }
+            None if is_full => self.metadata_reader.feed.end_streams(),
+            None => {
+                inboxes.insert(file_key, None);
+                environment.spawn(self.clone().drain_backlog(file_key, backlog));
+            }
+        }
+    }
+
+    async fn drain_backlog(self: Arc<Self>, file_key: FileKey, mut backlog: Backlog) {
+        let environment = &self.metadata_reader.context.environment;
+        backlog.advance_base(self.read_publication(file_key).map_or(0, |publication| publication.version));
+        let mut backoff = RETRY_BACKOFF;
+        loop {
+            let change = self.metadata_reader.signals.get_signal(file_key).listen();
+            {
+                let mut inboxes = self.inboxes.lock();
+                if let Some(later) = inboxes.get_mut(&file_key).and_then(Option::take) {
+                    backlog.append_backlog(later);
+                }
+                if backlog.is_empty() || !self.metadata_reader.feed.has_watchers() {
+                    inboxes.remove(&file_key);
+                    return;
+                }
+            }
+            self.publish_versions(file_key, &mut backlog).await;
+            if !backlog.is_empty() {
+                let _ = environment.run_with_timeout(backoff.take_delay(), change).await;
+            }
+        }
+    }
+
+    fn read_publication(&self, file_key: FileKey) -> Option<Publication> {
+        self.metadata_reader.context.environment.database.get_value(PUBLICATIONS, &file_key.to_bytes())
+    }
+
+    fn begin_step(&self) -> Read {
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, STEP_TIMEOUT) };
+        Read::begin(&self.metadata_reader.context.environment, policy)
+    }
+
+    /// Sends the versions of `backlog` that pass the visibility filter, and drops the ones that those supersede.
+    async fn publish_versions(self: &Arc<Self>, file_key: FileKey, backlog: &mut Backlog) {
+        let MetadataReader { context, visibility_filter, feed, .. } = &*self.metadata_reader;
+        let now = context.environment.get_time();
+        let is_abandoned = now > backlog.last_change_time + ABANDONMENT_TIMEOUT;
+        let ancestors = match self.collect_ancestors(file_key).await {
+            Some(ancestors) => ancestors,
+            None if is_abandoned => BTreeSet::new(),
+            None => return,
+        };
+        if feed.list_visibilities(&ancestors).is_empty() {
+            return backlog.discard_versions();
+        }
+        if is_abandoned {
+            backlog.awaited_version = 0;
+        }
+        // A server whose session began later may have known more than the streams have received.
+        if let Some(last) = self.read_publication(file_key).filter(|last| last.boot_id == context.environment.boot_id)
+            && feed.has_early_watcher(&ancestors, last.added_watcher_count)
+        {
+            backlog.base_version = last.version;
+            backlog.advance_base(0);
+        }
+        if self.complete_backlog(file_key, backlog).await {
+            backlog.history_deadline = None;
+        } else if !backlog.exceeds_replay_limit()
+            && now < *backlog.history_deadline.get_or_insert(now + HISTORY_TIMEOUT)
+        {
+            return;
+        } else {
+            feed.end_tree_streams(&ancestors);
+            return backlog.discard_versions();
+        }
+        let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();
+        let check_time = context.environment.get_time();
+        let results = visibility_filter.check_versions(&versions, self.begin_step()).await;
+        let is_available = |result: &Result<(), Blocker>| result.err().is_none_or(Blocker::is_other_part);
+        // A version that passes proves that all parts of the transactions before it are known, so those go out too.
+        let count_passed =
+            |results: &[Result<(), Blocker>]| results.iter().rposition(Result::is_ok).map_or(0, |index| index + 1);
+        let mut passed_count = count_passed(&results);
+        // A check that has timed out does not show that a version is unavailable.
+        let has_timed_out = context.environment.get_time() >= check_time + STEP_TIMEOUT / 2;
+        match results[..passed_count].iter().position(|result| !is_available(result)).filter(|_| has_timed_out) {
+            None => backlog.omission_deadline = None,
+            Some(index) if now < *backlog.omission_deadline.get_or_insert(now + HISTORY_TIMEOUT) => {
+                passed_count = count_passed(&results[..index]);
+            }
+            Some(_) => {
+                feed.end_tree_streams(&ancestors);
+                return backlog.discard_versions();
+            }
+        }
+        let results = backlog.entries.values().zip(results).take(passed_count);
+        let mut published_version = None;
+        for (entry, _) in results.filter(|(_, result)| is_available(result)) {
+            if feed.list_visibilities(&ancestors).iter().any(|&visibility| visibility != Visibility::Peek) {
+                visibility_filter.record_returned(file_key, entry);
+            }
+            feed.send_event(&ancestors, file_key, entry.clone());
+            // No change names the other parts of a version that came from the history.
+            if entry.version < backlog.get_last_version() {
+                self.queue_intents(visibility_filter.list_committed_intents(entry));
+            }
+            published_version = Some(entry.version);
+        }
+        if let Some(version) = published_version {
+            let publication = Publication {
+                version,
+                boot_id: context.environment.boot_id,
+                added_watcher_count: feed.get_added_count(),
+            };
+            context.environment.database.put_value(PUBLICATIONS, file_key.to_bytes(), &publication);
+            backlog.advance_base(version);
+        }
+    }
+
+    /// Returns the directories above `file_key`, or `None` until all of them pass the visibility filter.
+    async fn collect_ancestors(&self, mut file_key: FileKey) -> Option<BTreeSet<DirectoryId>> {
+        let mut ancestors = BTreeSet::from([DirectoryId::ROOT]);
+        while ancestors.insert(file_key.directory) {
+            (file_key, _) =
+                self.metadata_reader.find_directory(file_key.directory, self.begin_step().policy).await.ok()??;
+        }
+        // Directory moves that are read at different moments can look like a cycle.
+        (file_key.directory == DirectoryId::ROOT).then_some(ancestors)
+    }
+
+    /// Adds the awaited version if it has taken effect, and the versions that the heads skipped.
+    ///
+    /// Returns `false` if too many were skipped, or if the acceptors, which hold them, did not answer.
+    async fn complete_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> bool {
+        let read = self.begin_step();
+        if backlog.awaited_version > backlog.get_last_version()
+            && let Ok(coverage) = self.metadata_reader.refresh_file(file_key, read).await
+            && let Verdict::Visible(entry)
+            | Verdict::Blocked(
+                entry,
+                Blocker::Key | Blocker::Content | Blocker::OtherPart | Blocker::UnknownPart { .. },
+            ) = self.metadata_reader.evaluate_file(file_key, coverage, read).await
+        {
+            backlog.entries.insert(entry.version, entry);
+            backlog.advance_base(0);
+        }
+        if backlog.exceeds_replay_limit() {
+            return false;
+        }
+        let versions = backlog.base_version.saturating_add(1)..backlog.get_last_version();
+        let mut skipped_versions = versions.filter(|version| !backlog.entries.contains_key(version));
+        let Some(first_skipped) = skipped_versions.next() else { return true };
+        let skipped_range = first_skipped..=skipped_versions.next_back().unwrap_or(first_skipped);
+        let history =
+            self.metadata_reader.context.consensus.reader.read_versions(file_key, skipped_range, STEP_TIMEOUT).await;
+        history.map(|entries| backlog.entries.extend(entries.into_iter().map(|entry| (entry.version, entry)))).is_ok()
+    }
+}

@@ -1,0 +1,31 @@
+//! Spreads certified records to every peer, and decides which version of a file a peer may show.
+//!
+//! A server holds every head: pushes deliver them, and anti-entropy repairs what pushes miss. At a slow site it
+//! knows every slot, and fetches the records that the site uses. A laptop holds the heads that it has used,
+//! and asks its servers for others. On both, [`MetadataReader`] passes each read, listing and event through
+//! the visibility filter. docs/design/gossip.md describes the protocols.
+
+mod change_feed;
+mod context;
+mod dissemination;
+mod founding;
+mod hedging;
+mod laptop;
+mod listing;
+mod liveness;
+mod messages;
+mod metadata_reader;
+mod metrics;
+mod past_parts;
+mod policy;
+mod proposals;
+mod server;
+mod source;
+mod topology;
+mod visibility_filter;
+
+pub(crate) use self::listing::EntryPage;
+pub use self::listing::ListedEntry;
+pub use self::liveness::ServerLiveness;
+pub use self::metadata_reader::MetadataReader;
+pub use self::policy::{ReadError, ReadPolicy, Visibility};

@@ -1,0 +1,72 @@
+//! What a read asks for, and how it fails.
+
+use std::time::Duration;
+
+use meshdrive_core::environment::{Environment, MonotonicTime};
+use meshdrive_core::ids::Version;
+use meshdrive_core::interface::Consistency;
+
+/// How a read treats this peer's read watermark: the newest version of the file that the peer has returned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Visibility {
+    /// Returns the newest version that passes the visibility filter, and raises the read watermark to it.
+    #[default]
+    Newest,
+    /// Returns the same version but leaves the read watermark, so the result must not reach a client.
+    Peek,
+    /// Returns the version at the read watermark if it and the newest version are files and it is provably not
+    /// backward. Otherwise it acts as [`Visibility::Newest`].
+    Returned,
+}
+
+/// Selects the version that a read returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadPolicy {
+    /// How recent the version must be.
+    pub consistency: Consistency,
+    /// The version that [`crate::gossip::MetadataReader::get_entry`] waits for.
+    pub min_version: Version,
+    /// Whether the result counts as returned.
+    pub visibility: Visibility,
+    /// The longest wait.
+    pub timeout: Duration,
+}
+
+impl ReadPolicy {
+    /// Returns the policy that reads the newest version under `consistency`.
+    pub fn new(consistency: Consistency, timeout: Duration) -> Self {
+        Self { consistency, min_version: 0, visibility: Visibility::Newest, timeout }
+    }
+}
+
+/// Why a read has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// No permitted version passes the visibility filter, or the peers that know it do not answer.
+    #[error("{0}")]
+    Unavailable(String),
+    /// This peer's disk may be old, and no quorum has confirmed the shard since the peer started.
+    #[error("{0}")]
+    CatchingUp(String),
+}
+
+/// A read in progress.
+#[derive(Clone, Copy)]
+pub(crate) struct Read {
+    pub policy: ReadPolicy,
+    pub deadline: MonotonicTime,
+}
+
+impl Read {
+    pub fn begin(environment: &Environment, policy: ReadPolicy) -> Self {
+        Self { policy, deadline: environment.get_time().saturating_add(policy.timeout) }
+    }
+
+    pub fn is_latest(self) -> bool {
+        self.policy.consistency == Consistency::Latest
+    }
+
+    pub fn is_offline(self) -> bool {
+        self.policy.consistency == Consistency::Offline
+    }
+}

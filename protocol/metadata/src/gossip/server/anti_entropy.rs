@@ -1,0 +1,90 @@
+//! Periodic pulls from random servers, which repair lost pushes and route around partial partitions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_consensus::heads::{Fingerprint, HeadError, defers_shard};
+use meshdrive_core::ids::{PeerId, ShardId};
+use meshdrive_core::liveness::Liveness;
+use tokio::sync::Semaphore;
+
+use crate::gossip::context::Context;
+use crate::gossip::messages::CompareShards;
+
+/// Mean time between rounds. Several fit in the 5 s within which a saved version must be visible.
+const ROUND_INTERVAL: Duration = Duration::from_millis(800);
+/// One round in this many may pick any server. The others spare the uplinks of slow sites.
+const UNRESTRICTED_ROUND_PERIOD: usize = 4;
+/// A partner that fails during a pull does not stop the next round's.
+const MAX_CONCURRENT_PULLS: usize = 3;
+/// Longest wait for one reply, which may queue behind other pulls on a slow link.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) fn start_anti_entropy(context: &Arc<Context>) {
+    context.environment.serve(context, |context, partner, CompareShards(fingerprint)| async move {
+        let shards = list_common_shards(&context, partner);
+        let shards = if fingerprint == sum_fingerprints(&context, &shards) { Vec::new() } else { shards };
+        shards.into_iter().map(|shard| context.heads.get_shard_fingerprint(shard).get_digest()).collect()
+    });
+    context.environment.spawn(run_rounds(context.clone()));
+}
+
+/// Returns the shards that neither this server nor `partner` defers.
+fn list_common_shards(context: &Context, partner: PeerId) -> Vec<ShardId> {
+    let (roster, mut shards) = (context.roster.get_roster(), context.list_shards());
+    let servers = [context.environment.peer_id, partner];
+    shards.retain(|&shard| !servers.iter().any(|&server| defers_shard(&roster, server, shard)));
+    shards
+}
+
+fn sum_fingerprints(context: &Context, shards: &[ShardId]) -> Fingerprint {
+    shards.iter().map(|&shard| context.heads.get_shard_fingerprint(shard)).sum()
+}
+
+async fn run_rounds(context: Arc<Context>) {
+    let environment = &context.environment;
+    let pulls = Arc::new(Semaphore::new(MAX_CONCURRENT_PULLS));
+    for round_index in (0..UNRESTRICTED_ROUND_PERIOD).cycle() {
+        environment.sleep(environment.generate_jitter(ROUND_INTERVAL)).await;
+        let Some(partner) = select_partner(&context, round_index == 0) else { continue };
+        let (context, pulls) = (context.clone(), pulls.clone());
+        environment.spawn(async move {
+            if let Err(error) = pull_differences(&context, partner, &pulls).await {
+                tracing::debug!(%partner, %error, "anti-entropy round failed");
+            }
+        });
+    }
+}
+
+fn select_partner(context: &Context, is_unrestricted: bool) -> Option<PeerId> {
+    let topology = context.liveness.get_topology();
+    let mut partners: Vec<PeerId> =
+        topology.iterate_other_servers().filter(|&server| context.liveness.is_live(server)).collect();
+    // A server of the own site has usually missed the same pushes.
+    let is_preferred =
+        |server: &PeerId| topology.well_connected_servers.contains(server) && !topology.home_servers.contains(server);
+    if !is_unrestricted && partners.iter().any(is_preferred) {
+        partners.retain(is_preferred);
+    }
+    let index = (context.environment.generate_u64() as usize).checked_rem(partners.len())?;
+    Some(partners[index])
+}
+
+async fn pull_differences(context: &Context, partner: PeerId, pulls: &Semaphore) -> Result<(), HeadError> {
+    let Context { environment, heads, liveness, .. } = context;
+    let timeout = REQUEST_TIMEOUT + liveness.estimate_round_trip(partner) * 8;
+    let shards = list_common_shards(context, partner);
+    if shards.is_empty() {
+        return Ok(());
+    }
+    let digests = environment.call(partner, &CompareShards(sum_fingerprints(context, &shards)), timeout).await?;
+    let select_different =
+        |(shard, digest)| (heads.get_shard_fingerprint(shard).get_digest() != digest).then_some(shard);
+    let shards: Vec<ShardId> = shards.into_iter().zip(digests).filter_map(select_different).collect();
+    if !shards.is_empty()
+        && let Ok(_permit) = pulls.try_acquire()
+    {
+        heads.pull_shards(partner, &shards, timeout).await?;
+    }
+    Ok(())
+}

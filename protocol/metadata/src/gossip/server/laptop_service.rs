@@ -1,0 +1,310 @@
+//! Answers laptops' lookups, queries and polls.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, Slot};
+use meshdrive_core::record::LogId;
+
+use super::notices::{Deferrals, LaptopSubscriptions};
+use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
+use super::session::{SESSION_TIMEOUT, Session};
+use crate::gossip::context::Context;
+use crate::gossip::messages::{
+    ByteBudget, Change, Coverage, FilesReply, HeadQuery, LookUpFiles, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH,
+    POLL_HOLD_TIME, Poll, PollReply, QueryHeads, QueryPastParts, QueryReply, RequestLeaseOffer, SessionCursor,
+    SessionId,
+};
+
+/// A standby poll gets watched changes only after this time. It is the most that a failure of the laptop's fastest
+/// server adds to an event.
+const STANDBY_BATCH_INTERVAL: Duration = Duration::from_millis(80);
+
+/// How long a request waits for deferred heads. After it the laptop asks again, so that its timeout can be short.
+const FETCH_HOLD_TIME: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+struct State {
+    /// Each laptop's boot ID, with the first round that began after that start. It outlives the session, so a laptop
+    /// that wakes at a partitioned site can still read.
+    required_rounds: BTreeMap<PeerId, (BootId, Round)>,
+    sessions: BTreeMap<PeerId, Session>,
+}
+
+pub(crate) struct LaptopService {
+    context: Arc<Context>,
+    sync: Arc<QuorumSync>,
+    deferrals: Arc<Deferrals>,
+    state: DiskMutex<State>,
+}
+
+impl LaptopService {
+    pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>, deferrals: Arc<Deferrals>) -> Arc<Self> {
+        let service = Arc::new(Self { context, sync, deferrals, state: DiskMutex::default() });
+        let environment = &service.context.environment;
+        environment.serve(&service, Self::look_up_files);
+        environment.serve(&service, Self::query_heads);
+        environment.serve(&service, Self::query_past_parts);
+        environment.serve(&service, Self::hold_poll);
+        environment.serve(&service, |service, _, RequestLeaseOffer| async move {
+            service.context.consensus.roster_lease.create_offer(service.context.environment.get_time())
+        });
+        environment.spawn(service.clone().expire_sessions());
+        service
+    }
+
+    /// Calls `access` with the session of `laptop`, which it creates if needed, and the round that the laptop needs.
+    fn access_session<T>(&self, laptop: PeerId, boot_id: BootId, access: impl FnOnce(&mut Session, Round) -> T) -> T {
+        let environment = &self.context.environment;
+        let mut state = self.state.lock();
+        let required_round = match state.required_rounds.get(&laptop) {
+            Some(&(known_boot_id, round)) if known_boot_id == boot_id => round,
+            _ => {
+                let round = self.sync.request_round();
+                state.required_rounds.insert(laptop, (boot_id, round));
+                state.sessions.remove(&laptop);
+                round
+            }
+        };
+        let session =
+            state.sessions.entry(laptop).or_insert_with(|| Session::new(SessionId(environment.generate_u64())));
+        session.last_request_time = environment.get_time();
+        access(session, required_round)
+    }
+
+    async fn expire_sessions(self: Arc<Self>) {
+        loop {
+            self.context.environment.sleep(SESSION_TIMEOUT / 2).await;
+            let now = self.context.environment.get_time();
+            self.state.lock().sessions.retain(|_, session| {
+                session.expire_subscriptions(now);
+                session.last_request_time + SESSION_TIMEOUT > now
+            });
+        }
+    }
+
+    /// Queues `change` for each laptop that subscribes to the file or watches a tree that holds it.
+    pub fn push_change(&self, file_key: FileKey, change: &Change) {
+        let part_keys = change.committed_intents.iter().map(|&(part_key, _)| part_key);
+        let ancestors = LazyCell::new(|| self.context.collect_ancestors(part_keys.chain([file_key]).collect()));
+        let shard = self.context.get_shard(file_key.directory);
+        let State { required_rounds, sessions } = &mut *self.state.lock();
+        sessions.retain(|laptop, session| {
+            // Before the sync, a change may be old news: this server's disk may have been empty.
+            let is_watched = !session.watched_trees.is_empty()
+                && self.sync.get_coverage(shard, required_rounds[laptop].1) == Coverage::Current
+                && (session.is_watching_all()
+                    || change.displaces_directory
+                    || ancestors.as_ref().is_none_or(|ancestors| !ancestors.is_disjoint(&session.watched_trees)));
+            session.push_change(file_key, change, is_watched)
+        });
+    }
+
+    fn compute_fetch_deadline(&self) -> MonotonicTime {
+        self.context.environment.get_time() + FETCH_HOLD_TIME
+    }
+
+    async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> FilesReply {
+        let Context { environment, heads, .. } = &*self.context;
+        let LookUpFiles { boot_id, known_slots: mut slots } = request;
+        slots.truncate(MAX_LOOKUP_LENGTH);
+        let file_keys = Vec::from_iter(slots.iter().map(|&(file_key, _)| file_key));
+        // The laptop begins to fetch the content while this server fetches the record.
+        let is_first_use = matches!(file_keys[..], [file_key] if self.deferrals.is_unused(file_key));
+        let deadline = if is_first_use { environment.get_time() } else { self.compute_fetch_deadline() };
+        let is_fetching = self.deferrals.fetch_files(&file_keys, deadline).await;
+        // Nothing would fetch and push a head that is still deferred.
+        let is_fetched = file_keys.iter().all(|&file_key| heads.get_deferred_head(file_key).is_none());
+        // A change waits for the session's lock, so it is either in the reply or pushed.
+        self.access_session(laptop, boot_id, |session, required_round| {
+            let (mut coverages, mut newer_heads) = (Vec::new(), Vec::new());
+            let (file_count, mut budget) = (slots.len(), ByteBudget::new());
+            for (file_key, slot) in &mut slots {
+                let coverage = self.deferrals.get_coverage(*file_key, required_round);
+                if let Some(head) = heads.get_head(LogId::File(*file_key)).filter(|head| head.slot > *slot) {
+                    if !budget.admit_record(&head) {
+                        coverages.resize(file_count, Coverage::Unknown);
+                        return FilesReply { coverages, newer_heads, subscribed_in: None, is_fetching, is_first_use };
+                    }
+                    *slot = head.slot;
+                    newer_heads.push(head);
+                }
+                coverages.push(coverage);
+            }
+            let subscribed_in =
+                (is_fetched && session.add_subscriptions(&slots, environment.get_time())).then_some(session.id);
+            FilesReply { coverages, newer_heads, subscribed_in, is_fetching, is_first_use }
+        })
+    }
+
+    async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> QueryReply {
+        let Context { heads, consensus, .. } = &*self.context;
+        let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
+        let shards = match request.query {
+            HeadQuery::Page { directory, .. } => vec![self.context.get_shard(directory)],
+            HeadQuery::DirectoryLogs(_) => self.context.list_shards(),
+        };
+        let coverage = if !request.is_latest {
+            self.sync.get_joint_coverage(&shards, required_round)
+        } else if consensus.recovery.sync_shards(&shards, SYNC_TIMEOUT).await.len() == shards.len() {
+            Coverage::Current
+        } else {
+            Coverage::Unknown
+        };
+        match request.query {
+            HeadQuery::Page { directory, after, limit, known_slots } => {
+                let (page, is_fetching) =
+                    self.deferrals.fetch_page(directory, after, required_round, self.compute_fetch_deadline()).await;
+                let (heads, end) = self.read_page(directory, after, limit.clamp(1, MAX_PAGE_LENGTH), &known_slots);
+                QueryReply {
+                    coverage: coverage.min(page.coverage),
+                    heads,
+                    end: end.into_iter().chain(page.end).min(),
+                    is_fetching,
+                }
+            }
+            HeadQuery::DirectoryLogs(directory) => {
+                let logs = heads.find_directory_logs(directory).into_iter().map(LogId::File);
+                QueryReply {
+                    coverage,
+                    heads: logs.filter_map(|log| heads.get_head(log)).collect(),
+                    end: None,
+                    is_fetching: false,
+                }
+            }
+        }
+    }
+
+    /// Fetches what this server lacks, so that the site still has it after losing its link.
+    async fn query_past_parts(self: Arc<Self>, _: PeerId, QueryPastParts(range): QueryPastParts) -> Vec<Entry> {
+        let context = &self.context;
+        let head = context.heads.get_head(LogId::File(range.file_key));
+        if head.is_some_and(|head| head.get_version() >= range.last_version)
+            && context.iterate_past_parts(range).next().is_none()
+        {
+            context.fetch_part_history(range, SYNC_TIMEOUT).await;
+        }
+        let mut budget = ByteBudget::new();
+        context.iterate_past_parts(range).take_while(|part| budget.admit_record(part)).collect()
+    }
+
+    /// Returns the heads of one page that are newer than `known_slots`, and the end of the page.
+    fn read_page(
+        &self,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        known_slots: &BTreeMap<NameHash, Slot>,
+    ) -> (Vec<Arc<CertifiedRecord>>, Option<NameHash>) {
+        let get_name_hash = |head: &Arc<CertifiedRecord>| head.get_file_key().map(|file_key| file_key.name_hash);
+        let page = self.context.heads.list_directory(directory, after, limit);
+        let is_newer = |head: &&Arc<CertifiedRecord>| {
+            get_name_hash(head).and_then(|name_hash| known_slots.get(&name_hash)) < Some(&head.slot)
+        };
+        let newer_logs: Vec<LogId> = page.iter().filter(is_newer).map(|head| head.log).collect();
+        let batch: Vec<_> =
+            self.context.heads.get_head_batch(newer_logs.iter().copied()).into_iter().flatten().collect();
+        let last_head = if batch.len() < newer_logs.len() { batch.last() } else { page.get(limit - 1) };
+        let end = last_head.and_then(get_name_hash);
+        (batch, end)
+    }
+
+    async fn hold_poll(self: Arc<Self>, laptop: PeerId, poll: Poll) -> PollReply {
+        let Context { environment, liveness, consensus, .. } = &*self.context;
+        let start_time = environment.get_time();
+        let (required_round, mut reply) = self.access_session(laptop, poll.boot_id, |session, round| {
+            session.apply_poll(&poll);
+            if poll.sync_request > session.sync_request.0 {
+                session.sync_request = (poll.sync_request, self.sync.request_round());
+            }
+            (round, self.build_reply(session, round, poll.cursor))
+        });
+        let (batch_deadline, hold_deadline) = (start_time + STANDBY_BATCH_INTERVAL, start_time + POLL_HOLD_TIME);
+        let is_empty = |reply: &PollReply| Some(reply.cursor) == poll.cursor;
+        while poll.may_hold && is_empty(&reply) {
+            let (listeners, deadline) = {
+                let (state, now) = (self.state.lock(), environment.get_time());
+                let is_polled = |session: &&Session| {
+                    session.id == reply.cursor.session_id && session.poll_sequence == poll.sequence
+                };
+                let Some(session) = state.sessions.get(&laptop).filter(is_polled) else { break };
+                let listeners =
+                    [&session.updates, &liveness.view_changes, &liveness.suspicions.changes, &self.sync.progress]
+                        .map(|event| event.listen());
+                let listeners =
+                    Vec::from_iter(listeners.into_iter().chain([consensus.roster_lease.watch_key_version()]));
+                if poll.is_standby && now < batch_deadline && session.has_only_watched_changes() {
+                    (listeners, batch_deadline)
+                } else {
+                    reply = self.build_reply(session, required_round, poll.cursor);
+                    if !is_empty(&reply) || now >= hold_deadline {
+                        break;
+                    }
+                    (listeners, hold_deadline)
+                }
+            };
+            let _ = environment.run_with_timeout(environment.get_remaining_time(deadline), select_all(listeners)).await;
+        }
+        PollReply { lease_offer: consensus.roster_lease.create_offer(start_time), ..reply }
+    }
+
+    fn build_reply(&self, session: &Session, required_round: Round, known_cursor: Option<SessionCursor>) -> PollReply {
+        let (changes, change_count) = session.read_changes();
+        let unsynced_shards = self.sync.list_unsynced_shards(required_round);
+        let liveness_revision = self.context.liveness.get_view_revision();
+        let has_view = known_cursor
+            .is_some_and(|cursor| (cursor.session_id, cursor.liveness_revision) == (session.id, liveness_revision));
+        let unsynced_shard_count = unsynced_shards.len();
+        let (sync_request, round) = session.sync_request;
+        let is_sync_delivered = sync_request > 0
+            && changes.len() == session.count_queued_changes()
+            && self.sync.list_unsynced_shards(round).is_empty();
+        let completed_sync_request = if is_sync_delivered { sync_request } else { 0 };
+        let suspicions = &self.context.liveness.suspicions;
+        PollReply {
+            cursor: SessionCursor {
+                session_id: session.id,
+                change_count,
+                liveness_revision,
+                suspicion_revision: suspicions.get_revision(),
+                unsynced_shard_count,
+                completed_sync_request,
+                leased_key_version: self.context.consensus.roster_lease.get_key_version(),
+            },
+            changes,
+            live_servers: (!has_view).then(|| self.context.liveness.get_view()),
+            suspects: suspicions.list_suspects(self.context.environment.get_time()),
+            unsynced_shards,
+            lease_offer: None,
+        }
+    }
+}
+
+impl LaptopSubscriptions for LaptopService {
+    fn list_watched_trees(&self) -> BTreeSet<DirectoryId> {
+        let (state, mut trees) = (self.state.lock(), BTreeSet::new());
+        for session in state.sessions.values() {
+            trees.extend(
+                session.watched_trees.iter().copied().chain(session.is_watching_all().then_some(DirectoryId::ROOT)),
+            );
+        }
+        trees
+    }
+
+    fn list_subscribed_directories(&self) -> BTreeSet<DirectoryId> {
+        self.state
+            .lock()
+            .sessions
+            .values()
+            .flat_map(Session::iterate_subscribed_files)
+            .map(|key| key.directory)
+            .collect()
+    }
+}

@@ -1,0 +1,139 @@
+//! What a server keeps in memory for one laptop: its subscriptions and the changes that it has not acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use event_listener::Event;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, Slot};
+
+use super::quorum_sync::Round;
+use crate::gossip::messages::{ByteBudget, Change, MAX_WATCHED_TREES, Poll, SUBSCRIPTION_LIFETIME, SessionId};
+
+/// Beyond this, a laptop asks for each read instead of subscribing.
+const MAX_SUBSCRIPTIONS: usize = 8192;
+/// Beyond this, the session ends. It is 16 s of changes at 500 writes a second. Sessions share the records.
+const MAX_QUEUED_CHANGES: usize = 8192;
+/// A session ends after this long without a request.
+pub(super) const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Lasts until the file's first change, so the pushes to a laptop never outnumber its reads.
+struct Subscription {
+    /// The slot that the laptop has.
+    slot: Slot,
+    expiry_time: MonotonicTime,
+}
+
+pub(super) struct Session {
+    pub id: SessionId,
+    pub last_request_time: MonotonicTime,
+    pub poll_sequence: u64,
+    pub watched_trees: BTreeSet<DirectoryId>,
+    /// The highest [`Poll::sync_request`], and the first round that began after it.
+    pub sync_request: (u64, Round),
+    /// Wakes the poll that the server holds.
+    pub updates: Event,
+    subscriptions: BTreeMap<FileKey, Subscription>,
+    acknowledged_count: u64,
+    /// The counts that acknowledge the last change that displaced a directory, and the last that ended a subscription.
+    displacement_count: u64,
+    urgent_count: u64,
+    queue: VecDeque<(Change, bool)>,
+}
+
+impl Session {
+    pub fn new(id: SessionId) -> Self {
+        Self {
+            id,
+            last_request_time: MonotonicTime::ZERO,
+            poll_sequence: 0,
+            watched_trees: BTreeSet::new(),
+            sync_request: (0, 0),
+            updates: Event::new(),
+            subscriptions: BTreeMap::new(),
+            acknowledged_count: 0,
+            displacement_count: 0,
+            urgent_count: 0,
+            queue: VecDeque::new(),
+        }
+    }
+
+    /// Subscribes to the first change of each file beyond its slot. Returns `false` if the session is full.
+    pub fn add_subscriptions(&mut self, slots: &[(FileKey, Slot)], now: MonotonicTime) -> bool {
+        if self.subscriptions.len() + slots.len() > MAX_SUBSCRIPTIONS {
+            return false;
+        }
+        for &(file_key, slot) in slots {
+            self.subscriptions.insert(file_key, Subscription { slot, expiry_time: now + SUBSCRIPTION_LIFETIME * 2 });
+        }
+        true
+    }
+
+    pub fn iterate_subscribed_files(&self) -> impl Iterator<Item = FileKey> {
+        self.subscriptions.keys().copied()
+    }
+
+    pub fn expire_subscriptions(&mut self, now: MonotonicTime) {
+        self.subscriptions.retain(|_, subscription| subscription.expiry_time > now);
+    }
+
+    /// Returns whether the laptop gets every change. It does until it has acknowledged a displaced directory, which
+    /// may make it watch other trees.
+    pub fn is_watching_all(&self) -> bool {
+        self.watched_trees.contains(&DirectoryId::ROOT) || self.acknowledged_count < self.displacement_count
+    }
+
+    /// Returns whether the queue has changes, and no read on the laptop may be waiting for one.
+    pub fn has_only_watched_changes(&self) -> bool {
+        !self.queue.is_empty() && self.urgent_count <= self.acknowledged_count
+    }
+
+    /// Queues `change` if the laptop needs it. Returns `false` if the queue overflows.
+    pub fn push_change(&mut self, file_key: FileKey, change: &Change, is_watched: bool) -> bool {
+        let is_subscribed =
+            self.subscriptions.get(&file_key).is_some_and(|subscription| subscription.slot < change.head.slot);
+        if is_subscribed {
+            self.subscriptions.remove(&file_key);
+        }
+        if is_subscribed || is_watched {
+            self.queue.push_back((change.clone(), is_watched));
+            let change_count = self.acknowledged_count + self.queue.len() as u64;
+            if is_watched && change.displaces_directory {
+                self.displacement_count = change_count;
+            }
+            if is_subscribed {
+                self.urgent_count = change_count;
+            }
+            self.updates.notify(usize::MAX);
+        }
+        self.queue.len() <= MAX_QUEUED_CHANGES
+    }
+
+    /// Takes the acknowledgement and the watched trees of `poll`, unless a later poll has arrived.
+    pub fn apply_poll(&mut self, poll: &Poll) {
+        if poll.sequence <= self.poll_sequence {
+            return;
+        }
+        self.poll_sequence = poll.sequence;
+        self.watched_trees = poll.watched_trees.iter().copied().take(MAX_WATCHED_TREES).collect();
+        let received_count =
+            poll.cursor.filter(|cursor| cursor.session_id == self.id).map_or(0, |cursor| cursor.change_count);
+        while self.acknowledged_count < received_count && self.queue.pop_front().is_some() {
+            self.acknowledged_count += 1;
+        }
+        self.updates.notify(usize::MAX);
+    }
+
+    pub fn count_queued_changes(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Returns the oldest unacknowledged changes, and the count that acknowledges them.
+    pub fn read_changes(&self) -> (Vec<(Change, bool)>, u64) {
+        let mut budget = ByteBudget::new();
+        let changes: Vec<_> =
+            self.queue.iter().take_while(|(change, _)| budget.admit_record(&change.head)).cloned().collect();
+        let change_count = self.acknowledged_count + changes.len() as u64;
+        (changes, change_count)
+    }
+}

@@ -1,0 +1,61 @@
+//! The one difference between a server's reads and a laptop's: how the local heads become fit to read.
+
+use async_trait::async_trait;
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+
+use crate::gossip::ReadError;
+use crate::gossip::messages::{Change, Coverage, PartRange};
+use crate::gossip::policy::Read;
+
+/// The part of a directory whose local heads may be listed.
+pub(crate) struct CoveredPage {
+    pub coverage: Coverage,
+    /// The last covered name hash, or `None` for the end of the directory.
+    pub end: Option<NameHash>,
+}
+
+/// Brings the local heads up to date. A coverage speaks of heads that are read after it was obtained.
+#[async_trait]
+pub(crate) trait HeadSource: Send + Sync {
+    /// Updates the heads of `file_keys` and makes sure that their next changes arrive. It fails if the coverage of
+    /// one does not satisfy `read`. It asks no quorum, even if `read` is `latest`.
+    async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError>;
+
+    /// Returns whether [`Self::refresh_files`] would wait for a reply about `file_key`.
+    fn needs_lookup(&self, _file_key: FileKey) -> bool {
+        false
+    }
+
+    /// Updates at most `limit` heads of `directory` that follow `after`.
+    async fn refresh_page(
+        &self,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        read: Read,
+    ) -> Result<CoveredPage, ReadError>;
+
+    /// Updates the heads whose entries have the ID `directory`.
+    async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError>;
+
+    /// Stores the newest parts of `range` that this laptop's servers have or can fetch.
+    async fn refresh_past_parts(&self, range: PartRange, read: Read);
+
+    fn get_coverage(&self, file_key: FileKey) -> Coverage;
+
+    /// Records that a quorum has just confirmed the stored head of `file_key` as the newest.
+    fn record_quorum_access(&self, file_key: FileKey);
+
+    /// Receives each change of a local head, under the shard's lock.
+    fn handle_change(&self, file_key: FileKey, change: &Change);
+
+    /// Waits until every later change in `tree`, which is watched, will reach the [`crate::gossip::change_feed::ChangeFeed`].
+    /// Without a tree, it waits only for the catch-up.
+    async fn wait_for_feed(&self, tree: Option<DirectoryId>, deadline: MonotonicTime) -> Result<(), ReadError>;
+
+    /// Waits until the feed has the watched changes that lead to the local heads. Returns `false` at `deadline`.
+    async fn flush_feed(&self, deadline: MonotonicTime) -> bool;
+
+    fn list_unsynced_shards(&self) -> Vec<ShardId>;
+}

@@ -1,0 +1,102 @@
+//! The version of each pinned file whose content is on this peer.
+//!
+//! A listing or an event raises a file's read watermark before the pin has the new content. A peer that then loses its
+//! servers would have no readable version. So the pinned one stays a last resort until a client gets newer content.
+
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::environment::Table;
+use meshdrive_core::ids::{FileKey, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::gossip::Visibility;
+use crate::gossip::messages::PartRange;
+use crate::gossip::policy::Read;
+use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
+
+/// Maps a file key to its [`PinnedVersion`].
+const PINNED_VERSIONS: Table = Table(79);
+/// Maps a file key to the version up to which all of its transactions have ended the fallbacks of their parts.
+const DELIVERED_PART_VERSIONS: Table = Table(78);
+
+#[derive(Serialize, Deserialize)]
+struct PinnedVersion {
+    entry: Entry,
+    /// If it is above the version of `entry`, a client may have read or saved that version.
+    delivered_version: Version,
+}
+
+impl VisibilityFilter {
+    fn read_pinned_version(&self, file_key: FileKey) -> Option<PinnedVersion> {
+        self.context.environment.database.get_value(PINNED_VERSIONS, &file_key.to_bytes())
+    }
+
+    /// Returns the pinned version that `read` may get although it is below the read watermark of `file_key`.
+    pub(super) fn find_pinned_fallback(&self, file_key: FileKey, read: Read) -> Option<Entry> {
+        let is_permitted = match read.policy.visibility {
+            Visibility::Peek => false,
+            Visibility::Newest => read.is_offline(),
+            Visibility::Returned => !read.is_latest(),
+        };
+        let PinnedVersion { entry, delivered_version } = is_permitted.then(|| self.read_pinned_version(file_key))??;
+        let min_version = delivered_version.max(read.policy.min_version);
+        (min_version..self.get_watermark_version(file_key)).contains(&entry.version).then_some(entry)
+    }
+
+    /// Returns the oldest version of `file_key` that `read` may get.
+    pub fn get_min_version(&self, file_key: FileKey, read: Read) -> Version {
+        let pinned_version = self.find_pinned_fallback(file_key, read).map(|entry| entry.version);
+        pinned_version.unwrap_or_else(|| self.get_watermark_version(file_key).max(read.policy.min_version))
+    }
+
+    /// Ends the fallback of `file_key` to anything older than `version`.
+    pub(super) fn raise_delivered_version(&self, file_key: FileKey, version: Version) {
+        let _guard = self.pinned_lock.lock();
+        let is_outdated = |pinned: &PinnedVersion| pinned.entry.version.max(pinned.delivered_version) < version;
+        if let Some(pinned) = self.read_pinned_version(file_key).filter(is_outdated) {
+            let pinned = PinnedVersion { delivered_version: version, ..pinned };
+            self.context.environment.database.put_value(PINNED_VERSIONS, file_key.to_bytes(), &pinned);
+            self.watermarks.require_sync();
+        }
+    }
+
+    pub fn record_pinned(&self, file_key: FileKey, entry: &Entry) {
+        let _guard = self.pinned_lock.lock();
+        let delivered_version = match self.read_pinned_version(file_key) {
+            Some(pinned) if pinned.entry.version >= entry.version => return,
+            Some(pinned) => pinned.delivered_version,
+            None => self.get_watermark_version(file_key),
+        };
+        let pinned = PinnedVersion { entry: entry.clone(), delivered_version };
+        self.context.environment.database.put_value(PINNED_VERSIONS, file_key.to_bytes(), &pinned);
+    }
+
+    pub fn record_unpinned(&self, file_key: FileKey) {
+        let _guard = self.pinned_lock.lock();
+        self.context.environment.database.delete_value(PINNED_VERSIONS, file_key.to_bytes());
+    }
+
+    pub fn get_pinned_entry(&self, file_key: FileKey) -> Option<Entry> {
+        self.read_pinned_version(file_key).map(|pinned| pinned.entry)
+    }
+
+    pub fn record_delivered(&self, file_key: FileKey, entry: &Entry) {
+        if entry.kind != EntryKind::File {
+            return;
+        }
+        // Also if `entry` is the pinned version: once a transaction is returned, a pin gets its parts one by one.
+        let end_fallbacks = |part: &Entry| {
+            iterate_other_parts(part).for_each(|(key, version)| self.raise_delivered_version(key, version))
+        };
+        end_fallbacks(entry);
+        if entry.previous_part_version > 0 {
+            let (database, key) = (&self.context.environment.database, file_key.to_bytes());
+            let after = database.get_value(DELIVERED_PART_VERSIONS, &key).unwrap_or(0);
+            let range = PartRange { file_key, after, last_version: entry.previous_part_version };
+            let oldest_part = self.context.iterate_past_parts(range).inspect(end_fallbacks).last();
+            if oldest_part.is_some_and(|part| range.remove_part(&part).is_empty()) {
+                database.put_value(DELIVERED_PART_VERSIONS, key, &range.last_version);
+            }
+        }
+        self.raise_delivered_version(file_key, entry.version);
+    }
+}

@@ -1,0 +1,226 @@
+//! Commits several peers' appends to one file in one slot. Each append still gets its own version.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, Shared, pending, select};
+use meshdrive_consensus::paxos::{
+    BuildContext, CommitError, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step,
+};
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::{Entry, EntryKind, compute_delegation_digest};
+use meshdrive_core::environment::MonotonicTime;
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, Signature, Slot};
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Role;
+
+use crate::namespace::versions::NewVersion;
+use crate::namespace::writes::operations::Operation;
+use crate::namespace::{BodyDigest, FileVersion, Namespace, PendingWrite, PreparedContent};
+
+/// Identifies one append of a batch.
+#[derive(Clone, Copy, Debug)]
+pub struct AppendOrigin {
+    /// The peer whose client appends.
+    pub author: PeerId,
+    /// The ID that the author also uses if it commits the append itself, so that it applies once.
+    pub request_id: RequestId,
+    /// The digest of the body, by which a retry is recognized.
+    pub body: BodyDigest,
+    /// The result of [`PendingWrite::sign_delegation`].
+    pub delegation: Signature,
+}
+
+/// The appends of a batch that are saved, by this commit or by an earlier one.
+pub struct SavedAppends {
+    /// A record at or after all of them.
+    pub head: Arc<CertifiedRecord>,
+    /// Their versions.
+    pub entries: Vec<Entry>,
+}
+
+/// Supplies the contents of a batch of appends.
+#[async_trait]
+pub trait AppendBuilder: Sync {
+    /// Appends the bodies with these `indexes` to `base`, and returns the content after each, with fresh receipts.
+    async fn build_contents(&self, base: &FileVersion, indexes: &[usize]) -> DriveResult<Vec<PreparedContent>>;
+}
+
+impl Namespace {
+    /// Commits the appends of `origins` to an existing file.
+    ///
+    /// The authors of the appends that the result lacks, or of all after an error, commit them themselves.
+    /// That covers every special case: refusals, creations and the first save after a key rotation.
+    pub async fn commit_append_batch(
+        &self,
+        file_key: FileKey,
+        origins: &[AppendOrigin],
+        contents: &dyn AppendBuilder,
+        timeout: Duration,
+    ) -> DriveResult<SavedAppends> {
+        let request = CommitRequest {
+            log: LogId::File(file_key),
+            request_id: RequestId(self.environment.generate_bytes()),
+            batched_request_ids: origins.iter().map(|origin| origin.request_id).collect(),
+            claim: LeaseClaim::Unleased,
+            timeout,
+        };
+        let prediction = self.build_on_local_head(file_key, origins.len(), contents).boxed().shared();
+        let background = prediction.clone().then(|_| pending());
+        let prediction = Some(prediction);
+        let mut builder =
+            BatchBuilder { namespace: self, file_key, origins, contents, prediction, decided: Vec::new() };
+        let committed = select(pin!(builder.commit_batch(request)), background).await.factor_first().0;
+        let committed = committed.map_err(|error| self.convert_commit_error(error))?;
+        // An author may be among the 3 other peers that synced the record. This peer's copy then takes its place.
+        self.environment.database.sync().await?;
+        builder.decided.extend(committed.record.list_new_entries().into_iter().cloned());
+        Ok(SavedAppends { head: committed.head, entries: builder.decided })
+    }
+
+    /// Builds all `append_count` contents on this peer's head, so that their receipts arrive with the promises.
+    async fn build_on_local_head(
+        &self,
+        file_key: FileKey,
+        append_count: usize,
+        contents: &dyn AppendBuilder,
+    ) -> Option<PredictedBatch> {
+        let head = self.heads.get_head(LogId::File(file_key)).filter(|head| head.get_intent().is_none())?;
+        let base = self.open_version(file_key, head.entry.clone()?).ok().filter(FileVersion::is_file)?;
+        let contents = contents.build_contents(&base, &Vec::from_iter(0..append_count)).await.ok()?;
+        Some(PredictedBatch {
+            head_slot: head.slot,
+            contents,
+            expiry_time: self.environment.get_time() + PreparedContent::MAX_RECEIPT_AGE,
+        })
+    }
+}
+
+/// The contents of every append of a batch, built on the record of `head_slot`.
+#[derive(Clone)]
+struct PredictedBatch {
+    head_slot: Slot,
+    contents: Vec<PreparedContent>,
+    expiry_time: MonotonicTime,
+}
+
+struct BatchBuilder<'a> {
+    namespace: &'a Namespace,
+    file_key: FileKey,
+    origins: &'a [AppendOrigin],
+    contents: &'a dyn AppendBuilder,
+    /// Only the first attempt may use it, because a later one must not seal the same keys again.
+    prediction: Option<Shared<BoxFuture<'a, Option<PredictedBatch>>>>,
+    /// The appends that the log has already.
+    decided: Vec<Entry>,
+}
+
+impl BatchBuilder<'_> {
+    async fn build_contents(
+        &mut self,
+        base: &FileVersion,
+        head_slot: Slot,
+        indexes: &[usize],
+    ) -> DriveResult<Vec<PreparedContent>> {
+        let is_usable = |batch: &PredictedBatch| {
+            (batch.head_slot, batch.contents.len()) == (head_slot, indexes.len())
+                && self.namespace.environment.get_time() < batch.expiry_time
+        };
+        match OptionFuture::from(self.prediction.take()).await.flatten().filter(is_usable) {
+            Some(batch) => Ok(batch.contents),
+            None => self.contents.build_contents(base, indexes).await,
+        }
+    }
+
+    async fn commit_batch(&mut self, request: CommitRequest) -> Result<Committed, CommitError<DriveError>> {
+        let mut commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+        loop {
+            match commit.prepare().await? {
+                Step::Build(context) => commit.propose(self.build_draft(&context).await).await?,
+                Step::Committed(committed) => return Ok(committed),
+            }
+        }
+    }
+
+    async fn build_draft(&mut self, context: &BuildContext) -> DriveResult<Draft> {
+        let mut state = self.namespace.open_log_state(self.file_key, "", context)?;
+        let is_batchable = |&index: &usize| {
+            let AppendOrigin { author, request_id, delegation, .. } = self.origins[index];
+            let (roster, verifier) = (&context.roster, &self.namespace.environment.signer);
+            let digest = compute_delegation_digest(roster.drive_id, self.file_key, request_id, roster.key_version);
+            roster.get_role_at(author, roster.version) >= Some(Role::Writer)
+                && roster.get_peer(author).is_some_and(|peer| verifier.verify(&peer.public_key, &digest, &delegation))
+                && context.decided_batched.iter().all(|entry| entry.request_id != request_id)
+                && self.origins[..index].iter().all(|earlier| earlier.request_id != request_id)
+        };
+        let indexes: Vec<usize> = (0..self.origins.len()).filter(is_batchable).collect();
+        self.decided.clone_from(&context.decided_batched);
+        if indexes.is_empty() {
+            // A retry reports success only once 3 peers have synced a head that includes it.
+            return Ok(Draft::Noop);
+        }
+        let base =
+            state.get_existing().filter(|base| base.is_file() && base.entry.manifest.key_version == state.key_version);
+        let Some(base) = base.filter(|base| !base.is_damaged) else {
+            return Err(DriveError::Unavailable("the file is missing or sealed under an older key".to_owned()));
+        };
+        let (mut entries, mut receipts) = (Vec::new(), Vec::new());
+        for (content, &index) in self.build_contents(base, state.head_slot, &indexes).await?.into_iter().zip(&indexes) {
+            let new_version = NewVersion { content, ..self.namespace.draft_version(&state, EntryKind::File, "") };
+            let AppendOrigin { author, request_id, body, .. } = self.origins[index];
+            let fingerprint = Operation::Append(body).compute_fingerprint();
+            let mut version = self.namespace.seal_version(&state, &new_version, request_id, Some(fingerprint))?;
+            version.entry.author = author;
+            entries.push(version.entry.clone());
+            receipts.extend(new_version.content.receipts);
+            (state.current, state.lease_epoch) = (Some(version), state.lease_epoch + 1);
+        }
+        let origins = indexes.iter().map(|&index| &self.origins[index]);
+        let foreign_origins = origins.filter(|origin| origin.author != self.namespace.environment.peer_id);
+        receipts.extend(foreign_origins.map(|origin| origin.delegation));
+        Ok(Draft::Write { entries, receipts })
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns the ID under which the write is committed.
+    pub fn get_request_id(&self) -> RequestId {
+        self.request_id
+    }
+
+    /// Returns the signature with which a server can commit this write in this peer's name, under `key_version`.
+    pub fn sign_delegation(&self, key_version: KeyVersion) -> Signature {
+        let drive_id = self.namespace.roster.get_roster().drive_id;
+        let digest = compute_delegation_digest(drive_id, self.get_file_key(), self.request_id, key_version);
+        self.namespace.environment.signer.sign(&digest)
+    }
+
+    /// Asks a quorum whether the file is free of leases. Afterwards this peer's roster has every removal that
+    /// returned before the call, so the body cannot be handed to a removed server.
+    pub async fn prepare_forwarding(&self, timeout: Duration) -> DriveResult<bool> {
+        let lease = self.namespace.consensus.reader.peek_lease(LogId::File(self.get_file_key()), timeout).await;
+        lease.map(|lease| lease.is_none()).map_err(|error| self.namespace.convert_consensus_error(error))
+    }
+
+    /// Returns the result of this write, which `server` reports as saved in `entry`, at or before `head`.
+    ///
+    /// It returns `None` unless `head` proves that. A commit of this write then finds any earlier result.
+    pub async fn acknowledge_batch(
+        &self,
+        entry: Entry,
+        head: Arc<CertifiedRecord>,
+        server: PeerId,
+    ) -> Option<VersionInfo> {
+        let Namespace { heads, roster, environment, .. } = self.namespace;
+        heads.add_record(head.clone(), server).await.ok()?;
+        let is_in_head = (head.get_file_key(), entry.request_id) == (Some(self.get_file_key()), self.request_id)
+            && head.list_new_entries().contains(&&entry);
+        // The head store does not verify a record whose slot it knows.
+        head.verify(&roster.get_roster(), &*environment.signer).ok().filter(|_| is_in_head)?;
+        self.acknowledge_version(&self.open_own_version(entry).ok()?).await.ok()
+    }
+}

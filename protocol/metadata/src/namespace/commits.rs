@@ -1,0 +1,168 @@
+//! The commit of one version to one log.
+
+use std::time::Duration;
+
+use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::ids::Version;
+use meshdrive_core::interface::{Attributes, DriveResult, VersionInfo};
+use meshdrive_core::record::LogId;
+
+use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::writes::new_directories::ProposedDirectory;
+use crate::namespace::writes::operations::Operation;
+use crate::namespace::{PendingWrite, PreparedContent};
+
+/// The attempts of one write. The caller alternates [`Self::prepare`] and [`Self::propose`].
+pub struct WriteCommit<'a> {
+    write: &'a PendingWrite<'a>,
+    commit: Commit<'a>,
+    /// The directory on which the record depends.
+    parent: Option<&'a ProposedDirectory>,
+}
+
+/// What the caller of a [`WriteCommit`] does next.
+pub enum WriteStep {
+    /// It builds the successor of this state, and proposes that.
+    Build(Box<LogState>),
+    /// It acknowledges this result.
+    Committed(Box<Committed>),
+}
+
+/// The version that a write without a body adds.
+pub(crate) enum Change<'a> {
+    Deletion,
+    /// The existing file or directory with new attributes and, if given, a new spelling of its name.
+    Metadata {
+        spelling: Option<&'a str>,
+    },
+}
+
+impl WriteCommit<'_> {
+    /// Returns the state of the log, or the result once the log has the write.
+    pub async fn prepare(&mut self) -> DriveResult<WriteStep> {
+        let PendingWrite { namespace, location, .. } = self.write;
+        loop {
+            let context = match self.commit.prepare().await.map_err(|error| namespace.convert_consensus_error(error))? {
+                Step::Build(context) => context,
+                Step::Committed(committed) => {
+                    self.write.confirm_parent_intent(&committed).await?;
+                    return Ok(WriteStep::Committed(Box::new(committed)));
+                }
+            };
+            match namespace.open_log_state(location.file_key, &location.name, &context) {
+                Ok(state) => return Ok(WriteStep::Build(Box::new(state))),
+                Err(error) => self.propose(Err(error)).await?,
+            }
+        }
+    }
+
+    /// Proposes `draft`. An error in it is returned once it is certain that no attempt of this write is saved.
+    pub async fn propose(&mut self, draft: DriveResult<Draft>) -> DriveResult<()> {
+        self.propose_during(draft, std::future::ready(true)).await
+    }
+
+    /// See [`Commit::propose_during`].
+    pub async fn propose_during(
+        &mut self,
+        draft: DriveResult<Draft>,
+        delivery: impl Future<Output = bool> + Send,
+    ) -> DriveResult<()> {
+        let draft = draft.map(|draft| match (draft, self.parent) {
+            (Draft::Write { mut entries, receipts }, Some(parent)) => {
+                Draft::Intent { intent: parent.build_intent(entries.remove(0)), receipts }
+            }
+            (draft, _) => draft,
+        });
+        self.commit
+            .propose_during(draft, delivery)
+            .await
+            .map_err(|error| self.write.namespace.convert_commit_error(error))
+    }
+
+    /// See [`Commit::with_base_version`].
+    pub(crate) fn with_base_version(self, base_version: Version) -> Self {
+        Self { commit: self.commit.with_base_version(Some(base_version)), ..self }
+    }
+
+    /// See [`Commit::without_fast_attempts`].
+    pub fn without_fast_attempts(self) -> Self {
+        Self { commit: self.commit.without_fast_attempts(), ..self }
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Begins the commit. Call it only after the client has handed over the last byte.
+    pub async fn begin_commit(&self, timeout: Duration, queue_wait: QueueWait) -> DriveResult<WriteCommit<'_>> {
+        let request = CommitRequest { timeout, ..self.build_request() };
+        let commit = self.namespace.consensus.proposer.begin_commit(request, queue_wait).await;
+        let commit = commit.map_err(|error| self.namespace.convert_consensus_error(error))?;
+        let parent = self.get_unconfirmed_parent();
+        let commit = commit.with_base_version(self.get_base_version()).with_parent_intent(parent.is_some());
+        Ok(WriteCommit { write: self, commit, parent })
+    }
+
+    /// Seals the file with `content` as the successor of `state`.
+    pub fn seal_file(&self, state: &LogState, content: PreparedContent) -> DriveResult<Draft> {
+        let empty_file = self.namespace.draft_version(state, EntryKind::File, &self.location.name);
+        self.build_write_draft(state, NewVersion { content, ..empty_file })
+    }
+
+    /// Deletes the file.
+    pub async fn commit_deletion(self) -> DriveResult<VersionInfo> {
+        self.with_operation(Operation::DeleteFile).commit_change(Change::Deletion).await
+    }
+
+    /// Saves the existing file or directory with the attributes in the write's options.
+    pub async fn commit_attributes(self) -> DriveResult<VersionInfo> {
+        let Attributes { modified_ns, mode, symlink } = self.options.attributes;
+        let write = self.with_operation(Operation::SetAttributes { modified_ns, mode, symlink });
+        write.commit_change(Change::Metadata { spelling: None }).await
+    }
+
+    pub(crate) async fn commit_change(&self, change: Change<'_>) -> DriveResult<VersionInfo> {
+        // A fast attempt builds on this peer's head, which a laptop may first have to look up.
+        self.predict_head().await;
+        let mut commit = self.begin_commit(self.options.timeout, QueueWait::WhileProgressing).await?;
+        loop {
+            match commit.prepare().await? {
+                WriteStep::Build(state) => commit.propose(self.build_change(&state, &change).await).await?,
+                WriteStep::Committed(committed) => {
+                    drop(commit);
+                    return self.acknowledge_commit(&committed).await;
+                }
+            }
+        }
+    }
+
+    async fn build_change(&self, state: &LogState, change: &Change<'_>) -> DriveResult<Draft> {
+        let Self { namespace, location, options, .. } = self;
+        let new_version = match change {
+            Change::Deletion => {
+                self.check_file_base(state)?;
+                namespace.draft_version(state, EntryKind::Tombstone, &location.name)
+            }
+            Change::Metadata { spelling } => {
+                let source = self.check_existing_base(state)?;
+                namespace
+                    .copy_version(source, state, spelling.unwrap_or(&source.manifest.name), options.timeout)
+                    .await?
+            }
+        };
+        self.build_write_draft(state, new_version)
+    }
+
+    /// Returns the version of this peer's head, or 0.
+    pub(crate) fn get_local_version(&self) -> Version {
+        self.namespace.heads.get_head(LogId::File(self.get_file_key())).map_or(0, |head| head.get_version())
+    }
+
+    /// Returns the version after which the write will probably be refused.
+    fn get_base_version(&self) -> Option<Version> {
+        if self.is_creation() {
+            return Some(self.get_local_version());
+        }
+        // An etag begins with its version: see `FileVersion::get_etag`.
+        self.options.base_etag.as_ref()?.strip_prefix('"')?.split_once('-')?.0.parse().ok()
+    }
+}

@@ -1,0 +1,166 @@
+//! Creates and removes directories.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join, select};
+use meshdrive_consensus::paxos::QueueWait;
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use tokio::sync::Mutex;
+
+use crate::gossip::ReadPolicy;
+use crate::namespace::errors::build_conflict;
+use crate::namespace::reads::MAX_PAGE_LENGTH;
+use crate::namespace::resolution::{Component, Directory};
+use crate::namespace::writes::operations::Operation;
+use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite, WriteStep};
+
+/// How often the creator of a missing directory checks whether another peer has created it.
+const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Lets one of many concurrent writes into a missing directory create it; the others then find it locally.
+/// The first byte of the name hash selects the lock.
+pub(crate) struct CreationLocks(Vec<Mutex<()>>);
+
+impl Default for CreationLocks {
+    fn default() -> Self {
+        Self((0..=u8::MAX).map(|_| Mutex::new(())).collect())
+    }
+}
+
+impl Namespace {
+    /// Creates the directory at `path` and its missing parents. An existing directory is returned unchanged.
+    pub async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        if path.is_root() {
+            return self.get_info(path, None, ReadPolicy::new(Consistency::Local, options.timeout)).await;
+        }
+        let write =
+            self.begin_write(path, BaseRule::Optional, options).await?.with_operation(Operation::CreateDirectory);
+        Ok(self.describe_version(&write.location.parent, &write.commit_directory(Consistency::Latest).await?))
+    }
+
+    /// Resolves the directory at `path` on behalf of a write below it, with one commit after another for the missing components.
+    pub(crate) async fn create_directories_in_order(
+        &self,
+        path: &DrivePath,
+        timeout: Duration,
+    ) -> DriveResult<Directory> {
+        let mut directory = Directory::ROOT;
+        for name in path.iterate_names() {
+            let location = self.locate_child(&directory, name)?;
+            let options = WriteOptions { timeout, ..WriteOptions::default() };
+            let version =
+                match self.begin_write_at(location.clone(), BaseRule::Optional, options).ensure_directory().await {
+                    // The write below this directory has not been proposed, so its outcome is known.
+                    Err(DriveError::OutcomeUnknown) => Err(DriveError::Unavailable(format!(
+                        "no quorum confirmed the directory {:?}",
+                        location.path.as_str()
+                    ))),
+                    result => result,
+                }?;
+            let component = Component { location, version: Some(version) };
+            directory =
+                component.enter_directory().ok_or_else(|| build_conflict(&component.location.path, "has no ID"))?;
+        }
+        Ok(directory)
+    }
+
+    /// Removes the empty directory at `path`. If a file is created in it meanwhile, the directory reappears.
+    pub async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let policy = ReadPolicy::new(Consistency::Latest, options.timeout);
+        let write = self
+            .begin_write(path, BaseRule::OptionalButExists, options)
+            .await?
+            .with_operation(Operation::RemoveDirectory);
+        let is_empty = |directory_id| async move {
+            self.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await.map(|page| page.entries.is_empty())
+        };
+        // This peer's head predicts the directory, so that both quorum reads share one round trip.
+        let head = self.heads.get_head(LogId::File(write.get_file_key()));
+        let predicted_id = head.and_then(|head| head.entry.as_ref()?.directory_id);
+        let (version, prediction) =
+            join(self.read_named_version(&write.location, policy), OptionFuture::from(predicted_id.map(is_empty)))
+                .await;
+        let empty_directory = match (version?.and_then(|version| version.get_directory_id()), prediction) {
+            (Some(directory_id), Some(is_empty)) if predicted_id == Some(directory_id) => {
+                is_empty?.then_some(directory_id)
+            }
+            (Some(directory_id), _) => is_empty(directory_id).await?.then_some(directory_id),
+            (None, _) => None,
+        };
+        let committed = write.commit_draft(write.build_request(), |state| {
+            match write.check_existing_base(&state)?.get_directory_id() {
+                None => Err(build_conflict(path, "is a file, not a directory")),
+                directory_id if directory_id != empty_directory => Err(build_conflict(path, "is not empty")),
+                _ => write
+                    .build_write_draft(&state, self.draft_version(&state, EntryKind::Tombstone, &write.location.name)),
+            }
+        });
+        write.acknowledge_commit(&committed.await?).await
+    }
+}
+
+impl PendingWrite<'_> {
+    async fn ensure_directory(&self) -> DriveResult<FileVersion> {
+        if let Some(version) = self.find_local_directory().await? {
+            return Ok(version);
+        }
+        let lock = &self.namespace.creation_locks.0[usize::from(self.get_file_key().name_hash.0[0])];
+        let _guard =
+            self.namespace.environment.run_with_timeout(self.options.timeout, lock.lock()).await.map_err(|error| {
+                DriveError::Unavailable(format!(
+                    "cannot create the directory {:?}: {error}",
+                    self.location.path.as_str()
+                ))
+            })?;
+        if let Some(version) = self.find_local_directory().await? {
+            return Ok(version);
+        }
+        // Any peer's directory serves, so the commit need not wait for its exclusive period behind many other creators.
+        let other_creation = pin!(async {
+            loop {
+                self.namespace.environment.sleep(CREATION_POLL_INTERVAL).await;
+                if let Ok(Some(version)) = self.find_local_directory().await {
+                    return Ok(version);
+                }
+            }
+        });
+        select(Box::pin(self.commit_directory(Consistency::Local)), other_creation).await.factor_first().0
+    }
+
+    pub(crate) async fn find_local_directory(&self) -> DriveResult<Option<FileVersion>> {
+        let policy = ReadPolicy::new(Consistency::Local, self.options.timeout);
+        let version = self.namespace.read_named_version(&self.location, policy).await?;
+        Ok(version.filter(|version| version.get_directory_id().is_some()))
+    }
+
+    /// Returns the directory at this location, after creating it if there is none.
+    ///
+    /// With [`Consistency::Latest`] a quorum confirms an existing one. Otherwise this peer's head suffices.
+    async fn commit_directory(&self, consistency: Consistency) -> DriveResult<FileVersion> {
+        let commit = self.begin_commit(self.options.timeout, QueueWait::WhileProgressing).await?;
+        let mut commit = commit.with_base_version(self.get_local_version());
+        let version = loop {
+            let state = match commit.prepare().await? {
+                WriteStep::Build(state) => state,
+                WriteStep::Committed(committed) => break self.find_own_version(&committed)?,
+            };
+            let needs_quorum = consistency == Consistency::Latest && state.fast_voters.is_some();
+            let draft = match state.get_existing() {
+                Some(directory) if !directory.is_file() && !needs_quorum => break directory.clone(),
+                // In a fast attempt, an error only makes the commit ask a quorum.
+                Some(_) => Err(build_conflict(&self.location.path, "is a file, not a directory")),
+                None => {
+                    let new_version = self.namespace.draft_version(&state, EntryKind::Directory, &self.location.name);
+                    self.build_write_draft(&state, new_version)
+                }
+            };
+            commit.propose(draft).await?;
+        };
+        self.namespace.metadata_reader.raise_watermark(version.file_key, version.entry.version);
+        Ok(version)
+    }
+}

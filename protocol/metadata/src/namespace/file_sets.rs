@@ -1,0 +1,76 @@
+//! Saves several files as one.
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use futures::future::{BoxFuture, try_join_all};
+use meshdrive_core::content::Content;
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+
+use crate::namespace::transactions::TransactionPlan;
+use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::writes::operations::Operation;
+use crate::namespace::{ContentBuilder, Namespace, PendingWrite};
+
+impl Namespace {
+    /// Saves each of `writes` with the content from the builder at the same index, all or nothing.
+    ///
+    /// Only the first write may have an idempotency key; it stands for the whole set.
+    pub async fn commit_file_set<B: ContentBuilder>(
+        &self,
+        writes: &[PendingWrite<'_>],
+        builders: &mut [B],
+    ) -> DriveResult<Vec<VersionInfo>> {
+        if writes.is_empty() {
+            return Err(DriveError::InvalidRequest("a file set needs at least one file".to_owned()));
+        }
+        let mut file_keys = BTreeSet::new();
+        if let Some(repeated) = writes.iter().find(|write| !file_keys.insert(write.get_file_key())) {
+            let detail = format!("{:?} appears twice in the file set", repeated.location.path.as_str());
+            return Err(DriveError::InvalidRequest(detail));
+        }
+        let is_deletion = |write: &PendingWrite| matches!(write.operation, Some(Operation::DeleteFile));
+        let deletion_flags = writes.iter().map(is_deletion).collect();
+        let mut writes = writes.to_vec();
+        let parts = writes.iter_mut().map(|write| (write.location.path.fold(), write.operation.take())).collect();
+        writes[0].operation = Some(Operation::FileSet(parts));
+        let writes = &writes[..];
+        self.commit_transaction(writes, &mut FileSetPlan { writes, builders, deletion_flags }).await
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Declares that this part of a file set deletes its file. Its builder must supply empty content.
+    pub fn set_deletion(&mut self) {
+        self.operation = Some(Operation::DeleteFile);
+    }
+}
+
+struct FileSetPlan<'a, B> {
+    writes: &'a [PendingWrite<'a>],
+    builders: &'a mut [B],
+    /// Whether the write at each index deletes its file.
+    deletion_flags: Vec<bool>,
+}
+
+#[async_trait]
+impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
+    async fn build_versions(&mut self, states: &[LogState]) -> DriveResult<Vec<NewVersion>> {
+        let mut versions = Vec::new();
+        for ((write, builder), state) in self.writes.iter().zip(self.builders.iter_mut()).zip(states) {
+            let base = write.check_file_base(state)?;
+            let kind = if self.deletion_flags[versions.len()] { EntryKind::Tombstone } else { EntryKind::File };
+            versions.push(async move {
+                let content = builder.build_for_state(base, state).await?;
+                let empty_file = write.namespace.draft_version(state, kind, &write.location.name);
+                Ok(NewVersion { content, ..empty_file }.with_attributes(write.options.attributes))
+            });
+        }
+        try_join_all(versions).await
+    }
+
+    fn wait_for_receipts(&self, index: usize) -> BoxFuture<'static, Option<Content>> {
+        self.builders[index].wait_for_receipts()
+    }
+}

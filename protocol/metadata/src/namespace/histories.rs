@@ -1,0 +1,233 @@
+//! Lists the versions of a path, and follows the file through its moves.
+//!
+//! A move is a transaction of two parts that name each other: a tombstone, and a copy of the version before it.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::interface::{Consistency, DriveResult, HistoryPage, MoveTracing, PageRequest, VersionInfo};
+use meshdrive_core::path::DrivePath;
+
+use crate::gossip::{ReadPolicy, Visibility};
+use crate::namespace::errors::build_not_found;
+use crate::namespace::reads::{MAX_PAGE_LENGTH, parse_page_request};
+use crate::namespace::resolution::Location;
+use crate::namespace::{FileVersion, Namespace, Selection};
+
+const MAX_CONCURRENT_TRACES: usize = 32;
+/// Versions in one request for the log of another path.
+const TRACE_WINDOW_LENGTH: Version = 64;
+/// The most moves of directories through which a path is followed.
+const MAX_DIRECTORY_MOVES: usize = 64;
+
+impl Namespace {
+    /// Returns one page of the versions of `path`, up to the newest visible one.
+    pub async fn list_history(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<HistoryPage> {
+        let (cursor, length) = parse_page_request::<Version>(page)?;
+        let mut found = self.find_log(path, selection, policy).await?;
+        if found.is_none()
+            && selection.moves == MoveTracing::Follow
+            && let Some(new_path) = self.follow_directory_moves(path, policy).await?
+        {
+            found = self.find_log(&new_path, selection, policy).await?;
+        }
+        let (location, newest) = found.ok_or_else(|| build_not_found(path, None))?;
+        let (newest_version, span) = (newest.entry.version, length as Version - 1);
+        let (range, final_version) = if selection.is_newest_first {
+            let last = cursor.map_or(newest_version, |cursor| cursor.saturating_sub(1).min(newest_version));
+            (last.saturating_sub(span).max(1)..=last, 1)
+        } else {
+            let first = cursor.unwrap_or(0).min(newest_version) + 1;
+            (first..=newest_version.min(first + span), newest_version)
+        };
+        let mut versions = self.read_past_versions(location.file_key, range.clone(), policy.timeout).await?;
+        let mut last_version = *range.end();
+        if selection.is_newest_first {
+            versions.reverse();
+            last_version = final_version;
+        }
+        let location = &location;
+        let trace_version = |version: FileVersion| async move {
+            DriveResult::Ok((
+                version.entry.version,
+                self.trace_version(location, version, selection.moves, policy).await?,
+            ))
+        };
+        let mut traces = stream::iter(versions).map(trace_version).buffered(MAX_CONCURRENT_TRACES);
+        let mut versions = Vec::new();
+        while versions.len() < length
+            && let Some((version, mut trace)) = traces.try_next().await?
+        {
+            if selection.is_newest_first {
+                trace.reverse();
+            }
+            versions.append(&mut trace);
+            last_version = version;
+        }
+        Ok(HistoryPage { versions, next_cursor: (last_version != final_version).then(|| last_version.to_string()) })
+    }
+
+    /// Returns where `path` is now, if it or a directory above it is a directory that has been moved away.
+    pub async fn follow_directory_moves(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Option<DrivePath>> {
+        let (mut new_path, policy) = (None, ReadPolicy { min_version: 0, ..policy });
+        for _ in 0..MAX_DIRECTORY_MOVES {
+            let path = new_path.as_ref().unwrap_or(path);
+            let components = self.resolve_path(path, policy).await?;
+            let last = components.last().and_then(|component| component.version.as_ref());
+            let is_moved = |version: &&FileVersion| version.is_tombstone() && version.entry.transaction.is_some();
+            let Some(tombstone) = last.filter(is_moved) else { break };
+            let moved = self.find_kept_version(tombstone.file_key, tombstone.entry.version - 1, policy.timeout).await?;
+            let Some(directory_id) = moved.and_then(|version| version.get_directory_id()) else { break };
+            let quorum_policy = ReadPolicy { consistency: Consistency::Latest, ..policy };
+            let Some(directory) = self.find_directory_path(directory_id, quorum_policy).await? else { break };
+            let path = path.iterate_names().skip(components.len()).try_fold(directory, |path, name| path.join(name))?;
+            new_path = Some(path);
+        }
+        Ok(new_path)
+    }
+
+    /// Describes `version` of the log at `location`, oldest first with the versions to which its move leads.
+    async fn trace_version(
+        &self,
+        location: &Location,
+        version: FileVersion,
+        moves: MoveTracing,
+        policy: ReadPolicy,
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let policy = ReadPolicy { min_version: 0, visibility: Visibility::Peek, ..policy };
+        let counterpart = match moves {
+            MoveTracing::Ignore => None,
+            _ => self.find_counterpart(&version, policy.timeout).await?,
+        };
+        let mut trace = vec![self.describe_traced(location, &version, counterpart.as_ref(), policy).await?];
+        if let Some(counterpart) = counterpart.filter(|_| moves == MoveTracing::Follow) {
+            for (version, counterpart) in self.follow_move(&version, counterpart, policy).await? {
+                trace.push(self.describe_traced(location, &version, counterpart.as_ref(), policy).await?);
+            }
+        }
+        if !version.is_tombstone() {
+            trace.reverse();
+        }
+        Ok(trace)
+    }
+
+    /// Returns the file's versions in other logs, each with its counterpart, beginning with `first`, that of `origin`.
+    /// They lead forward in time from a tombstone, and otherwise backward.
+    async fn follow_move(
+        &self,
+        origin: &FileVersion,
+        first: FileVersion,
+        policy: ReadPolicy,
+    ) -> DriveResult<Vec<(FileVersion, Option<FileVersion>)>> {
+        let is_forward = origin.is_tombstone();
+        let (mut chain, mut window, mut next) = (Vec::new(), Vec::new(), Some((first, Some(origin.clone()))));
+        while chain.len() < MAX_PAGE_LENGTH
+            && let Some((version, known_counterpart)) = next.take()
+        {
+            if version.file_key == origin.file_key {
+                // The file came back. Its versions elsewhere are listed once, after the tombstone.
+                return Ok(if is_forward { chain } else { Vec::new() });
+            }
+            let is_first_in_log = known_counterpart.is_some();
+            let counterpart = match known_counterpart {
+                None => self.find_counterpart(&version, policy.timeout).await?,
+                known => known,
+            };
+            if is_first_in_log || counterpart.is_none() && !version.is_tombstone() {
+                if is_first_in_log || window.is_empty() {
+                    window = self.read_adjacent_versions(&version, is_forward, policy).await?;
+                }
+                next = window.pop().map(|version| (version, None));
+            } else if version.is_tombstone() == is_forward {
+                next = counterpart.clone().map(|counterpart| (counterpart, Some(version.clone())));
+            } else {
+                // This version belongs to another file at the same path.
+                break;
+            }
+            chain.push((version, counterpart));
+        }
+        Ok(chain)
+    }
+
+    /// Returns some versions after or before `version`, the nearest last.
+    async fn read_adjacent_versions(
+        &self,
+        version: &FileVersion,
+        is_forward: bool,
+        policy: ReadPolicy,
+    ) -> DriveResult<Vec<FileVersion>> {
+        let (file_key, number) = (version.file_key, version.entry.version);
+        if !is_forward {
+            let range = number.saturating_sub(TRACE_WINDOW_LENGTH).max(1)..=number - 1;
+            return self.read_past_versions(file_key, range, policy.timeout).await;
+        }
+        let newest_version = self.read_entry(file_key, policy).await?.map_or(0, |entry| entry.version);
+        let range = number + 1..=newest_version.min(number + TRACE_WINDOW_LENGTH);
+        Ok(self.read_past_versions(file_key, range, policy.timeout).await?.into_iter().rev().collect())
+    }
+
+    /// Returns the other version of the move that added `version`, if a move did.
+    async fn find_counterpart(&self, version: &FileVersion, timeout: Duration) -> DriveResult<Option<FileVersion>> {
+        let other_parts = version.entry.transaction.as_ref().map(|transaction| &transaction.other_parts[..]);
+        let Some(&[(file_key, number)]) = other_parts else { return Ok(None) };
+        let Some(other) = self.find_kept_version(file_key, number, timeout).await? else { return Ok(None) };
+        let (tombstone, copy) = match (version.is_tombstone(), other.is_tombstone()) {
+            (true, false) => (version, &other),
+            (false, true) => (&other, version),
+            _ => return Ok(None),
+        };
+        // A file set may also delete one file and save another.
+        let original = self.find_kept_version(tombstone.file_key, tombstone.entry.version - 1, timeout).await?;
+        let get_attributes = |version: &FileVersion| (version.manifest.size, version.manifest.modified_ns);
+        let is_move = original.is_some_and(|original| get_attributes(&original) == get_attributes(copy));
+        Ok(is_move.then_some(other))
+    }
+
+    async fn find_kept_version(
+        &self,
+        file_key: FileKey,
+        version: Version,
+        timeout: Duration,
+    ) -> DriveResult<Option<FileVersion>> {
+        Ok(self.read_past_versions(file_key, version.max(1)..=version, timeout).await?.pop())
+    }
+
+    /// Describes `version` for the history of `origin`, with the path of its `counterpart`.
+    async fn describe_traced(
+        &self,
+        origin: &Location,
+        version: &FileVersion,
+        counterpart: Option<&FileVersion>,
+        policy: ReadPolicy,
+    ) -> DriveResult<VersionInfo> {
+        let mut info = self.describe_in_any_log(origin, version, policy).await?;
+        if let Some(counterpart) = counterpart {
+            let link = if info.deleted { &mut info.moved_to } else { &mut info.moved_from };
+            *link = Some(self.describe_in_any_log(origin, counterpart, policy).await?.path);
+        }
+        Ok(info)
+    }
+
+    /// A version in a directory to which no path leads any more has only its name as its path.
+    async fn describe_in_any_log(
+        &self,
+        origin: &Location,
+        version: &FileVersion,
+        policy: ReadPolicy,
+    ) -> DriveResult<VersionInfo> {
+        let parent = match version.file_key.directory {
+            directory if directory == origin.file_key.directory => origin.parent.clone(),
+            directory => self.find_directory_path(directory, policy).await?.unwrap_or_default(),
+        };
+        let info = self.describe_version(&parent, version);
+        let lacks_name = version.is_damaged && version.file_key == origin.file_key;
+        Ok(if lacks_name { VersionInfo { path: origin.path.clone(), ..info } } else { info })
+    }
+}

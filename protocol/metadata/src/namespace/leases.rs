@@ -1,0 +1,103 @@
+//! Explicit leases by path.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use meshdrive_consensus::paxos::{Draft, LiveLease};
+use meshdrive_core::ids::LeaseEpoch;
+use meshdrive_core::interface::{DriveError, DriveResult, LeaseGrant, LeaseHolder, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::{LogId, Record, RecordKind};
+
+use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
+
+/// The upper bound limits how long a crashed holder can block a file. A live holder renews for as long as it needs.
+const LEASE_TTL_RANGE: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_secs(3600);
+
+impl Namespace {
+    /// Acquires the lease of `path` for `ttl`.
+    pub async fn acquire_lease(
+        &self,
+        path: &DrivePath,
+        ttl: Duration,
+        options: WriteOptions,
+    ) -> DriveResult<LeaseGrant> {
+        if !LEASE_TTL_RANGE.contains(&ttl) {
+            let (minimum, maximum) = (LEASE_TTL_RANGE.start().as_millis(), LEASE_TTL_RANGE.end().as_millis());
+            let detail = format!("ttl_ms is {}; it must be from {minimum} to {maximum}", ttl.as_millis());
+            return Err(DriveError::InvalidRequest(detail));
+        }
+        let write = self.begin_write(path, BaseRule::Optional, WriteOptions { lease_epoch: None, ..options }).await?;
+        let ttl_ms = ttl.as_millis() as u32;
+        let build_draft = |state| write.check_file_base(&state).map(|_| Draft::Acquire { ttl_ms });
+        let committed = write.commit_draft(write.build_request(), build_draft).await?;
+        write.check_unfenced(&committed)?;
+        if committed.record.kind != RecordKind::Acquire {
+            return Err(write.build_key_reuse_error());
+        }
+        write.describe_grant(&committed.record).await
+    }
+
+    /// Extends the lease of `path` that has `lease_epoch`.
+    pub async fn renew_lease(
+        &self,
+        path: &DrivePath,
+        lease_epoch: LeaseEpoch,
+        timeout: Duration,
+    ) -> DriveResult<LeaseGrant> {
+        let write = self.begin_leased_write(path, lease_epoch, timeout).await?;
+        let head = self.consensus.proposer.renew_lease(write.get_file_key(), lease_epoch, timeout).await;
+        write.describe_grant(&head.map_err(|error| self.convert_consensus_error(error))?.signed).await
+    }
+
+    /// Ends the lease of `path` that has `lease_epoch`.
+    pub async fn release_lease(&self, path: &DrivePath, lease_epoch: LeaseEpoch, timeout: Duration) -> DriveResult<()> {
+        let write = self.begin_leased_write(path, lease_epoch, timeout).await?;
+        write.commit_draft(write.build_request(), |_| Ok(Draft::Release)).await.map(drop)
+    }
+
+    /// Asks a quorum who holds the lease of `path`.
+    pub async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>> {
+        let Some(location) = self.find_location(path, timeout).await? else { return Ok(None) };
+        let latest = self.consensus.reader.read_latest(LogId::File(location.file_key), timeout).await;
+        Ok(latest.map_err(|error| self.convert_consensus_error(error))?.lease.map(|lease| self.describe_lease(&lease)))
+    }
+
+    pub(crate) fn describe_lease(&self, lease: &LiveLease) -> LeaseHolder {
+        let (member, peer) = self.get_member_and_peer_names(lease.holder);
+        LeaseHolder { member, peer, remaining_ms: lease.remaining.as_micros().div_ceil(1000) as u64 }
+    }
+
+    async fn begin_leased_write(
+        &self,
+        path: &DrivePath,
+        lease_epoch: LeaseEpoch,
+        timeout: Duration,
+    ) -> DriveResult<PendingWrite<'_>> {
+        let options = WriteOptions { lease_epoch: Some(lease_epoch), timeout, ..WriteOptions::default() };
+        self.begin_write(path, BaseRule::Optional, options).await
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Describes the lease in `record`. The holder's next local read then includes the version that it builds on.
+    async fn describe_grant(&self, record: &Record) -> DriveResult<LeaseGrant> {
+        let (namespace, mut entry) = (self.namespace, record.entry.as_ref());
+        if let Some(intent) = record.get_intent() {
+            let outcome = namespace.consensus.reader.read_intent_outcome(intent, self.get_timeout()).await;
+            if outcome.map_err(|error| namespace.convert_consensus_error(error))? == Some(true) {
+                entry = Some(&intent.entry);
+            }
+        }
+        let version_number = entry.map_or(0, |entry| entry.version);
+        let version = entry.map(|entry| namespace.open_version(self.get_file_key(), entry.clone()));
+        namespace.metadata_reader.raise_watermark(self.get_file_key(), version_number);
+        Ok(LeaseGrant {
+            file_id: self.get_file_key().to_string(),
+            lease_epoch: record.lease_epoch,
+            ttl_ms: record.lease.ok_or(DriveError::StaleLease(record.lease_epoch))?.ttl_ms.into(),
+            version: version_number,
+            etag: version.transpose()?.filter(FileVersion::is_file).map(|version| version.get_etag()),
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! Turns operations on paths into reads and commits of file logs. It performs no I/O and handles no file content.
+//!
+//! A save is [`Namespace::begin_write`], which resolves the path, then [`PendingWrite::begin_commit`]. Each attempt
+//! checks the client's base against the head and seals the manifest. A read is [`Namespace::find_version`].
+
+mod acknowledgements;
+mod append_batches;
+mod commits;
+mod content;
+mod copies;
+mod damaged_manifests;
+mod directories;
+mod directory_moves;
+mod errors;
+mod events;
+mod file_sets;
+mod histories;
+mod lease_breaking;
+mod leases;
+mod moved_retries;
+mod moves;
+mod orphans;
+mod past_trees;
+mod reads;
+mod resolution;
+mod settlement;
+mod transactions;
+mod versions;
+mod writes;
+
+use std::sync::Arc;
+
+use meshdrive_consensus::heads::HeadStore;
+use meshdrive_consensus::paxos::Consensus;
+use meshdrive_core::environment::Environment;
+use meshdrive_roster::RosterStore;
+use tokio::sync::Semaphore;
+
+pub use self::append_batches::{AppendBuilder, AppendOrigin, SavedAppends};
+pub use self::commits::{WriteCommit, WriteStep};
+pub use self::content::{ContentBuilder, ContentCopier, VersionRetainer};
+pub use self::reads::Selection;
+pub use self::resolution::DeepestAncestor;
+pub use self::versions::{FileVersion, LogState, PreparedContent};
+pub use self::writes::operations::BodyDigest;
+pub use self::writes::{BaseRule, PendingWrite, PredictedHead};
+use crate::gossip::MetadataReader;
+
+/// The directory tree of one drive, as one peer sees it.
+#[derive(Clone)]
+pub struct Namespace {
+    environment: Environment,
+    roster: Arc<RosterStore>,
+    heads: Arc<HeadStore>,
+    consensus: Arc<Consensus>,
+    metadata_reader: Arc<MetadataReader>,
+    copier: Arc<dyn ContentCopier>,
+    retainer: Option<Arc<dyn VersionRetainer>>,
+    creation_locks: Arc<directories::CreationLocks>,
+    directory_proposals: Arc<writes::new_directories::DirectoryProposals>,
+    move_cache: Arc<moved_retries::MoveCache>,
+    encryption_permits: Arc<Semaphore>,
+}
+
+impl Namespace {
+    /// Creates the namespace, and starts the recovery of files whose directory was removed during their creation.
+    pub fn start(
+        environment: Environment,
+        roster: Arc<RosterStore>,
+        heads: Arc<HeadStore>,
+        consensus: Arc<Consensus>,
+        metadata_reader: Arc<MetadataReader>,
+        copier: Arc<dyn ContentCopier>,
+    ) -> Arc<Self> {
+        let (retainer, creation_locks, directory_proposals, move_cache) = Default::default();
+        let namespace = Arc::new(Self {
+            environment,
+            roster,
+            heads,
+            consensus,
+            metadata_reader,
+            copier,
+            retainer,
+            creation_locks,
+            directory_proposals,
+            move_cache,
+            encryption_permits: Arc::new(Semaphore::new(copies::MAX_LONG_ENCRYPTIONS)),
+        });
+        namespace.start_settlement();
+        orphans::OrphanRecovery::start(namespace.clone());
+        namespace
+    }
+}

@@ -1,0 +1,155 @@
+//! Atomic renames of files and directories.
+
+use async_trait::async_trait;
+use meshdrive_core::entry::EntryKind;
+use meshdrive_core::ids::{DirectoryId, FileKey};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+
+use crate::gossip::{ReadPolicy, Visibility};
+use crate::namespace::commits::Change;
+use crate::namespace::directory_moves::Ancestor;
+use crate::namespace::errors::build_conflict;
+use crate::namespace::resolution::Location;
+use crate::namespace::transactions::TransactionPlan;
+use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::writes::operations::Operation;
+use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
+
+// Indexes of a move's logs in its transaction.
+const DESTINATION: usize = 0;
+const SOURCE: usize = 1;
+const MOVE_LOG: usize = 2;
+
+impl Namespace {
+    /// Renames a file or directory, and returns the new version of `request.to`.
+    pub async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let MoveRequest { from, to, from_etag, to_etag, from_lease_epoch, to_lease_epoch } = request;
+        if to.starts_with(&from) && !from.starts_with(&to) {
+            return Err(build_conflict(&from, "cannot be moved into itself"));
+        }
+        let operation = Operation::Move {
+            from: from.clone(),
+            to: to.clone(),
+            from_etag: from_etag.clone(),
+            to_etag: to_etag.clone(),
+        };
+        let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
+        let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
+        let idempotency_key = options.idempotency_key;
+        let options = WriteOptions { base_etag: to_etag, lease_epoch: to_lease_epoch, idempotency_key, ..defaults };
+        let attempt = async {
+            let source = self.begin_write(&from, BaseRule::Required, source_options).await?;
+            let destination = self.begin_write(&to, BaseRule::RequiredIfExists, options.clone()).await?;
+            self.commit_move(source, destination.with_operation(operation.clone())).await
+        };
+        match attempt.await {
+            // These are the errors of a retry whose `from` now leads to no log, or to another than it did.
+            Err(error @ (DriveError::NotFound { .. } | DriveError::StaleLease(_) | DriveError::InvalidRequest(_)))
+                if options.idempotency_key.is_some() =>
+            {
+                let (source, destination) = self.find_saved_move(&from, &to, options).await?.ok_or(error)?;
+                self.commit_move(source, destination.with_operation(operation)).await
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) async fn commit_move(
+        &self,
+        source: PendingWrite<'_>,
+        destination: PendingWrite<'_>,
+    ) -> DriveResult<VersionInfo> {
+        if source.get_file_key() == destination.get_file_key() {
+            let write = PendingWrite { request_id: destination.request_id, operation: destination.operation, ..source };
+            return write.commit_change(Change::Metadata { spelling: Some(&destination.location.name) }).await;
+        }
+        let timeout = source.options.timeout;
+        let directory_id = source.find_base_directory().await?;
+        let mut writes = vec![destination, source];
+        if let Some(directory_id) = directory_id {
+            self.check_path_lengths(directory_id, &writes[SOURCE].location, &writes[DESTINATION].location).await?;
+            let file_key = FileKey::for_directory_moves(directory_id);
+            let location = Location { file_key, ..writes[SOURCE].location.clone() };
+            writes.push(self.begin_write_at(
+                location,
+                BaseRule::Optional,
+                WriteOptions { timeout, ..Default::default() },
+            ));
+        }
+        let mut plan = MovePlan { namespace: self, writes: &writes, new_ancestors: Vec::new(), uncopied_source: None };
+        let mut versions = self.commit_transaction(&writes, &mut plan).await?;
+        Ok(versions.swap_remove(DESTINATION))
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns the ID of the client's base if that is a directory. It asks a quorum only if this peer shows another version.
+    async fn find_base_directory(&self) -> DriveResult<Option<DirectoryId>> {
+        for consistency in [Consistency::Local, Consistency::Latest] {
+            let policy =
+                ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(consistency, self.options.timeout) };
+            if let Some(version) = self.namespace.read_version(self.get_file_key(), policy).await?
+                && self.options.base_etag == Some(version.get_etag())
+            {
+                return Ok(version.get_directory_id());
+            }
+        }
+        Ok(None)
+    }
+}
+
+struct MovePlan<'a> {
+    namespace: &'a Namespace,
+    writes: &'a [PendingWrite<'a>],
+    /// The directories that a moved directory is moved below.
+    new_ancestors: Vec<Ancestor>,
+    /// The file whose content gets its receipts while the intent is being committed.
+    uncopied_source: Option<FileVersion>,
+}
+
+#[async_trait]
+impl TransactionPlan for MovePlan<'_> {
+    async fn build_versions(&mut self, states: &[LogState]) -> DriveResult<Vec<NewVersion>> {
+        let (source, destination) = (&self.writes[SOURCE], &self.writes[DESTINATION]);
+        let moved = source.check_existing_base(&states[SOURCE])?;
+        let mut tombstone = self.namespace.draft_version(&states[SOURCE], EntryKind::Tombstone, &source.location.name);
+        if let Some(directory_id) = moved.get_directory_id() {
+            if states.len() <= MOVE_LOG {
+                return Err(DriveError::Unavailable("the source became a directory during the move".to_owned()));
+            }
+            if states[DESTINATION].get_existing().is_some() {
+                return Err(build_conflict(&destination.location.path, "exists, and a directory replaces nothing"));
+            }
+            let (from, to, timeout) = (&source.location, &destination.location, destination.options.timeout);
+            self.new_ancestors = self.namespace.list_new_ancestors(directory_id, from, to, timeout).await?;
+            tombstone.directory_id = None;
+        }
+        destination.check_file_base(&states[DESTINATION])?;
+        let (name, timeout) = (&destination.location.name, destination.options.timeout);
+        // An encryption under a new key may take long, and the intent would block the source's writers meanwhile.
+        self.uncopied_source =
+            (moved.entry.manifest.key_version == states[DESTINATION].key_version).then(|| moved.clone());
+        let copy = match self.uncopied_source {
+            Some(_) => NewVersion::from_source(moved, &states[DESTINATION], name),
+            None => self.namespace.copy_version(moved, &states[DESTINATION], name, timeout).await?,
+        };
+        let marker = states.get(MOVE_LOG).map(|state| self.namespace.draft_version(state, EntryKind::Tombstone, ""));
+        Ok([copy, tombstone].into_iter().chain(marker).collect())
+    }
+
+    fn needs_quorum_states(&self) -> bool {
+        self.writes.len() > MOVE_LOG
+    }
+
+    async fn complete_primary(&mut self, state: &LogState, version: &mut NewVersion) -> DriveResult<()> {
+        if let Some(source) = &self.uncopied_source {
+            let (copier, timeout) = (&self.namespace.copier, self.writes[DESTINATION].options.timeout);
+            version.content = copier.copy_content(source, state.file_key, state.key_version, timeout).await?;
+        }
+        Ok(())
+    }
+
+    async fn confirm_attempt(&mut self) -> DriveResult<bool> {
+        self.namespace.confirm_ancestors(&self.new_ancestors, self.writes[DESTINATION].options.timeout).await
+    }
+}

@@ -1,0 +1,244 @@
+//! Keeps every saved file reachable when its creation races the removal of its directory.
+//!
+//! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
+//! act recreates the directory or, if its name is taken, moves its entries to `lost+found`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use event_listener::Event;
+use hashlink::LruCache;
+use meshdrive_consensus::heads::{HeadChange, defers_shard};
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::environment::{Table, wait_until};
+use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
+use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::{Intent, LogId, Record};
+use meshdrive_core::roster::{PeerKind, Role};
+use parking_lot::Mutex;
+
+use crate::gossip::ReadPolicy;
+use crate::namespace::reads::MAX_PAGE_LENGTH;
+use crate::namespace::resolution::Directory;
+use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
+
+/// Directories that may have entries although no path leads to them. Stored, so that a restart resumes the check.
+const SUSPECTED_DIRECTORIES: Table = Table(70);
+/// The delay before a check lets records that are in flight arrive. It grows with the server's position in the roster,
+/// so that usually one server acts and the others find nothing left to do.
+const CHECK_DELAY: Duration = Duration::from_secs(1);
+const CHECK_STAGGER: Duration = Duration::from_millis(250);
+/// Bounds the remembered links at about 300 KB.
+const MAX_RECENT_LINKS: usize = 4096;
+const LOST_AND_FOUND: &str = "lost+found";
+
+pub(crate) struct OrphanRecovery {
+    namespace: Arc<Namespace>,
+    suspicions: Event,
+    /// The log that last showed each directory. Checking it again spares a scan for each new file.
+    recent_links: Mutex<LruCache<DirectoryId, FileKey>>,
+}
+
+impl OrphanRecovery {
+    pub fn start(namespace: Arc<Namespace>) {
+        let recent_links = Mutex::new(LruCache::new(MAX_RECENT_LINKS));
+        let recovery = Arc::new(Self { namespace, suspicions: Event::new(), recent_links });
+        let observer = Arc::downgrade(&recovery);
+        recovery.namespace.heads.add_change_observer(Box::new(move |change| {
+            if let Some(recovery) = observer.upgrade() {
+                recovery.inspect_change(change);
+            }
+        }));
+        recovery.namespace.environment.clone().spawn(recovery.run_checks());
+    }
+
+    fn inspect_change(&self, change: &HeadChange<'_>) {
+        let (Some(file_key), Some(entry)) = (change.head.get_file_key(), &change.head.entry) else { return };
+        let Namespace { environment, roster, .. } = &*self.namespace;
+        let roster = roster.get_roster();
+        let is_server = roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server);
+        if !is_server {
+            return;
+        }
+        let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
+        let removed = entry.directory_id.filter(|_| entry.kind != EntryKind::Directory);
+        // The source of an unsettled move still looks like a link, so its end can reveal an orphan too.
+        let previous_id = change.previous_head.and_then(|head| head.entry.as_ref()?.directory_id);
+        // Without the newest records of a directory, its deleted entries would look like orphans.
+        let is_suspect = |&directory_id: &DirectoryId| {
+            !defers_shard(&roster, environment.peer_id, roster.get_directory_shard(directory_id))
+                && !self.is_linked(directory_id)
+        };
+        for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(is_suspect) {
+            environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
+            self.suspicions.notify(1);
+        }
+    }
+
+    /// Returns whether the local heads show a directory with this ID.
+    fn is_linked(&self, directory_id: DirectoryId) -> bool {
+        let is_link = |file_key| {
+            let head = self.namespace.heads.get_head(LogId::File(file_key));
+            let entry = head.as_ref().and_then(|head| self.find_current_entry(head));
+            entry.is_some_and(|entry| entry.kind == EntryKind::Directory && entry.directory_id == Some(directory_id))
+        };
+        let recent_link = self.recent_links.lock().get(&directory_id).copied();
+        if directory_id == DirectoryId::ROOT || recent_link.is_some_and(is_link) {
+            return true;
+        }
+        let link = self.namespace.heads.find_directory_logs(directory_id).into_iter().find(|log| is_link(*log));
+        if let Some(link) = link {
+            self.recent_links.lock().insert(directory_id, link);
+        }
+        link.is_some()
+    }
+
+    /// Returns the entry that `head` leaves, unless the local heads cannot tell.
+    fn find_current_entry<'a>(&self, head: &'a Record) -> Option<&'a Entry> {
+        let heads = &self.namespace.heads;
+        let is_committed = |intent: &&Intent| {
+            let intent = heads.find_deciding_intent(intent);
+            heads.get_head(LogId::File(intent.primary)).is_some_and(|primary| intent.is_committed_by(&primary))
+        };
+        let new_entry = head.get_parent_intent().filter(is_committed).map(|intent| &intent.entry);
+        new_entry.or(head.entry.as_ref().filter(|_| !self.is_decided_intent(head)))
+    }
+
+    /// Returns whether `head` is an intent whose transaction has ended, so that its entry may be out of date.
+    fn is_decided_intent(&self, head: &Record) -> bool {
+        head.get_intent()
+            .is_some_and(|intent| self.namespace.heads.get_slot(LogId::File(intent.primary)) >= intent.primary_slot)
+    }
+
+    /// Records the outcome of each move or creation of `directory_id` that its writer left unsettled.
+    async fn settle_moves(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        let Namespace { heads, consensus, .. } = &*self.namespace;
+        for log in heads.find_directory_logs(directory_id).into_iter().map(LogId::File) {
+            if let Some(head) = heads.get_head(log).filter(|head| self.is_decided_intent(head)) {
+                let result = consensus.proposer.fill_slot(log, head.slot + 1, DEFAULT_TIMEOUT).await;
+                result.map_err(|error| self.namespace.convert_consensus_error(error))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_checks(self: Arc<Self>) {
+        let environment = &self.namespace.environment;
+        let iterate_suspects = || environment.database.iterate_prefix::<DirectoryId>(SUSPECTED_DIRECTORIES, Vec::new());
+        loop {
+            wait_until(&self.suspicions, || iterate_suspects().next()).await;
+            let roster = self.namespace.roster.get_roster();
+            if roster.get_role_at(environment.peer_id, roster.version) < Some(Role::Writer) {
+                self.namespace.roster.wait_for_version(roster.version + 1).await;
+                continue;
+            }
+            let position = self.namespace.find_server_index().unwrap_or(0);
+            environment.sleep(environment.generate_jitter(CHECK_DELAY) + CHECK_STAGGER * position as u32).await;
+            for (_, directory_id) in iterate_suspects() {
+                if let Err(error) = self.check_directory(directory_id).await {
+                    tracing::debug!(%directory_id, %error, "the check for orphaned entries will be repeated");
+                }
+            }
+        }
+    }
+
+    async fn check_directory(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        if self.has_local_orphans(directory_id) {
+            self.settle_moves(directory_id).await?;
+            return self.recover_entries(directory_id).await;
+        }
+        let database = &self.namespace.environment.database;
+        database.delete_value(SUSPECTED_DIRECTORIES, directory_id.0);
+        // A record that arrived after the first test has just had its suspicion deleted.
+        if self.has_local_orphans(directory_id) {
+            database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
+        }
+        Ok(())
+    }
+
+    fn has_local_orphans(&self, directory_id: DirectoryId) -> bool {
+        let mut cursor = None;
+        while !self.is_linked(directory_id) {
+            let heads = self.namespace.heads.list_directory(directory_id, cursor, MAX_PAGE_LENGTH);
+            if heads.iter().filter_map(|head| head.entry.as_ref()).any(|entry| entry.kind != EntryKind::Tombstone) {
+                return true;
+            }
+            let Some(last) = heads.last().and_then(|head| head.get_file_key()) else { break };
+            cursor = Some(last.name_hash);
+        }
+        false
+    }
+
+    async fn recover_entries(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+        // The owner is read before the entries, so entries that preceded a later removal do not undo that removal.
+        let owner = match self.find_owner(directory_id).await? {
+            None => self.find_owner_in_all_shards(directory_id).await?,
+            owner => owner,
+        };
+        if owner.as_ref().is_some_and(|owner| owner.get_directory_id().is_some()) {
+            return Ok(());
+        }
+        let page = self.namespace.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await?;
+        if let Some(tombstone) = owner.filter(|owner| owner.is_tombstone() && !page.entries.is_empty()) {
+            return self.recreate_directory(&tombstone).await;
+        }
+        for listed in page.entries {
+            self.move_to_lost_and_found(&self.namespace.open_version(listed.file_key, listed.entry)?).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` only if no log names `directory_id`, which happens when another directory was moved onto its name.
+    async fn find_owner_in_all_shards(&self, directory_id: DirectoryId) -> DriveResult<Option<FileVersion>> {
+        let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+        let shards: Vec<ShardId> = self.namespace.roster.get_roster().iterate_file_shards().map(|(id, _)| id).collect();
+        let move_log = FileKey::for_directory_moves(directory_id);
+        let last_move = self.namespace.read_version(move_log, policy).await?;
+        let is_synced =
+            self.namespace.consensus.recovery.sync_shards(&shards, DEFAULT_TIMEOUT).await.len() == shards.len();
+        let owner = self.find_owner(directory_id).await?;
+        // The shards are synced at different instants, so a directory that moved meanwhile could be missed.
+        if !is_synced || last_move != self.namespace.read_version(move_log, policy).await? {
+            return Err(DriveError::Unavailable(
+                "the shards could not be synced between two moves of the directory".into(),
+            ));
+        }
+        Ok(owner)
+    }
+
+    /// Returns the newest version of the path that has, or retains, `directory_id`.
+    async fn find_owner(&self, directory_id: DirectoryId) -> DriveResult<Option<FileVersion>> {
+        self.namespace.find_directory(directory_id, ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT)).await
+    }
+
+    async fn recreate_directory(&self, tombstone: &FileVersion) -> DriveResult<()> {
+        let write = self.begin_write_on(tombstone)?;
+        let build_draft = |state| {
+            write.check_base(&state)?;
+            write.build_write_draft(
+                &state,
+                self.namespace.draft_version(&state, EntryKind::Directory, &write.location.name),
+            )
+        };
+        write.commit_draft(write.build_request(), build_draft).await.map(drop)
+    }
+
+    async fn move_to_lost_and_found(&self, orphan: &FileVersion) -> DriveResult<()> {
+        // The version separates files that were created under one name at different times.
+        let directory = format!("{LOST_AND_FOUND}/{:.16}-{}", orphan.file_key.directory, orphan.entry.version);
+        let path = directory.parse::<DrivePath>()?.join(&orphan.manifest.name)?;
+        let destination =
+            self.namespace.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await?;
+        self.namespace.commit_move(self.begin_write_on(orphan)?, destination).await.map(drop)
+    }
+
+    /// Begins a write that is based on `base`, to which no path leads.
+    fn begin_write_on(&self, base: &FileVersion) -> DriveResult<PendingWrite<'_>> {
+        let directory = Directory { id: base.file_key.directory, path: DrivePath::ROOT };
+        let location = self.namespace.locate_child(&directory, &base.manifest.name)?;
+        let options = WriteOptions { base_etag: Some(base.get_etag()), ..WriteOptions::default() };
+        Ok(self.namespace.begin_write_at(location, BaseRule::RequiredIfExists, options))
+    }
+}

@@ -1,0 +1,283 @@
+//! Reads the tree as it was at some time, and the entries that were deleted from it.
+//!
+//! Each log has its whole history, and each version its writer's time. So a past path is resolved like a present one,
+//! with each component's last version at that time.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::ids::{DirectoryId, NameHash, Version};
+use meshdrive_core::interface::{
+    DirectoryEntry, DirectoryPage, DriveError, DriveResult, FileKind, PageRequest, VersionInfo,
+};
+use meshdrive_core::path::DrivePath;
+
+use crate::gossip::{ListedEntry, ReadPolicy};
+use crate::namespace::errors::{build_conflict, build_not_found};
+use crate::namespace::reads::{MAX_PAGE_LENGTH, parse_page_request};
+use crate::namespace::resolution::{Component, Directory, Location, split_path};
+use crate::namespace::{FileVersion, Namespace};
+
+/// Versions in one request of the search for a time. The newest are read first, and then the rest is bisected.
+const SEARCH_WINDOW_LENGTH: Version = 64;
+const MAX_CONCURRENT_SEARCHES: usize = 32;
+/// The most directories that have been at one path and are searched for deleted entries. Older ones need a time.
+const MAX_FORMER_DIRECTORIES: usize = 64;
+
+/// A position in a listing of several directories: the index of one, and the last name hash that was listed of it.
+#[derive(Default)]
+struct DeletedCursor(usize, Option<NameHash>);
+
+impl std::str::FromStr for DeletedCursor {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (index, name_hash) = text.split_once('-').ok_or(())?;
+        let name_hash = (!name_hash.is_empty()).then(|| name_hash.parse().or(Err(()))).transpose()?;
+        Ok(Self(index.parse().or(Err(()))?, name_hash))
+    }
+}
+
+impl Namespace {
+    /// Returns the last version of the log of `newest` that was saved by `time_ns`.
+    pub(crate) async fn find_version_at(
+        &self,
+        newest: FileVersion,
+        time_ns: i64,
+        timeout: Duration,
+    ) -> DriveResult<Option<FileVersion>> {
+        let is_saved = |version: &FileVersion| version.manifest.saved_ns <= time_ns;
+        if is_saved(&newest) {
+            return Ok(Some(newest));
+        }
+        // The result is `found` or one of the versions in `first..end`.
+        let (mut found, mut first, mut end) = (None, 1, newest.entry.version);
+        let mut window_end = end;
+        while first < end {
+            let window_start = window_end.saturating_sub(SEARCH_WINDOW_LENGTH).max(first);
+            let window = self.read_past_versions(newest.file_key, window_start..=window_end - 1, timeout).await?;
+            match window.into_iter().rfind(is_saved) {
+                Some(version) if version.entry.version < window_end - 1 => return Ok(Some(version)),
+                Some(version) => (found, first) = (Some(version), window_end),
+                None => end = window_start,
+            }
+            window_end = end.min(first.midpoint(end) + SEARCH_WINDOW_LENGTH / 2);
+        }
+        Ok(found)
+    }
+
+    /// Returns the log that `path` led to at `time_ns`, with its newest version.
+    pub(crate) async fn read_newest_at(
+        &self,
+        path: &DrivePath,
+        time_ns: i64,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
+        let (parent, name) = split_path(path)?;
+        let mut directory = Directory::ROOT;
+        for name in parent.iterate_names() {
+            let location = self.locate_child(&directory, name)?;
+            let newest = self.read_named_version(&location, ReadPolicy { min_version: 0, ..policy }).await?;
+            let Some(newest) = newest else { return Ok(None) };
+            let version = self.find_version_at(newest, time_ns, policy.timeout).await?;
+            let Some(child) = (Component { location, version }).enter_directory() else { return Ok(None) };
+            directory = child;
+        }
+        let location = self.locate_child(&directory, name)?;
+        Ok(self.read_named_version(&location, policy).await?.map(|version| (location, version)))
+    }
+
+    /// Returns the directories that are at `path` or were removed from it, newest first.
+    async fn list_former_directories(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Vec<DirectoryId>> {
+        let mut directories = vec![DirectoryId::ROOT];
+        for name in path.iterate_names() {
+            for id in std::mem::take(&mut directories) {
+                let location = self.locate_child(&Directory { id, path: DrivePath::ROOT }, name)?;
+                let Some(newest) = self.read_named_version(&location, policy).await? else { continue };
+                directories.extend(newest.entry.directory_id);
+                // A removed directory keeps its name until another is moved there. One that moves away leaves no ID.
+                let last_version = newest.entry.get_last_part_version();
+                let first_version = last_version.saturating_sub(MAX_PAGE_LENGTH as Version - 1).max(1);
+                let history = self.read_past_versions(location.file_key, first_version..=last_version, policy.timeout);
+                for pair in history.await?.windows(2).rev() {
+                    let [old_id, new_id] = [0, 1].map(|index| pair[index].entry.directory_id);
+                    directories.extend(old_id.filter(|_| new_id.is_some() && new_id != old_id));
+                }
+            }
+            directories.truncate(MAX_FORMER_DIRECTORIES);
+        }
+        Ok(directories)
+    }
+
+    /// Returns the newest log with a version that `path` led to before a directory above it was replaced.
+    pub(crate) async fn read_former_log(
+        &self,
+        path: &DrivePath,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
+        let ((parent, name), policy) = (split_path(path)?, ReadPolicy { min_version: 0, ..policy });
+        for id in self.list_former_directories(&parent, policy).await? {
+            let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
+            if let Some(version) = self.read_named_version(&location, policy).await? {
+                return Ok(Some((location, version)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the kind of what `version` is, or of what it deleted.
+    pub(crate) async fn find_former_kind(&self, version: &FileVersion, timeout: Duration) -> DriveResult<FileKind> {
+        let FileVersion { file_key, entry, .. } = version;
+        let may_be_directory = entry.directory_id.is_some() || entry.transaction.is_some();
+        let directory_id = match version.is_tombstone() && may_be_directory {
+            true => self.read_past_version(*file_key, entry.version - 1, timeout).await?.get_directory_id(),
+            false => version.get_directory_id(),
+        };
+        Ok(if directory_id.is_some() { FileKind::Directory } else { FileKind::File })
+    }
+
+    /// Describes the file or directory at `path` as it is, or was at `time_ns`, also if it is deleted.
+    pub(crate) async fn describe_with_deleted(
+        &self,
+        path: &DrivePath,
+        time_ns: Option<i64>,
+        policy: ReadPolicy,
+    ) -> DriveResult<VersionInfo> {
+        let found = match time_ns {
+            Some(time_ns) => self.read_version_at(path, time_ns, policy).await?,
+            None => self.read_former_log(path, policy).await?,
+        };
+        let (location, version) = found.ok_or_else(|| build_not_found(path, None))?;
+        let kind = self.find_former_kind(&version, policy.timeout).await?;
+        Ok(VersionInfo { kind, ..self.describe_version(&location.parent, version.check_manifest()?) })
+    }
+
+    /// Returns the version that `path` had at `time_ns`, which may be a tombstone.
+    pub(crate) async fn read_version_at(
+        &self,
+        path: &DrivePath,
+        time_ns: i64,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
+        if policy.min_version > 0 {
+            return Err(DriveError::InvalidRequest("at and min_version exclude each other".to_owned()));
+        }
+        let Some((location, newest)) = self.read_newest_at(path, time_ns, policy).await? else { return Ok(None) };
+        Ok(self.find_version_at(newest, time_ns, policy.timeout).await?.map(|version| (location, version)))
+    }
+
+    /// Returns one page of the directory at `path` as it was at `time_ns`.
+    pub(crate) async fn list_directory_at(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        (time_ns, has_deleted): (i64, bool),
+        policy: ReadPolicy,
+    ) -> DriveResult<DirectoryPage> {
+        let (mut cursor, length) = parse_page_request(page)?;
+        let mut directory = DirectoryId::ROOT;
+        if !path.is_root() {
+            let found = self.read_version_at(path, time_ns, policy).await?;
+            let (_, version) = found.ok_or_else(|| build_not_found(path, None))?;
+            directory = match version.entry.directory_id {
+                _ if version.is_file() => return Err(build_conflict(path, "is a file, not a directory")),
+                _ if version.is_tombstone() && !has_deleted => {
+                    return Err(build_not_found(path, Some(version.entry.version)));
+                }
+                Some(directory) => directory,
+                None => return Ok(DirectoryPage::default()),
+            };
+        }
+        loop {
+            let logs = self.list_logs(directory, cursor, length, policy).await?;
+            let entries = self.describe_logs(logs.entries, Some(time_ns), has_deleted, policy.timeout).await?;
+            cursor = logs.next;
+            if !entries.is_empty() || cursor.is_none() {
+                return Ok(DirectoryPage { entries, next_cursor: cursor.map(|name_hash| name_hash.to_string()) });
+            }
+        }
+    }
+
+    /// Returns one page of the entries at `path`, and of those that were deleted from any directory at that path.
+    pub(crate) async fn list_with_deleted(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        policy: ReadPolicy,
+    ) -> DriveResult<DirectoryPage> {
+        let (cursor, length) = parse_page_request::<DeletedCursor>(page)?;
+        let DeletedCursor(mut index, mut after) = cursor.unwrap_or_default();
+        let directories = self.list_former_directories(path, policy).await?;
+        if directories.is_empty() && self.describe_with_deleted(path, None, policy).await?.kind == FileKind::File {
+            return Err(build_conflict(path, "is a file, not a directory"));
+        }
+        let mut entries = Vec::new();
+        while entries.is_empty()
+            && let Some(&directory) = directories.get(index)
+        {
+            let logs = self.list_logs(directory, after, length, policy).await?;
+            entries = self.describe_logs(logs.entries, None, true, policy.timeout).await?;
+            (index, after) = (index + usize::from(logs.next.is_none()), logs.next);
+        }
+        let after = after.map(|name_hash| name_hash.to_string()).unwrap_or_default();
+        Ok(DirectoryPage { entries, next_cursor: (index < directories.len()).then(|| format!("{index}-{after}")) })
+    }
+
+    /// Describes the version of each of `logs` that is the newest, or was at `time_ns`. The result is sorted by name.
+    pub(crate) async fn describe_logs(
+        &self,
+        logs: Vec<ListedEntry>,
+        time_ns: Option<i64>,
+        has_deleted: bool,
+        timeout: Duration,
+    ) -> DriveResult<Vec<DirectoryEntry>> {
+        let describe_log = |listed| self.describe_log(listed, time_ns, has_deleted, timeout);
+        let entries: Vec<_> =
+            stream::iter(logs).map(describe_log).buffer_unordered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
+        let mut entries: Vec<_> = entries.into_iter().flatten().collect();
+        entries.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(entries)
+    }
+
+    async fn describe_log(
+        &self,
+        listed: ListedEntry,
+        time_ns: Option<i64>,
+        has_deleted: bool,
+        timeout: Duration,
+    ) -> DriveResult<Option<DirectoryEntry>> {
+        let newest_version = listed.entry.version;
+        let mut version = self.open_any_version(listed.file_key, listed.entry, "")?;
+        if let Some(time_ns) = time_ns {
+            let Some(past_version) = self.find_version_at(version, time_ns, timeout).await? else { return Ok(None) };
+            version = past_version;
+        }
+        let is_visible = listed.is_available || version.entry.version < newest_version;
+        let deleted = is_visible && version.is_tombstone();
+        if deleted && !has_deleted {
+            return Ok(None);
+        }
+        let name = self.find_name(&version, timeout).await;
+        let available = is_visible && !version.is_damaged;
+        let info = self.describe_version(&DrivePath::ROOT, &version);
+        Ok(Some(DirectoryEntry {
+            name,
+            kind: if deleted { self.find_former_kind(&version, timeout).await? } else { info.kind },
+            available,
+            deleted,
+            size: available.then_some(info.size),
+            version: available.then_some(info.version),
+            etag: available.then_some(info.etag),
+            file_id: info.file_id,
+            content_id: info.content_id.filter(|_| available),
+            member: info.member,
+            peer: info.peer,
+            saved_ns: info.saved_ns,
+            modified_ns: info.modified_ns,
+            mode: info.mode,
+            symlink: info.symlink,
+            lease_member: (listed.lease.filter(|_| time_ns.is_none()))
+                .map(|lease| self.get_member_and_peer_names(lease.holder).0),
+        }))
+    }
+}

@@ -1,0 +1,353 @@
+//! Reads versions and listings by path.
+
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+use std::time::Duration;
+
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Version};
+use meshdrive_core::interface::{
+    Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
+};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+
+use crate::gossip::{EntryPage, ReadPolicy, Visibility};
+use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
+use crate::namespace::resolution::{Component, Directory, Location, split_path};
+use crate::namespace::versions::DEFAULT_DIRECTORY_MODE;
+use crate::namespace::{FileVersion, Namespace};
+
+/// Bounds the memory and the message size of one page of a listing or a history.
+pub(crate) const MAX_PAGE_LENGTH: usize = 1000;
+
+/// Returns the parsed cursor and the page length.
+pub(crate) fn parse_page_request<T: FromStr>(page: &PageRequest) -> DriveResult<(Option<T>, usize)> {
+    let parse_cursor = |cursor: &str| {
+        cursor.parse().map_err(|_| DriveError::InvalidRequest(format!("cursor {cursor:?} is not from an earlier page")))
+    };
+    let cursor = page.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(parse_cursor).transpose()?;
+    Ok((cursor, page.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH)))
+}
+
+/// Names a version other than the newest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Selection {
+    /// Exactly this version of the file.
+    pub version: Option<Version>,
+    /// The tree as it was at this time, in nanoseconds since 1970. With `version`, it selects only the directories.
+    pub time_ns: Option<i64>,
+    /// Whether deleted entries are listed and described too.
+    pub has_deleted: bool,
+    /// The log of `version` or of a history, whichever one the path leads to.
+    pub file_key: Option<FileKey>,
+    /// What a history says about moves.
+    pub moves: MoveTracing,
+    /// Whether a history begins with the newest version.
+    pub is_newest_first: bool,
+}
+
+impl From<ReadOptions> for Selection {
+    fn from(options: ReadOptions) -> Self {
+        Self {
+            version: options.version,
+            time_ns: options.at,
+            has_deleted: options.deleted,
+            file_key: options.file_key,
+            moves: options.moves,
+            is_newest_first: options.newest_first,
+        }
+    }
+}
+
+impl Namespace {
+    /// Describes the file or directory at `path`, in exactly `version` if that is given.
+    pub async fn get_info(
+        &self,
+        path: &DrivePath,
+        version: Option<Version>,
+        policy: ReadPolicy,
+    ) -> DriveResult<VersionInfo> {
+        self.describe_path(path, Selection { version, ..Selection::default() }, policy).await
+    }
+
+    /// Describes the version of the file or directory at `path` that `selection` names.
+    pub async fn describe_path(
+        &self,
+        path: &DrivePath,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<VersionInfo> {
+        if path.is_root() {
+            return Ok(VersionInfo { kind: FileKind::Directory, mode: DEFAULT_DIRECTORY_MODE, ..Default::default() });
+        }
+        if selection.has_deleted && selection.version.is_none() {
+            return self.describe_with_deleted(path, selection.time_ns, policy).await;
+        }
+        Ok(self.select_version(path, selection, policy).await?.1)
+    }
+
+    /// Returns the file or directory at `path` with its description, in exactly `version` if that is given.
+    pub async fn find_version(
+        &self,
+        path: &DrivePath,
+        version: Option<Version>,
+        policy: ReadPolicy,
+    ) -> DriveResult<(FileVersion, VersionInfo)> {
+        self.select_version(path, Selection { version, ..Selection::default() }, policy).await
+    }
+
+    /// Returns the version of the file or directory at `path` that `selection` names, with its description.
+    pub async fn select_version(
+        &self,
+        path: &DrivePath,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<(FileVersion, VersionInfo)> {
+        let found = match (selection.version, selection.time_ns) {
+            (None, _) if selection.file_key.is_some() => {
+                return Err(DriveError::InvalidRequest("file_id needs version".to_owned()));
+            }
+            (None, None) => self.read_newest(path, policy).await?,
+            (None, Some(time_ns)) => self.read_version_at(path, time_ns, policy).await?,
+            (Some(version), _) => Some(self.read_exact(path, version, selection, policy).await?),
+        };
+        let (location, found) = found.ok_or_else(|| build_not_found(path, None))?;
+        if found.is_tombstone() {
+            return Err(build_not_found(path, Some(found.entry.version)));
+        }
+        let info = self.describe_version(&location.parent, found.check_manifest()?);
+        Ok((found, info))
+    }
+
+    /// Returns the log whose past versions `path` names, with its newest version.
+    ///
+    /// That is the log of `selection`, or else the newest one with a version: the directory of a deleted file may have
+    /// been replaced.
+    pub(crate) async fn find_log(
+        &self,
+        path: &DrivePath,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
+        if let Some(file_key) = selection.file_key {
+            let (parent, name) = split_path(path)?;
+            let location = Location { file_key, parent, name: name.to_owned(), path: path.clone() };
+            return Ok(self.read_named_version(&location, policy).await?.map(|version| (location, version)));
+        }
+        if let Some(time_ns) = selection.time_ns {
+            return self.read_newest_at(path, time_ns, policy).await;
+        }
+        if let Some(found) = self.read_newest(path, policy).await? {
+            return Ok(Some(found));
+        }
+        let Some(former) = self.read_former_log(path, policy).await? else { return Ok(None) };
+        // The client may know of a new file at this path that has not reached this peer.
+        Ok(self.read_newest(path, ReadPolicy { consistency: Consistency::Latest, ..policy }).await?.or(Some(former)))
+    }
+
+    /// Returns the newest visible version of `path`, which may be a tombstone. It waits for `policy.min_version`,
+    /// also while directories above the path are missing.
+    async fn read_newest(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Option<(Location, FileVersion)>> {
+        let (parent, name) = split_path(path)?;
+        self.prefetch_path(path, policy.timeout);
+        if policy.min_version == 0 {
+            let components = self.resolve_path(path, policy).await?;
+            let last = components.into_iter().nth(parent.iterate_names().count());
+            return Ok(last.and_then(|Component { location, version }| Some((location, version?))));
+        }
+        loop {
+            let components = self.resolve_path(&parent, ReadPolicy { min_version: 0, ..policy }).await?;
+            if let Some(directory) = Directory::find_last(&components) {
+                let location = self.locate_child(&directory, name)?;
+                return Ok(self.read_named_version(&location, policy).await?.map(|version| (location, version)));
+            }
+            if let Some(Component { location, version }) = components.last() {
+                let min_version = version.as_ref().map_or(0, |version| version.entry.version) + 1;
+                self.read_version(location.file_key, ReadPolicy { min_version, ..policy }).await?;
+            }
+        }
+    }
+
+    async fn read_exact(
+        &self,
+        path: &DrivePath,
+        version: Version,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<(Location, FileVersion)> {
+        if version < policy.min_version {
+            let detail = format!("version {version} is below min_version {}", policy.min_version);
+            return Err(DriveError::InvalidRequest(detail));
+        }
+        if selection.time_ns.is_none()
+            && let Some(pinned) = self.find_pinned_version(path, version, policy).await?
+            && selection.file_key.is_none_or(|file_key| file_key == pinned.0.file_key)
+        {
+            return Ok(pinned);
+        }
+        // Usually it is the version that this peer showed last. But the client may have learned of it on another
+        // peer, so only a quorum can deny that it exists.
+        let returned = ReadPolicy { visibility: Visibility::Returned, ..policy };
+        for policy in [returned, policy, ReadPolicy { consistency: Consistency::Latest, ..policy }] {
+            if let Some((location, newest)) = self.find_log(path, selection, policy).await?
+                && (1..=newest.entry.version).contains(&version)
+            {
+                if newest.entry.version == version {
+                    return Ok((location, newest));
+                }
+                let found = self.read_past_version(location.file_key, version, policy.timeout).await?;
+                return Ok((location, found));
+            }
+        }
+        Err(DriveError::NotFound { detail: format!("{:?} has no version {version}", path.as_str()), version: None })
+    }
+
+    /// Returns `version` of `path` if a pin keeps it. It is then readable whatever has happened to later versions.
+    async fn find_pinned_version(
+        &self,
+        path: &DrivePath,
+        version: Version,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
+        let (parent, name) = split_path(path)?;
+        self.prefetch_path(path, policy.timeout);
+        if policy.consistency == Consistency::Latest {
+            return Ok(None);
+        }
+        let components = self.resolve_path(&parent, ReadPolicy { min_version: 0, ..policy }).await?;
+        let Some(directory) = Directory::find_last(&components) else { return Ok(None) };
+        let location = self.locate_child(&directory, name)?;
+        let entry = self.metadata_reader.get_pinned_entry(location.file_key).filter(|entry| entry.version == version);
+        entry.map(|entry| self.open_version(location.file_key, entry).map(|version| (location, version))).transpose()
+    }
+
+    /// Records that a client is about to get content of `version`, so that no later read returns an older one.
+    pub async fn record_delivered(&self, version: &FileVersion) {
+        self.metadata_reader.record_delivered(version.file_key, &version.entry);
+        self.sync_watermarks().await;
+    }
+
+    /// Waits until what this peer has returned or acknowledged would survive a crash. Reads go on if the disk is full.
+    pub async fn sync_watermarks(&self) {
+        if let Err(error) = self.metadata_reader.sync_watermarks().await {
+            tracing::debug!(%error, "cannot sync the floors");
+        }
+    }
+
+    /// Returns whether `peer` is in the roster and not removed.
+    pub fn is_enrolled(&self, peer: PeerId) -> bool {
+        self.roster.get_roster().get_peer(peer).is_some_and(|peer| peer.removed_at.is_none())
+    }
+
+    /// Returns whether, by the wall clocks, a later version superseded `version` more than the retention period ago.
+    pub async fn is_past_retention(&self, version: &FileVersion, timeout: Duration) -> bool {
+        let (file_key, number) = (version.file_key, version.entry.version);
+        let retention = Duration::from_secs(self.roster.get_roster().retention_seconds);
+        let now_ns = self.environment.runtime.get_wall_time_ns();
+        let is_old = |version: &FileVersion| {
+            i128::from(now_ns) - i128::from(version.manifest.saved_ns) > retention.as_nanos() as i128
+        };
+        self.heads.get_head(LogId::File(file_key)).is_some_and(|head| head.get_version() > number)
+            && is_old(version)
+            && self.read_past_version(file_key, number + 1, timeout).await.is_ok_and(|successor| is_old(&successor))
+    }
+
+    /// Reads `version`, which is known to exist, from the acceptors.
+    pub(crate) async fn read_past_version(
+        &self,
+        file_key: FileKey,
+        version: Version,
+        timeout: Duration,
+    ) -> DriveResult<FileVersion> {
+        let found = self.read_past_versions(file_key, version..=version, timeout).await?.pop();
+        found.ok_or_else(|| {
+            DriveError::Unavailable(format!("no acceptor returned version {version} of file {file_key}"))
+        })
+    }
+
+    pub(crate) async fn read_past_versions(
+        &self,
+        file_key: FileKey,
+        versions: RangeInclusive<Version>,
+        timeout: Duration,
+    ) -> DriveResult<Vec<FileVersion>> {
+        if versions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let entries = self.consensus.reader.read_versions(file_key, versions, timeout).await;
+        let entries = entries.map_err(|error| self.convert_consensus_error(error))?;
+        entries.into_iter().map(|entry| self.open_any_version(file_key, entry, "")).collect()
+    }
+
+    /// Returns one page of the directory at `path`, in the state that `selection` names.
+    pub async fn list_selection(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<DirectoryPage> {
+        let policy = ReadPolicy { min_version: 0, ..policy };
+        match selection.time_ns {
+            Some(time_ns) => self.list_directory_at(path, page, (time_ns, selection.has_deleted), policy).await,
+            None if selection.has_deleted => self.list_with_deleted(path, page, policy).await,
+            None => self.list_directory(path, page, policy).await,
+        }
+    }
+
+    /// Returns one page of the directory at `path`.
+    pub async fn list_directory(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        policy: ReadPolicy,
+    ) -> DriveResult<DirectoryPage> {
+        let (cursor, length) = parse_page_request(page)?;
+        let policy = ReadPolicy { min_version: 0, ..policy };
+        let directory_id = self.find_directory_id(path, policy).await?;
+        let page = self.list_entries(directory_id, cursor, length, policy).await?;
+        let entries = self.describe_logs(page.entries, None, false, policy.timeout).await?;
+        Ok(DirectoryPage { entries, next_cursor: page.next.map(|name_hash| name_hash.to_string()) })
+    }
+
+    /// Returns the ID of the directory that exists at `path`.
+    pub(crate) async fn find_directory_id(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<DirectoryId> {
+        if path.is_root() {
+            return Ok(DirectoryId::ROOT);
+        }
+        let (version, _) = self.find_version(path, None, policy).await?;
+        version.get_directory_id().ok_or_else(|| build_conflict(path, "is a file, not a directory"))
+    }
+
+    /// Returns up to `length` entries and tombstones after `cursor`.
+    pub async fn list_logs(
+        &self,
+        directory_id: DirectoryId,
+        cursor: Option<NameHash>,
+        length: usize,
+        policy: ReadPolicy,
+    ) -> DriveResult<EntryPage> {
+        self.metadata_reader.list_logs(directory_id, cursor, length, policy).await.map_err(convert_read_error)
+    }
+
+    /// Returns up to `length` entries after `cursor`. The page is empty only at the end of the directory.
+    pub async fn list_entries(
+        &self,
+        directory_id: DirectoryId,
+        mut cursor: Option<NameHash>,
+        length: usize,
+        policy: ReadPolicy,
+    ) -> DriveResult<EntryPage> {
+        loop {
+            let page = self
+                .metadata_reader
+                .list_directory(directory_id, cursor, length, policy)
+                .await
+                .map_err(convert_read_error)?;
+            if !page.entries.is_empty() || page.next.is_none() {
+                return Ok(page);
+            }
+            cursor = page.next;
+        }
+    }
+}

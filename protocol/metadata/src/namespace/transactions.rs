@@ -1,0 +1,285 @@
+//! Adds one version to each of several logs, all or nothing.
+//!
+//! Each secondary log first decides an intent that names the next slot of the primary log. That slot then decides the
+//! transaction: it holds either the primary's version, or any other record, which aborts.
+//!
+//! The first attempt builds on this peer's own heads, so with fast commits it takes two round trips. Each commit checks
+//! that its log still has that head. Only later attempts, which read the logs at a quorum, may refuse the write.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join, join_all, try_join_all};
+use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, QueueWait, Step};
+use meshdrive_core::content::Content;
+use meshdrive_core::entry::{Entry, Transaction};
+use meshdrive_core::ids::{FileKey, RequestId, Signature, TransactionId};
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::record::{Intent, LogId};
+
+use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::writes::Probe;
+use crate::namespace::{FileVersion, Namespace, PendingWrite};
+
+/// The shortest mean delay before an aborted transaction runs again.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Decides what a transaction writes.
+#[async_trait]
+pub(crate) trait TransactionPlan: Send {
+    /// Checks the preconditions against `states`, and returns the next version of each log, in the same order.
+    async fn build_versions(&mut self, states: &[LogState]) -> DriveResult<Vec<NewVersion>>;
+
+    /// Returns whether even the first attempt needs states that a quorum has confirmed.
+    fn needs_quorum_states(&self) -> bool {
+        false
+    }
+
+    /// Runs beside the commits of the intents, and adds what the primary's `version` still lacks.
+    async fn complete_primary(&mut self, _state: &LogState, _version: &mut NewVersion) -> DriveResult<()> {
+        Ok(())
+    }
+
+    /// Returns the content of the version at `index` with the holders that have given receipts, if it names voters.
+    fn wait_for_receipts(&self, _index: usize) -> BoxFuture<'static, Option<Content>> {
+        std::future::ready(None).boxed()
+    }
+
+    /// Runs when every intent is decided, and returns whether the attempt may commit.
+    async fn confirm_attempt(&mut self) -> DriveResult<bool> {
+        Ok(true)
+    }
+}
+
+/// Why one attempt did not commit.
+enum AttemptError {
+    /// A log or the drive key changed after the attempt read it.
+    Aborted,
+    Failed(DriveError),
+}
+
+impl From<DriveError> for AttemptError {
+    fn from(error: DriveError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// One log's share of one attempt.
+struct Part<'a> {
+    write: &'a PendingWrite<'a>,
+    base: &'a LogState,
+    new_version: NewVersion,
+    transaction: Transaction,
+    /// The result of [`TransactionPlan::wait_for_receipts`].
+    receipts: Shared<BoxFuture<'static, Option<Content>>>,
+}
+
+/// The primary's commit, and the versions that this call has sealed.
+type Decision = (Committed, Vec<FileVersion>);
+
+impl Namespace {
+    /// Commits the versions of `plan` to the logs of `writes`, of which the first is the primary.
+    pub(crate) async fn commit_transaction(
+        &self,
+        writes: &[PendingWrite<'_>],
+        plan: &mut dyn TransactionPlan,
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let primary = &writes[0];
+        if let Some(states) = self.peek_logs(writes, plan).await {
+            match self.commit_parts(writes, &states, plan).await {
+                Ok((committed, versions)) => return self.acknowledge_transaction(writes, &committed, &versions).await,
+                Err(AttemptError::Failed(error @ (DriveError::OutcomeUnknown | DriveError::Unavailable(_)))) => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
+        let mut deadline = None;
+        loop {
+            let start_time = self.environment.get_time();
+            match self.attempt_transaction(writes, plan).await {
+                Ok((committed, versions)) => return self.acknowledge_transaction(writes, &committed, &versions).await,
+                // An earlier call may have committed between two probes, and so caused this refusal.
+                Err(AttemptError::Failed(error))
+                    if primary.options.idempotency_key.is_some()
+                        && !matches!(error, DriveError::OutcomeUnknown | DriveError::Unavailable(_)) =>
+                {
+                    let Probe::Decided(committed) = primary.probe_log().await? else { return Err(error) };
+                    return self.acknowledge_transaction(writes, &committed, &[]).await;
+                }
+                Err(AttemptError::Failed(error)) => return Err(error),
+                Err(AttemptError::Aborted) => {}
+            }
+            let now = self.environment.get_time();
+            if now > *deadline.get_or_insert(now + primary.options.timeout) {
+                return Err(DriveError::Unavailable("concurrent writes to the same paths aborted each attempt".into()));
+            }
+            let mean_delay = (now - start_time).min(primary.options.timeout / 4).max(MIN_RETRY_DELAY);
+            self.environment.sleep(self.environment.generate_jitter(mean_delay)).await;
+        }
+    }
+
+    /// Returns the states of this peer's heads, unless the transaction has to begin with a quorum's.
+    async fn peek_logs(&self, writes: &[PendingWrite<'_>], plan: &mut dyn TransactionPlan) -> Option<Vec<LogState>> {
+        let file_keys: Vec<FileKey> = writes.iter().map(PendingWrite::get_file_key).collect();
+        let is_fast = |&file_key: &FileKey| self.consensus.proposer.list_fast_voters(LogId::File(file_key)).is_some();
+        (!plan.needs_quorum_states() && file_keys.iter().all(is_fast)).then_some(())?;
+        self.metadata_reader.refresh_heads(&file_keys, writes[0].options.timeout / 4).await;
+        join_all(writes.iter().map(PendingWrite::peek_log)).await.into_iter().collect()
+    }
+
+    async fn attempt_transaction(
+        &self,
+        writes: &[PendingWrite<'_>],
+        plan: &mut dyn TransactionPlan,
+    ) -> Result<Decision, AttemptError> {
+        let mut states = Vec::new();
+        for probe in join_all(writes.iter().map(PendingWrite::probe_log)).await {
+            match probe? {
+                Probe::Decided(committed) => return Ok((committed, Vec::new())),
+                Probe::Undecided(state) => states.push(state),
+            }
+        }
+        self.commit_parts(writes, &states, plan).await
+    }
+
+    /// Commits the successors of `states`: first the intents, and then the primary.
+    async fn commit_parts(
+        &self,
+        writes: &[PendingWrite<'_>],
+        states: &[LogState],
+        plan: &mut dyn TransactionPlan,
+    ) -> Result<Decision, AttemptError> {
+        try_join_all(states[1..].iter().map(|state| writes[0].check_secondary_log(state))).await?;
+        // An intent under an older key than its primary could take effect after a removal has returned.
+        if states.iter().any(|state| state.key_version != states[0].key_version) {
+            return Err(AttemptError::Aborted);
+        }
+        let new_versions = plan.build_versions(states).await?;
+        let id = TransactionId(self.environment.generate_bytes());
+        let (mut parts, saved_ns) = (Vec::new(), Some(self.environment.runtime.get_wall_time_ns()));
+        for ((write, base), new_version) in writes.iter().zip(states).zip(new_versions) {
+            let others = states.iter().filter(|other| other.file_key != base.file_key && !other.file_key.is_internal());
+            let other_parts = others.map(|other| (other.file_key, other.get_version() + 1)).collect();
+            parts.push(Part {
+                write,
+                base,
+                new_version: NewVersion { saved_ns, ..new_version },
+                transaction: Transaction { id, other_parts },
+                receipts: plan.wait_for_receipts(parts.len()).shared(),
+            });
+        }
+        let (primary, secondaries) = parts.split_first_mut().expect("a transaction has a primary");
+        let intents = join_all(secondaries.iter().map(|part| part.commit_intent(&states[0])));
+        let (intents, completion) = join(intents, plan.complete_primary(&states[0], &mut primary.new_version)).await;
+        let intents: Vec<Committed> = intents.into_iter().collect::<Result<_, _>>()?;
+        completion?;
+        if !plan.confirm_attempt().await? {
+            return Err(AttemptError::Aborted);
+        }
+        let committed = primary.commit_primary().await?;
+        for (part, intent) in secondaries.iter().zip(&intents) {
+            self.settle_intent(part.base.file_key, intent.record.slot, &part.write.options);
+        }
+        let mut versions = Vec::new();
+        for (part, Committed { record, .. }) in parts.iter().zip([&committed].into_iter().chain(&intents)) {
+            // An earlier call may have committed the primary.
+            let is_part = |entry: &&Entry| entry.transaction.as_ref() == Some(&part.transaction);
+            let Some(entry) = record.list_new_entries().into_iter().find(is_part) else { break };
+            versions
+                .push(self.open_version(part.base.file_key, entry.clone())?.with_receipts(part.receipts.clone().await));
+        }
+        Ok((committed, versions))
+    }
+
+    async fn acknowledge_transaction(
+        &self,
+        writes: &[PendingWrite<'_>],
+        committed: &Committed,
+        own_versions: &[FileVersion],
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let primary = writes[0].find_own_version(committed)?;
+        let transaction = primary.entry.transaction.as_ref().ok_or_else(|| writes[0].build_key_reuse_error())?;
+        let is_part =
+            |version: &&FileVersion| version.entry.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
+        let known_versions: Vec<&FileVersion> = own_versions.iter().chain([&primary]).filter(is_part).collect();
+        let path_writes = writes.iter().filter(|write| !write.get_file_key().is_internal());
+        let versions = try_join_all(path_writes.clone().map(|write| async {
+            let file_key = write.get_file_key();
+            if let Some(&version) = known_versions.iter().find(|version| version.file_key == file_key) {
+                return Ok(version.clone());
+            }
+            let part = transaction.other_parts.iter().find(|(part_key, _)| *part_key == file_key);
+            let &(_, version) = part.ok_or_else(|| writes[0].build_key_reuse_error())?;
+            self.read_past_version(file_key, version, write.options.timeout).await.or(Err(DriveError::OutcomeUnknown))
+        }))
+        .await?;
+        let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
+        let parts: Vec<_> = path_writes.zip(&versions).collect();
+        try_join_all(parts.iter().map(|(write, version)| write.retain_version(version))).await?;
+        Ok(parts.iter().map(|(write, version)| write.make_version_visible(version)).collect())
+    }
+}
+
+impl Part<'_> {
+    async fn commit_intent(&self, primary: &LogState) -> Result<Committed, AttemptError> {
+        let request_id = RequestId(self.write.namespace.environment.generate_bytes());
+        let (primary, primary_slot) = (primary.file_key, primary.head_slot + 1);
+        let build_draft = |entry, receipts| Draft::Intent {
+            intent: Box::new(Intent { primary, primary_slot, entry, parent: None }),
+            receipts,
+        };
+        match self.commit_entry(request_id, build_draft).await {
+            // Without the primary record, which is never proposed now, the intent has no effect.
+            Err(AttemptError::Failed(DriveError::OutcomeUnknown)) => {
+                let detail = format!("no quorum answered for {:?}", self.write.location.path.as_str());
+                Err(DriveError::Unavailable(detail).into())
+            }
+            result => result,
+        }
+    }
+
+    async fn commit_primary(&self) -> Result<Committed, AttemptError> {
+        self.commit_entry(self.write.request_id, |entry, receipts| self.write.build_entry_draft(entry, receipts)).await
+    }
+
+    /// Commits the draft that `build_draft` makes of this part's entry and receipts.
+    async fn commit_entry(
+        &self,
+        request_id: RequestId,
+        build_draft: impl Fn(Entry, Vec<Signature>) -> Draft + Sync,
+    ) -> Result<Committed, AttemptError> {
+        let PendingWrite { namespace, location, .. } = self.write;
+        let request = CommitRequest { request_id, ..self.write.build_request() };
+        let commit = async {
+            let mut commit = namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await?;
+            loop {
+                let context = match commit.prepare().await? {
+                    Step::Build(context) => context,
+                    Step::Committed(committed) => return Ok(committed),
+                };
+                let state = namespace.open_log_state(location.file_key, &location.name, &context);
+                let entry = state.map_err(AttemptError::from).and_then(|state| self.seal_entry(&state, request_id));
+                let draft = entry.map(|entry| build_draft(entry, self.new_version.content.receipts.clone()));
+                commit.propose_during(draft, self.receipts.clone().map(|content| content.is_some())).await?;
+            }
+        };
+        commit.await.map_err(|error| namespace.convert_commit_error(error))
+    }
+
+    fn seal_entry(&self, state: &LogState, request_id: RequestId) -> Result<Entry, AttemptError> {
+        // Content that names voters has been sent to those only.
+        let has_other_voters =
+            state.fast_voters.as_ref().zip(self.base.fast_voters.as_ref()).is_some_and(|(new, old)| new != old);
+        if (state.head_slot, state.key_version) != (self.base.head_slot, self.base.key_version) || has_other_voters {
+            return Err(AttemptError::Aborted);
+        }
+        let entry = self
+            .write
+            .namespace
+            .seal_version(state, &self.new_version, request_id, self.write.get_fingerprint())?
+            .entry;
+        Ok(entry.into_part(self.transaction.clone(), state.current.as_ref().map(|base| &base.entry)))
+    }
+}

@@ -1,0 +1,304 @@
+//! Seals new versions, and opens and describes decided ones.
+
+use std::time::Duration;
+
+use meshdrive_consensus::paxos::BuildContext;
+use meshdrive_core::content::Content;
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::entry::{Entry, EntryKind, Manifest, RequestFingerprint};
+use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
+use meshdrive_core::interface::{Attributes, DriveError, DriveResult, FileKind, VersionInfo};
+use meshdrive_core::path::DrivePath;
+
+use crate::namespace::Namespace;
+
+pub(crate) const DEFAULT_FILE_MODE: u32 = 0o644;
+pub(crate) const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
+/// The permission, set-ID and sticky bits.
+const MODE_MASK: u32 = 0o7777;
+
+/// Content whose replicas have given receipts. The default is an empty file.
+#[derive(Clone, Debug, Default)]
+pub struct PreparedContent {
+    /// Plaintext length in bytes.
+    pub size: u64,
+    /// The tree and its holders.
+    pub content: Option<Content>,
+    /// The key of the tree's root.
+    pub content_key: Option<SecretKey>,
+    /// One signature for each holder, in order.
+    pub receipts: Vec<Signature>,
+}
+
+impl PreparedContent {
+    /// Older receipts are collected again, because a holder may have lost its disk since.
+    pub const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
+}
+
+/// An entry with its decrypted manifest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileVersion {
+    /// The entry's log.
+    pub file_key: FileKey,
+    /// The entry.
+    pub entry: Entry,
+    /// The plaintext of `entry.manifest`.
+    pub manifest: Manifest,
+    /// Whether `entry.manifest` is invalid, so that `manifest` is only a placeholder.
+    pub is_damaged: bool,
+}
+
+impl FileVersion {
+    /// Returns the etag, with its quotes.
+    pub fn get_etag(&self) -> String {
+        format!("\"{}-{}\"", self.entry.version, hex::encode(&self.entry.manifest.salt[..8]))
+    }
+
+    /// Returns whether this version is a file.
+    pub fn is_file(&self) -> bool {
+        self.entry.kind == EntryKind::File
+    }
+
+    /// Returns whether this version is a deletion.
+    pub fn is_tombstone(&self) -> bool {
+        self.entry.kind == EntryKind::Tombstone
+    }
+
+    /// Returns the directory's ID if this version is a directory.
+    pub fn get_directory_id(&self) -> Option<DirectoryId> {
+        self.entry.directory_id.filter(|_| self.entry.kind == EntryKind::Directory)
+    }
+}
+
+/// What a quorum of promises shows of one file log.
+#[derive(Clone)]
+pub struct LogState {
+    /// The log.
+    pub file_key: FileKey,
+    /// The slot of the head, or 0.
+    pub head_slot: u64,
+    /// The newest version, which may be a tombstone.
+    pub current: Option<FileVersion>,
+    /// The key version of the next entry.
+    pub key_version: KeyVersion,
+    /// The lease epoch of the next entry.
+    pub lease_epoch: LeaseEpoch,
+    /// The acceptors, if this is this peer's own head and the draft goes to them without a Prepare.
+    pub fast_voters: Option<Vec<PeerId>>,
+}
+
+impl LogState {
+    /// Returns the file or directory that exists now.
+    pub fn get_existing(&self) -> Option<&FileVersion> {
+        self.current.as_ref().filter(|version| !version.is_tombstone())
+    }
+
+    /// Returns the ID of the directory that is at this path, or that was removed from it.
+    pub fn get_retained_directory_id(&self) -> Option<DirectoryId> {
+        self.current.as_ref()?.entry.directory_id
+    }
+
+    pub(crate) fn get_version(&self) -> u64 {
+        self.current.as_ref().map_or(0, |version| version.entry.version)
+    }
+}
+
+/// A version before it is sealed.
+#[derive(Clone)]
+pub(crate) struct NewVersion {
+    pub kind: EntryKind,
+    pub directory_id: Option<DirectoryId>,
+    pub manifest: Manifest,
+    pub content: PreparedContent,
+    /// The time that the parts of a transaction share, so that no past tree has only some. By default that of the seal.
+    pub saved_ns: Option<i64>,
+}
+
+impl NewVersion {
+    /// Returns a copy of `source` without its content, called `name`, that follows `state`.
+    pub fn from_source(source: &FileVersion, state: &LogState, name: &str) -> Self {
+        Self {
+            kind: source.entry.kind,
+            directory_id: source.get_directory_id().or(state.get_retained_directory_id()),
+            manifest: Manifest { name: name.to_owned(), ..source.manifest.clone() },
+            content: PreparedContent::default(),
+            saved_ns: None,
+        }
+    }
+
+    pub fn with_attributes(mut self, attributes: Attributes) -> Self {
+        self.manifest.modified_ns = attributes.modified_ns.unwrap_or(self.manifest.modified_ns);
+        self.manifest.mode = attributes.mode.unwrap_or(self.manifest.mode) & MODE_MASK;
+        self.manifest.is_symlink =
+            attributes.symlink.unwrap_or(self.manifest.is_symlink) && self.kind == EntryKind::File;
+        self
+    }
+}
+
+impl Namespace {
+    /// Returns an empty version of `kind` that follows `state`. An existing file keeps its spelling and its mode.
+    pub(crate) fn draft_version(&self, state: &LogState, kind: EntryKind, name: &str) -> NewVersion {
+        let existing = state.get_existing().map(|version| &version.manifest);
+        let is_directory = kind == EntryKind::Directory;
+        let default_mode = if is_directory { DEFAULT_DIRECTORY_MODE } else { DEFAULT_FILE_MODE };
+        let manifest = Manifest {
+            name: existing.map_or(name, |manifest| &manifest.name).to_owned(),
+            mode: existing.map_or(default_mode, |manifest| manifest.mode),
+            modified_ns: self.environment.runtime.get_wall_time_ns(),
+            ..Manifest::default()
+        };
+        let new_id = is_directory.then(|| DirectoryId::derive(state.file_key, state.get_version() + 1));
+        NewVersion {
+            kind,
+            directory_id: state.get_retained_directory_id().or(new_id),
+            manifest,
+            content: PreparedContent::default(),
+            saved_ns: None,
+        }
+    }
+
+    /// Returns a copy of `source`, called `name`, that follows `state`.
+    pub(crate) async fn copy_version(
+        &self,
+        source: &FileVersion,
+        state: &LogState,
+        name: &str,
+        timeout: Duration,
+    ) -> DriveResult<NewVersion> {
+        let content = self.copier.copy_content(source, state.file_key, state.key_version, timeout).await?;
+        Ok(NewVersion { content, ..NewVersion::from_source(source, state, name) })
+    }
+
+    /// Seals `new_version` as the successor of `state`.
+    pub(crate) fn seal_version(
+        &self,
+        state: &LogState,
+        new_version: &NewVersion,
+        request_id: RequestId,
+        request_fingerprint: Option<RequestFingerprint>,
+    ) -> DriveResult<FileVersion> {
+        let version = state.get_version() + 1;
+        let manifest = Manifest {
+            size: new_version.content.size,
+            content_key: new_version.content.content_key.clone(),
+            saved_ns: new_version.saved_ns.unwrap_or_else(|| self.environment.runtime.get_wall_time_ns()),
+            request_fingerprint,
+            ..new_version.manifest.clone()
+        };
+        let drive_key = self.get_drive_key(state.key_version)?;
+        let entry = Entry {
+            version,
+            kind: new_version.kind,
+            request_id,
+            author: self.environment.peer_id,
+            lease_epoch: state.lease_epoch,
+            directory_id: new_version.directory_id,
+            content: new_version.content.content.clone(),
+            transaction: None,
+            previous_part_version: state.current.as_ref().map_or(0, |base| base.entry.get_last_part_version()),
+            manifest: manifest.seal(
+                &drive_key,
+                state.key_version,
+                (state.file_key, version),
+                self.environment.generate_bytes(),
+            ),
+        };
+        Ok(FileVersion { file_key: state.file_key, entry, manifest, is_damaged: false })
+    }
+
+    /// Decrypts the manifest of `entry`. It fails for a file with a damaged one.
+    pub fn open_version(&self, file_key: FileKey, entry: Entry) -> DriveResult<FileVersion> {
+        let version = self.open_any_version(file_key, entry, "")?;
+        version.check_manifest()?;
+        Ok(version)
+    }
+
+    /// `name` stands in for that of a version with a damaged manifest.
+    pub(crate) fn open_log_state(
+        &self,
+        file_key: FileKey,
+        name: &str,
+        context: &BuildContext,
+    ) -> DriveResult<LogState> {
+        let current = context.entry.clone().map(|entry| self.open_any_version(file_key, entry, name)).transpose()?;
+        Ok(LogState {
+            file_key,
+            head_slot: context.head.as_ref().map_or(0, |head| head.slot),
+            current: current.map(|version| self.resolve_holders(version)),
+            key_version: context.roster.key_version,
+            lease_epoch: context.lease_epoch,
+            fast_voters: context.fast_voters.clone(),
+        })
+    }
+
+    /// Marks the holders of `version` that have voted for it, so that a write that builds on it need not ask them.
+    pub(crate) fn resolve_holders(&self, mut version: FileVersion) -> FileVersion {
+        version.entry.content.iter_mut().for_each(|content| self.heads.resolve_holders(version.file_key, content));
+        version
+    }
+
+    /// Returns the client's view of `version`, whose directory is at `parent`.
+    pub(crate) fn describe_version(&self, parent: &DrivePath, version: &FileVersion) -> VersionInfo {
+        let FileVersion { file_key, entry, manifest, .. } = version;
+        let (member, peer) = self.get_member_and_peer_names(entry.author);
+        VersionInfo {
+            // Only a directory move can push a stored path past the length limit. Such a path is shown by its name.
+            path: parent.join(&manifest.name).or_else(|_| manifest.name.parse()).unwrap_or_default(),
+            file_id: file_key.to_string(),
+            version: entry.version,
+            etag: version.get_etag(),
+            size: manifest.size,
+            content_id: entry.content.as_ref().map(|content| hex::encode(&content.root.id.0[..16])),
+            deleted: version.is_tombstone(),
+            kind: if entry.kind == EntryKind::Directory { FileKind::Directory } else { FileKind::File },
+            lease_epoch: entry.lease_epoch,
+            key_version: entry.manifest.key_version,
+            member,
+            peer,
+            replicas: self.list_replica_names(entry),
+            saved_ns: manifest.saved_ns,
+            modified_ns: manifest.modified_ns,
+            mode: manifest.mode,
+            symlink: manifest.is_symlink,
+            moved_from: None,
+            moved_to: None,
+        }
+    }
+
+    pub(crate) fn get_member_and_peer_names(&self, peer: PeerId) -> (String, String) {
+        let roster = self.roster.get_roster();
+        roster.get_peer(peer).map(|peer| (roster.get_member(peer).name.clone(), peer.name.clone())).unwrap_or_default()
+    }
+
+    /// Names the author only if its copy is the one at a second site.
+    fn list_replica_names(&self, entry: &Entry) -> Vec<String> {
+        let (roster, holders) = (self.roster.get_roster(), entry.content.iter().flat_map(Content::list_tree_holders));
+        let peers: Vec<_> = holders.filter_map(|holder| roster.get_peer(holder.peer)).collect();
+        let others = || peers.iter().filter(|peer| peer.id != entry.author);
+        let site = others().next().map(|first| first.site).filter(|&site| others().all(|peer| peer.site == site));
+        let peers = peers.iter().filter(|peer| peer.id != entry.author || site.is_some_and(|site| site != peer.site));
+        self.list_peer_names(peers.map(|peer| peer.id))
+    }
+
+    pub(crate) fn list_peer_names(&self, peers: impl Iterator<Item = PeerId>) -> Vec<String> {
+        let peers: std::collections::BTreeSet<PeerId> = peers.collect();
+        peers.into_iter().map(|peer| self.get_member_and_peer_names(peer).1).collect()
+    }
+
+    /// Returns the drive key with `key_version`.
+    pub fn get_drive_key(&self, key_version: KeyVersion) -> DriveResult<SecretKey> {
+        let build_error = || DriveError::Forbidden(format!("this peer has no grant for key version {key_version}"));
+        let is_catching_up = self.roster.find_incomplete_rotation().is_some();
+        match self.roster.get_drive_key(key_version) {
+            None if is_catching_up => {
+                Err(DriveError::CatchingUp("this peer is fetching the newest drive key".to_owned()))
+            }
+            drive_key => drive_key.ok_or_else(build_error),
+        }
+    }
+
+    /// Returns the key that hashes names.
+    pub fn get_naming_key(&self) -> DriveResult<SecretKey> {
+        self.roster.get_naming_key().ok_or_else(|| DriveError::CatchingUp("this peer has no key grant yet".to_owned()))
+    }
+}

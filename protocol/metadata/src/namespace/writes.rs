@@ -1,0 +1,338 @@
+//! Writes to one log: their location and preconditions.
+
+pub(crate) mod new_directories;
+pub(crate) mod operations;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step};
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{FileKey, RequestId, Signature, Slot};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Role;
+
+use self::new_directories::ProposedDirectory;
+use self::operations::Operation;
+use crate::gossip::{ReadPolicy, Visibility};
+use crate::namespace::errors::{build_conflict, build_not_found};
+use crate::namespace::resolution::{Location, split_path};
+use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::{FileVersion, Namespace};
+
+/// What a write requires of the version before it. A base etag that the client sends must match in every case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BaseRule {
+    /// Any version or none, as for an append.
+    Optional,
+    /// Any version of an existing path, as for a change of attributes.
+    OptionalButExists,
+    /// An existing file needs a base etag, as for an overwrite.
+    RequiredIfExists,
+    /// The path must exist and needs a base etag, as for a patch or a delete.
+    Required,
+}
+
+/// A write whose path is resolved.
+#[derive(Clone)]
+pub struct PendingWrite<'a> {
+    pub(crate) namespace: &'a Namespace,
+    pub(crate) location: Location,
+    pub(crate) base_rule: BaseRule,
+    pub(crate) options: WriteOptions,
+    pub(crate) request_id: RequestId,
+    pub(crate) operation: Option<Operation>,
+    /// The directory of `location`, if its creation was not decided when the write began.
+    pub(crate) parent: Option<ProposedDirectory>,
+}
+
+/// What this peer knows of a log before its Prepare.
+pub struct PredictedHead {
+    /// A decided record; a quorum may know later ones.
+    pub record: Option<Arc<CertifiedRecord>>,
+    /// The existing file.
+    pub file: Option<FileVersion>,
+}
+
+/// What a quorum shows of a write that has not been proposed.
+pub(crate) enum Probe {
+    /// An earlier call with the same request ID was saved.
+    Decided(Committed),
+    Undecided(LogState),
+}
+
+impl Namespace {
+    /// Resolves `path` for a write. It creates missing parent directories unless the preconditions imply that they exist.
+    pub async fn begin_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> DriveResult<PendingWrite<'_>> {
+        let mut write = self.begin_early_write(path, base_rule, options).await?;
+        write.wait_for_directories().await?;
+        Ok(write)
+    }
+
+    /// Like [`Self::begin_write`], but the missing directories may only be proposed, so that the file's commit shares
+    /// their round trip. If that commit fails, the caller passes its error to [`PendingWrite::relocate_after`].
+    pub async fn begin_early_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> DriveResult<PendingWrite<'_>> {
+        let roster = self.roster.get_roster();
+        if roster.get_role_at(self.environment.peer_id, roster.version) == Some(Role::Reader) {
+            // A promotion may not have arrived yet. Without a quorum the local roster decides.
+            _ = self.consensus.reader.read_latest(LogId::Roster, options.timeout).await;
+        }
+        self.check_writer_role()?;
+        self.prefetch_path(path, options.timeout);
+        if let Some(location) = self.locate_idempotent_write(path, &options).await? {
+            return Ok(self.begin_write_at(location, base_rule, options));
+        }
+        let result = self.locate_write(path, base_rule, &options).await;
+        // Its quorum reads and commits may have revealed a move that this peer had not seen.
+        let earlier_location = self.locate_idempotent_write(path, &options).await?;
+        let (location, parent) = earlier_location.map_or(result, |location| Ok((location, None)))?;
+        Ok(PendingWrite { parent, ..self.begin_write_at(location, base_rule, options) })
+    }
+
+    async fn locate_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: &WriteOptions,
+    ) -> DriveResult<(Location, Option<ProposedDirectory>)> {
+        let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
+            (Some(lease_epoch), ..) => DriveError::StaleLease(lease_epoch),
+            (None, BaseRule::Required | BaseRule::OptionalButExists, _) => build_not_found(path, None),
+            (None, _, Some(_)) => DriveError::StaleVersion(None),
+            (None, _, None) => {
+                let (parent, name) = split_path(path)?;
+                let (directory, proposal) = match self.propose_directories(&parent, options.timeout).await? {
+                    Some(resolved) => resolved,
+                    None => (self.create_directories_in_order(&parent, options.timeout).await?, None),
+                };
+                return Ok((self.locate_child(&directory, name)?, proposal));
+            }
+        };
+        Ok((self.find_location(path, options.timeout).await?.ok_or(missing_error)?, None))
+    }
+
+    /// Waits briefly for a proposed record of `file_key` after `known_slot`, and returns its slot and its file.
+    pub async fn predict_next_head(&self, file_key: FileKey, known_slot: Slot) -> Option<(Slot, Option<FileVersion>)> {
+        let record = self.metadata_reader.wait_for_proposal(file_key, known_slot).await?;
+        let version = record.entry.clone().map(|entry| self.open_version(file_key, entry));
+        Some((record.slot, version.transpose().ok()?.filter(FileVersion::is_file)))
+    }
+
+    pub(crate) fn begin_write_at(
+        &self,
+        location: Location,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> PendingWrite<'_> {
+        let request_id = match &options.idempotency_key {
+            Some(key) => {
+                let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
+                truncate_hash(hash_value("request id", &(member, key)))
+            }
+            None => self.environment.generate_bytes(),
+        };
+        PendingWrite {
+            namespace: self,
+            location,
+            base_rule,
+            options,
+            request_id: RequestId(request_id),
+            operation: None,
+            parent: None,
+        }
+    }
+
+    /// Refuses a reader before it uploads anything. The acceptors enforce the role.
+    fn check_writer_role(&self) -> DriveResult<()> {
+        let roster = self.roster.get_roster();
+        let is_enrolled = roster.get_peer(self.environment.peer_id).is_some();
+        match roster.get_role_at(self.environment.peer_id, roster.version) {
+            Some(Role::Writer | Role::Admin) => Ok(()),
+            Some(Role::Reader) => Err(DriveError::Forbidden("this peer's member has the reader role".to_owned())),
+            None if is_enrolled => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
+            None => Err(DriveError::CatchingUp("this peer has not fetched its own enrolment yet".to_owned())),
+        }
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns the key of the log that the write extends.
+    pub fn get_file_key(&self) -> FileKey {
+        self.location.file_key
+    }
+
+    /// Returns the path that the write saves.
+    pub fn get_path(&self) -> &DrivePath {
+        &self.location.path
+    }
+
+    /// Returns the client's longest wait without progress.
+    pub fn get_timeout(&self) -> Duration {
+        self.options.timeout
+    }
+
+    /// Returns the head that the commit will probably find, without asking a quorum.
+    pub async fn predict_head(&self) -> PredictedHead {
+        let policy =
+            ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, self.options.timeout) };
+        // An import's logs are almost always empty, and each lookup would subscribe a laptop to its own write.
+        let is_import = self.is_creation() && self.namespace.consensus.proposer.is_busy();
+        let version = if is_import || self.is_in_new_directory() {
+            None
+        } else {
+            self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten()
+        };
+        let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
+        PredictedHead {
+            record,
+            file: version.filter(FileVersion::is_file).map(|file| self.namespace.resolve_holders(file)),
+        }
+    }
+
+    pub(crate) fn is_creation(&self) -> bool {
+        (self.base_rule, &self.options.base_etag) == (BaseRule::RequiredIfExists, &None)
+    }
+
+    /// Returns the head of an empty log if the write creates a file of whose name this peer has no record.
+    pub fn assume_new_file(&self) -> Option<PredictedHead> {
+        let is_new = self.is_creation() && self.namespace.heads.get_slot(LogId::File(self.get_file_key())) == 0;
+        is_new.then_some(PredictedHead { record: None, file: None })
+    }
+
+    /// Returns whether `head` has the file and the lease that the client names, and none that it does not name.
+    pub fn is_based_on(&self, head: &PredictedHead) -> bool {
+        let leased_record = head.record.as_ref().filter(|record| record.lease.is_some());
+        leased_record.map(|record| record.lease_epoch) == self.options.lease_epoch
+            && head.file.as_ref().map(FileVersion::get_etag) == self.options.base_etag
+    }
+
+    /// Returns whether the write may follow any version, so that it waits for other writers instead of failing.
+    pub fn is_unconditional(&self) -> bool {
+        (self.base_rule, &self.options.base_etag, self.options.lease_epoch) == (BaseRule::Optional, &None, None)
+    }
+
+    /// Checks the preconditions against a quorum before a large upload. Returns the commit of an earlier call with
+    /// the same idempotency key, for [`Self::acknowledge_commit`].
+    pub async fn check_early(&self) -> DriveResult<Option<Committed>> {
+        match self.probe_log().await? {
+            Probe::Decided(committed) => Ok(Some(committed)),
+            Probe::Undecided(state) => self.check_file_base(&state).map(|_| None),
+        }
+    }
+
+    /// Commits the record that `build_draft` derives from the log's state.
+    pub(crate) async fn commit_draft<E: From<DriveError> + Send>(
+        &self,
+        request: CommitRequest,
+        mut build_draft: impl FnMut(LogState) -> Result<Draft, E> + Send,
+    ) -> Result<Committed, E> {
+        let build = |context: &BuildContext| {
+            build_draft(self.namespace.open_log_state(self.get_file_key(), &self.location.name, context)?)
+        };
+        let result = self.namespace.consensus.proposer.commit_with(request, build).await;
+        result.map_err(|error| self.namespace.convert_commit_error(error))
+    }
+
+    /// Returns the state of this peer's own head, if a commit could build on it without a Prepare.
+    pub(crate) async fn peek_log(&self) -> Option<LogState> {
+        let commit =
+            self.namespace.consensus.proposer.begin_commit(self.build_request(), QueueWait::WhileProgressing).await;
+        self.namespace.open_log_state(self.get_file_key(), &self.location.name, &commit.ok()?.peek().await?).ok()
+    }
+
+    pub(crate) async fn probe_log(&self) -> DriveResult<Probe> {
+        let namespace = self.namespace;
+        let probe = async {
+            namespace
+                .consensus
+                .proposer
+                .begin_commit(self.build_request(), QueueWait::WhileProgressing)
+                .await?
+                .probe()
+                .await
+        };
+        match probe.await.map_err(|error| namespace.convert_consensus_error(error))? {
+            Step::Committed(committed) => Ok(Probe::Decided(committed)),
+            Step::Build(context) => {
+                namespace.open_log_state(self.get_file_key(), &self.location.name, &context).map(Probe::Undecided)
+            }
+        }
+    }
+
+    pub(crate) fn build_request(&self) -> CommitRequest {
+        CommitRequest {
+            log: LogId::File(self.get_file_key()),
+            request_id: self.request_id,
+            batched_request_ids: Vec::new(),
+            claim: self.options.lease_epoch.map_or(LeaseClaim::Unleased, LeaseClaim::Held),
+            timeout: self.options.timeout,
+        }
+    }
+
+    pub(crate) fn build_write_draft(&self, state: &LogState, new_version: NewVersion) -> DriveResult<Draft> {
+        let new_version = new_version.with_attributes(self.options.attributes);
+        let entry = self.namespace.seal_version(state, &new_version, self.request_id, self.get_fingerprint())?.entry;
+        Ok(self.build_entry_draft(entry, new_version.content.receipts))
+    }
+
+    /// Returns the draft that adds `entry`, and that ends the client's lease if it has asked for that.
+    pub(crate) fn build_entry_draft(&self, entry: Entry, receipts: Vec<Signature>) -> Draft {
+        if self.options.releases_lease && self.options.lease_epoch.is_some() {
+            Draft::WriteAndRelease { entry: Box::new(entry), receipts }
+        } else {
+            Draft::Write { entries: vec![entry], receipts }
+        }
+    }
+
+    /// Checks the client's base against `state`, and returns the existing file or directory.
+    pub(crate) fn check_base<'s>(&self, state: &'s LogState) -> DriveResult<Option<&'s FileVersion>> {
+        let describe = |version| Box::new(self.namespace.describe_version(&self.location.parent, version));
+        match (&self.options.base_etag, &state.current, state.get_existing()) {
+            (Some(etag), Some(current), _) if *etag != current.get_etag() => {
+                Err(DriveError::StaleVersion(Some(describe(current))))
+            }
+            (_, _, None) if matches!(self.base_rule, BaseRule::Required | BaseRule::OptionalButExists) => {
+                Err(self.build_not_found(state))
+            }
+            (Some(_), None, _) => Err(DriveError::StaleVersion(None)),
+            (None, _, Some(existing)) if matches!(self.base_rule, BaseRule::Required | BaseRule::RequiredIfExists) => {
+                Err(DriveError::PreconditionRequired(describe(existing)))
+            }
+            (_, _, existing) if self.base_rule == BaseRule::RequiredIfExists => Ok(existing),
+            (_, _, existing) if matches!(self.operation, Some(Operation::DeleteFile)) => Ok(existing),
+            // Any other write keeps content of its base.
+            (_, _, existing) => existing.map(FileVersion::check_manifest).transpose(),
+        }
+    }
+
+    /// As [`PendingWrite::check_base`], for a path that must exist.
+    pub(crate) fn check_existing_base<'s>(&self, state: &'s LogState) -> DriveResult<&'s FileVersion> {
+        self.check_base(state)?.ok_or_else(|| self.build_not_found(state))
+    }
+
+    /// Checks the client's base against `state`, and returns the existing file. A directory is a conflict.
+    pub fn check_file_base<'s>(&self, state: &'s LogState) -> DriveResult<Option<&'s FileVersion>> {
+        if state.get_existing().is_some_and(|existing| !existing.is_file()) {
+            return Err(build_conflict(&self.location.path, "is a directory, not a file"));
+        }
+        self.check_base(state)
+    }
+
+    fn build_not_found(&self, state: &LogState) -> DriveError {
+        build_not_found(&self.location.path, state.current.as_ref().map(|tombstone| tombstone.entry.version))
+    }
+}

@@ -1,0 +1,244 @@
+//! Creates the missing directories of a path, and saves a file in them, in one round trip.
+//!
+//! A directory's ID follows from its log, so the writer knows every file key in advance. It proposes a plain record for
+//! the first missing directory, and a *parent intent* for each further one and for the file. Such an intent takes
+//! effect exactly if the entry that creates its directory does. After an abort the directories are created one by one.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry::{Occupied, Vacant};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use meshdrive_consensus::paxos::{Committed, Draft, QueueWait, Step};
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::{FileKey, Slot};
+use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::{Intent, MAX_INTENT_DEPTH, ParentLink};
+use parking_lot::Mutex;
+
+use crate::namespace::errors::build_conflict;
+use crate::namespace::resolution::{Component, Directory, Location, split_path};
+use crate::namespace::{BaseRule, Namespace, PendingWrite};
+
+/// A result that concurrent writes share. It is canceled after a failure.
+type SharedResult<T> = Shared<oneshot::Receiver<T>>;
+
+/// The directories that this peer is creating, so that its concurrent saves name the same records.
+#[derive(Default)]
+pub(crate) struct DirectoryProposals(Mutex<BTreeMap<FileKey, SharedResult<ProposedDirectory>>>);
+
+/// A directory whose entry is sealed for one slot.
+#[derive(Clone)]
+pub(crate) struct ProposedDirectory {
+    directory: Directory,
+    position: (FileKey, Slot),
+    /// What an intent in this directory names.
+    link: ParentLink,
+    /// Whether no directory had this ID before, so that its logs need no lookup.
+    pub has_new_id: bool,
+    /// Completes once the entry has taken effect. A cancellation does not prove an abort.
+    confirmation: SharedResult<()>,
+}
+
+impl ProposedDirectory {
+    fn is_confirmed(&self) -> bool {
+        self.confirmation.clone().now_or_never() == Some(Ok(()))
+    }
+
+    /// Returns the intent that adds `entry` to a log in this directory.
+    pub fn build_intent(&self, entry: Entry) -> Box<Intent> {
+        let (primary, primary_slot) = self.position;
+        Box::new(Intent { primary, primary_slot, entry, parent: Some(self.link) })
+    }
+}
+
+impl Namespace {
+    /// Resolves the directory at `path`, and proposes each missing component without waiting for a decision.
+    ///
+    /// Returns the directory and its proposal, or `None` if the directories have to be created one by one.
+    pub(crate) async fn propose_directories(
+        &self,
+        path: &DrivePath,
+        timeout: Duration,
+    ) -> DriveResult<Option<(Directory, Option<ProposedDirectory>)>> {
+        let (mut directory, mut parent) = (Directory::ROOT, None::<ProposedDirectory>);
+        for name in path.iterate_names() {
+            let location = self.locate_child(&directory, name)?;
+            let options = WriteOptions { timeout, ..WriteOptions::default() };
+            let write = PendingWrite { parent, ..self.begin_write_at(location.clone(), BaseRule::Optional, options) };
+            let version = if write.is_in_new_directory() { None } else { write.find_local_directory().await? };
+            if let Some(existing) = (Component { location, version }).enter_directory() {
+                if write.parent.is_some_and(|parent| !parent.is_confirmed()) {
+                    return Ok(None);
+                }
+                (directory, parent) = (existing, None);
+                continue;
+            }
+            let proposal = self.wait_for_result(write.propose_directory(), &write.location, timeout).await?;
+            let Some(proposal) = proposal else { return Ok(None) };
+            let is_deepest = proposal.link.depth > MAX_INTENT_DEPTH;
+            if is_deepest && !self.confirm_directory(&proposal, &write.location, timeout).await? {
+                return Ok(None);
+            }
+            (directory, parent) = (proposal.directory.clone(), Some(proposal).filter(|_| !is_deepest));
+        }
+        Ok(Some((directory, parent)))
+    }
+
+    /// Returns whether `proposal`, which is at or above `location`, is known to have taken effect.
+    pub(crate) async fn confirm_directory(
+        &self,
+        proposal: &ProposedDirectory,
+        location: &Location,
+        timeout: Duration,
+    ) -> DriveResult<bool> {
+        Ok(self.wait_for_result(proposal.confirmation.clone(), location, timeout).await?.is_some())
+    }
+
+    async fn wait_for_result<T: Clone>(
+        &self,
+        result: SharedResult<T>,
+        location: &Location,
+        timeout: Duration,
+    ) -> DriveResult<Option<T>> {
+        self.environment.run_with_timeout(timeout, result).await.map(Result::ok).map_err(|_| {
+            DriveError::Unavailable(format!("no quorum confirmed the directories of {:?}", location.path.as_str()))
+        })
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns whether the write's directory is proposed, and its log therefore almost surely empty.
+    pub(crate) fn is_in_new_directory(&self) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.has_new_id)
+    }
+
+    /// Returns whether the write's directory was only proposed when the write began.
+    pub fn has_proposed_parent(&self) -> bool {
+        self.parent.is_some()
+    }
+
+    /// Returns the directory on which the write's record must depend.
+    pub(crate) fn get_unconfirmed_parent(&self) -> Option<&ProposedDirectory> {
+        self.parent.as_ref().filter(|parent| !parent.is_confirmed())
+    }
+
+    /// Begins or joins the creation of a directory at this write's location.
+    fn propose_directory(&self) -> SharedResult<ProposedDirectory> {
+        let (sender, proposal) = oneshot::channel();
+        let proposal = match self.namespace.directory_proposals.0.lock().entry(self.get_file_key()) {
+            Occupied(entry) => return entry.get().clone(),
+            Vacant(entry) => entry.insert(proposal.shared()).clone(),
+        };
+        let (namespace, location, parent) = (self.namespace.clone(), self.location.clone(), self.parent.clone());
+        // The task outlasts the timeout of the write that starts it, and so serves the writes that join it.
+        let options = WriteOptions { timeout: self.options.timeout.saturating_mul(2), ..WriteOptions::default() };
+        self.namespace.environment.spawn(async move {
+            let write = PendingWrite { parent, ..namespace.begin_write_at(location, BaseRule::Optional, options) };
+            let (confirmer, confirmation) = oneshot::channel();
+            let result = write.commit_proposed_directory(sender, confirmation.shared()).await;
+            namespace.directory_proposals.0.lock().remove(&write.get_file_key());
+            result.and_then(|()| confirmer.send(()).ok());
+        });
+        proposal
+    }
+
+    /// Seals the directory's entry, gives it to `sender`, and returns `Some` once it has taken effect.
+    async fn commit_proposed_directory(
+        &self,
+        sender: oneshot::Sender<ProposedDirectory>,
+        confirmation: SharedResult<()>,
+    ) -> Option<()> {
+        let (namespace, location, parent) = (self.namespace, &self.location, self.get_unconfirmed_parent());
+        let commit =
+            namespace.consensus.proposer.begin_commit(self.build_request(), QueueWait::WhileProgressing).await.ok()?;
+        let mut commit = commit
+            .with_base_version(Some(self.get_local_version()))
+            .with_parent_intent(parent.is_some())
+            .with_fixed_slot();
+        let Step::Build(context) = commit.prepare().await.ok()? else { return None };
+        let state = namespace.open_log_state(location.file_key, &location.name, &context).ok()?;
+        state.get_existing().is_none().then_some(())?;
+        let new_version = namespace.draft_version(&state, EntryKind::Directory, &location.name);
+        let entry = namespace.seal_version(&state, &new_version, self.request_id, None).ok()?.entry;
+        let link = ParentLink::new(&entry, parent.map(|parent| parent.link));
+        _ = sender.send(ProposedDirectory {
+            directory: Directory { id: entry.directory_id?, path: location.path.clone() },
+            position: (location.file_key, state.head_slot + 1),
+            link,
+            has_new_id: state.get_retained_directory_id().is_none(),
+            confirmation,
+        });
+        let (version, receipts) = (entry.version, Vec::new());
+        let draft = match parent {
+            Some(parent) => Draft::Intent { intent: parent.build_intent(entry), receipts },
+            None => Draft::Write { entries: vec![entry], receipts },
+        };
+        let committed = loop {
+            commit.propose(Ok::<_, ()>(draft.clone())).await.ok()?;
+            match commit.prepare().await.ok()? {
+                Step::Committed(committed) => break committed,
+                // Intents name the entry with its slot, and must not have an older key than it.
+                Step::Build(next)
+                    if (next.head == context.head, next.roster.key_version) == (true, state.key_version) => {}
+                Step::Build(_) => return None,
+            }
+        };
+        drop(commit);
+        if let Some(parent) = parent {
+            namespace.settle_intent(location.file_key, committed.record.slot, &self.options);
+            parent.confirmation.clone().await.ok()?;
+        }
+        namespace.metadata_reader.raise_watermark(location.file_key, version);
+        Some(())
+    }
+
+    /// Waits for the outcome of `committed` if it is a parent intent, and fails if that is an abort.
+    pub(crate) async fn confirm_parent_intent(&self, committed: &Committed) -> DriveResult<()> {
+        let Self { namespace, location, options, .. } = self;
+        let (Some(intent), Some(parent)) = (committed.record.get_parent_intent(), &self.parent) else { return Ok(()) };
+        namespace.settle_intent(location.file_key, committed.record.slot, options);
+        // After the confirmation, the outcome follows from this peer's heads. Without it, a quorum tells.
+        namespace.confirm_directory(parent, location, options.timeout).await.ok();
+        let is_committed = namespace.consensus.proposer.decide_intent(intent, options.timeout).await;
+        is_committed.or(Err(DriveError::OutcomeUnknown))?.then_some(()).ok_or_else(|| self.build_abort_error())
+    }
+
+    fn build_abort_error(&self) -> DriveError {
+        build_conflict(&self.location.path, "is below a name that another write has taken")
+    }
+
+    /// Returns `error`, with which the commit of this write has ended, unless it may stem from a proposed directory.
+    /// In that case it creates the directories one by one, and the caller commits again. The file key may then differ.
+    pub async fn relocate_after(&mut self, error: DriveError) -> DriveResult<()> {
+        if self.parent.is_none() || matches!(error, DriveError::OutcomeUnknown | DriveError::Unavailable(_)) {
+            return Err(error);
+        }
+        self.resolve_again().await
+    }
+
+    /// Waits until the directories of this write, which has not been proposed, exist.
+    pub async fn wait_for_directories(&mut self) -> DriveResult<()> {
+        match self.parent.take() {
+            Some(parent)
+                if !self.namespace.confirm_directory(&parent, &self.location, self.options.timeout).await? =>
+            {
+                self.resolve_again().await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn resolve_again(&mut self) -> DriveResult<()> {
+        self.parent = None;
+        let (namespace, path) = (self.namespace, &self.location.path);
+        let (parent, name) = split_path(path)?;
+        let directory = namespace.create_directories_in_order(&parent, self.options.timeout).await;
+        let location = directory.and_then(|directory| namespace.locate_child(&directory, name));
+        self.location = namespace.locate_idempotent_write(path, &self.options).await?.map_or(location, Ok)?;
+        Ok(())
+    }
+}

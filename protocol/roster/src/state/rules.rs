@@ -1,0 +1,213 @@
+//! Who may make which change. The rules read no clock, so every acceptor reaches the same verdict.
+//!
+//! Every peer checks them for every record, so they must accept all that earlier releases have committed.
+
+use meshdrive_core::ids::{MemberId, PeerId, ShardId};
+use meshdrive_core::roster::{LinkClass, Role, Roster, SUPPORTED_FEATURE_LEVEL, Shard};
+use meshdrive_core::signing::Signer;
+
+use crate::acceptors::{are_distinct, check_acceptor_set, iterate_candidates, list_served_shards};
+use crate::change::RosterChange;
+use crate::error::{RosterError, require};
+use crate::keys::Rotation;
+use crate::names::find_member;
+use crate::removal::Removal;
+use crate::roles::{check_admin, get_current_peer, get_current_role, is_admin, is_server, revokes_writing};
+use crate::spec::validate_address;
+use crate::state::LogState;
+use crate::ticket::JoinRequest;
+
+/// Checks that `writer` may append `change` to the log.
+pub(crate) fn check_change(
+    state: &LogState,
+    writer: PeerId,
+    change: &RosterChange,
+    verifier: &dyn Signer,
+) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    match change {
+        RosterChange::Enrol(enrolment) => check_enrolment(state, &enrolment.request, verifier),
+        RosterChange::BeginRemoval(removal) => {
+            check_remaining_admin(state, writer)?;
+            check_removal(state, writer, removal)
+        }
+        RosterChange::LockOut(removal, rotation) => {
+            check_remaining_admin(state, writer)?;
+            check_removal(state, writer, removal)?;
+            check_grants(roster, &removal.select_lockout(roster), rotation)
+        }
+        RosterChange::Recover(recovery) => {
+            check_remaining_admin(state, writer)?;
+            check_removal(state, writer, &recovery.removal)?;
+            recovery.validate(roster)?;
+            check_grants(roster, &recovery.removal, &recovery.rotation)
+        }
+        RosterChange::ChangeTickets { .. } | RosterChange::Purge(..) => check_remaining_admin(state, writer),
+        RosterChange::ChangeDrive { repair_delay_seconds, .. } => {
+            require!(*repair_delay_seconds > 0, Invalid, "repair_delay must be at least 1 second");
+            check_remaining_admin(state, writer)
+        }
+        RosterChange::ChangePeer { peer, site, address } => {
+            check_remaining_admin(state, writer)?;
+            let exists = get_current_peer(roster, *peer).is_some() && usize::from(site.0) < roster.sites.len();
+            require!(exists, Invalid, "peer {peer} or site {site} does not exist");
+            let is_wildcard =
+                address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
+            require!(!(is_wildcard && is_server(roster, *peer)), Invalid, "other peers cannot dial {address}");
+            validate_address(address)
+        }
+        RosterChange::EnableFeatures(level) => {
+            check_remaining_admin(state, writer)?;
+            require!(*level >= roster.feature_level, Invalid, "the feature level cannot fall to {level}");
+            (SUPPORTED_FEATURE_LEVEL.checked_sub(*level)).map(drop).ok_or(RosterError::UpgradeRequired)
+        }
+        RosterChange::ChangeSite(site, _) => {
+            if !is_server(roster, writer) {
+                check_remaining_admin(state, writer)?;
+            }
+            require!(usize::from(site.0) < roster.sites.len(), Invalid, "site {site} does not exist");
+            Ok(())
+        }
+        RosterChange::ReclassifySites(classes) => {
+            require!(is_server(roster, writer), Forbidden, "only a server measures links");
+            for &(site, _) in classes {
+                require!(usize::from(site.0) < roster.sites.len(), Invalid, "site {site} does not exist");
+                let is_fibre = roster.get_declared_site(site).link == LinkClass::Fibre;
+                require!(is_fibre, Invalid, "site {site} has a declared link class, which no measurement changes");
+            }
+            Ok(())
+        }
+        RosterChange::Remove(removal, rotation) => {
+            if *removal != state.pending_removal || !is_server(roster, writer) {
+                check_remaining_admin(state, writer)?;
+            }
+            check_removal(state, writer, removal)?;
+            let is_drained =
+                removal.list_servers(roster).iter().all(|&server| list_served_shards(roster, server).is_empty());
+            require!(is_drained, Invalid, "a server cannot be removed while it is an acceptor");
+            check_grants(roster, removal, rotation)
+        }
+        RosterChange::SetRole(member, role, rotation) => {
+            check_remaining_admin(state, writer)?;
+            check_role_change(state, *member, *role, rotation.as_ref())
+        }
+        RosterChange::SetDraining(servers, is_draining) => {
+            check_remaining_admin(state, writer)?;
+            check_draining(state, servers, *is_draining)
+        }
+        RosterChange::BeginGenerations(generations) => {
+            check_shard_changes(roster, writer, generations, |id, shard, acceptor_set| {
+                require!(
+                    shard.complete_generation == shard.get_generation(),
+                    Invalid,
+                    "the last handover of shard {id} is incomplete"
+                );
+                check_acceptor_set(roster, acceptor_set)
+            })
+        }
+        RosterChange::CompleteGenerations(generations) => {
+            check_shard_changes(roster, writer, generations, |id, shard, generation| {
+                require!(
+                    *generation == shard.get_generation(),
+                    Invalid,
+                    "generation {generation} is not the newest of shard {id}"
+                );
+                Ok(())
+            })
+        }
+    }
+}
+
+fn check_enrolment(state: &LogState, request: &JoinRequest, verifier: &dyn Signer) -> Result<(), RosterError> {
+    request.authorize(&state.roster, verifier)?;
+    let terms = &request.ticket.terms;
+    check_remaining_admin(state, terms.issuer)?;
+    let is_leaving =
+        find_member(&state.roster, &terms.member).is_some_and(|member| state.pending_removal.members.contains(&member));
+    require!(!is_leaving, Forbidden, "member {:?} is being removed", terms.member);
+    state.tickets.check_ticket(&state.roster, terms)?;
+    request.peer.validate(&state.roster)
+}
+
+/// Checks that `peer` belongs to an admin and is not being removed, so that nobody can resist their own removal.
+fn check_remaining_admin(state: &LogState, peer: PeerId) -> Result<(), RosterError> {
+    let is_leaving = state.roster.get_peer(peer).is_some_and(|peer| state.pending_removal.includes_peer(peer));
+    require!(!is_leaving, Forbidden, "a peer that is being removed cannot change the membership");
+    check_admin(&state.roster, peer)
+}
+
+fn check_removal(state: &LogState, writer: PeerId, removal: &Removal) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    require!(!removal.is_empty(), Invalid, "a removal must name at least one member or peer");
+    let mut current = removal.clone();
+    current.retain_current(roster);
+    require!(current == *removal, Invalid, "a removal must not name an unknown or removed member or peer");
+    let total = removal.merge(&state.pending_removal);
+    let iterate_remaining = || total.iterate_remaining_peers(roster);
+    require!(iterate_remaining().any(|peer| is_admin(roster, peer.id)), Invalid, "the last admin cannot be removed");
+    // The writer draws the new key, so a writer that removed itself would still know it.
+    require!(
+        iterate_remaining().any(|peer| peer.id == writer),
+        Invalid,
+        "a peer cannot remove itself or its own member; use another admin peer"
+    );
+    let has_server = iterate_candidates(roster).any(|server| !total.includes_peer(server));
+    require!(has_server, Invalid, "the last server that is not draining cannot be removed");
+    Ok(())
+}
+
+fn check_role_change(
+    state: &LogState,
+    member: MemberId,
+    role: Role,
+    rotation: Option<&Rotation>,
+) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    require!(get_current_role(roster, member).is_some(), Invalid, "member {member} is unknown or removed");
+    let mut remaining_peers = state.pending_removal.iterate_remaining_peers(roster);
+    let has_other_admin = remaining_peers.any(|peer| peer.member != member && is_admin(roster, peer.id));
+    require!(role == Role::Admin || has_other_admin, Invalid, "the last admin cannot give up the admin role");
+    let is_consistent = rotation.is_some() == revokes_writing(roster, member, role);
+    require!(is_consistent, Invalid, "a role change rotates the key exactly if it revokes write permission");
+    rotation.map_or(Ok(()), |rotation| check_grants(roster, &Removal::default(), rotation))
+}
+
+fn check_draining(state: &LogState, servers: &[PeerId], is_draining: bool) -> Result<(), RosterError> {
+    let roster = &*state.roster;
+    require!(servers.iter().all(|&server| is_server(roster, server)), Invalid, "only servers can be drained");
+    let has_other_server = iterate_candidates(roster).any(|server| !servers.contains(&server.id));
+    require!(!is_draining || has_other_server, Invalid, "the last server cannot be drained");
+    let is_leaving = state.pending_removal.list_servers(roster).iter().any(|server| servers.contains(server));
+    require!(is_draining || !is_leaving, Invalid, "a server that is being removed cannot stop draining");
+    Ok(())
+}
+
+/// [`LogState`] checks that only an abridged record has no grants.
+fn check_grants(roster: &Roster, removal: &Removal, rotation: &Rotation) -> Result<(), RosterError> {
+    let recipients = rotation.grants.iter().map(|(peer, _)| *peer);
+    let is_exact = removal.iterate_grant_recipients(roster).map(|peer| peer.id).eq(recipients);
+    require!(
+        is_exact || rotation.grants.is_empty(),
+        Invalid,
+        "a rotation must grant the new key to exactly the remaining peers"
+    );
+    Ok(())
+}
+
+fn check_shard_changes<T>(
+    roster: &Roster,
+    writer: PeerId,
+    changes: &[(ShardId, T)],
+    check_shard: impl Fn(ShardId, &Shard, &T) -> Result<(), RosterError>,
+) -> Result<(), RosterError> {
+    require!(
+        is_server(roster, writer) || is_admin(roster, writer),
+        Forbidden,
+        "only servers and admins change the shard table"
+    );
+    require!(are_distinct(changes.iter().map(|(id, _)| id)), Invalid, "a record must not change a shard twice");
+    changes.iter().try_for_each(|(id, change)| {
+        let shard = roster.get_shard(*id).ok_or_else(|| RosterError::Invalid(format!("shard {id} does not exist")))?;
+        check_shard(*id, shard, change)
+    })
+}

@@ -1,0 +1,245 @@
+//! Spreads roster records and lost-peer statements.
+//!
+//! A new record goes from its proposer to well-connected relays, and from each relay to one server at each site.
+//! Servers announce only the version number on their LAN, since a key rotation is large. Periodic checks repair losses.
+
+mod guests;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::environment::{Method, Request};
+use meshdrive_core::ids::{PeerId, RosterVersion};
+use meshdrive_core::roster::{PeerKind, Roster};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex as AsyncMutex;
+
+use self::guests::UnknownSender;
+use super::RosterStore;
+use super::routing::{list_dependents, select_partner, select_relays, select_site_servers};
+use crate::error::{RosterError, require};
+use crate::lost::LostStatement;
+use crate::roles::get_current_peer;
+
+/// Bounds a background fetch. One page of records crosses the slowest link well within it.
+pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a fetch waits for one from another source, which probably brings the same records.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// The mean time between a server's checks, and between a laptop's checks after a failed one.
+const SHORT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The mean time between a laptop's checks. It is longer to keep idle laptops cheap.
+const LONG_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Exchange {
+    /// The newest version that this peer has sent to the relays.
+    published_version: AtomicU64,
+    /// Held by the oldest fetch in progress.
+    fetch_lock: AsyncMutex<()>,
+    /// Allows one fetch at a time from each source.
+    source_locks: Mutex<BTreeMap<PeerId, Arc<AsyncMutex<()>>>>,
+}
+
+/// Asks for what the sender lacks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PullRequest {
+    pub version: RosterVersion,
+    lost_peers: Vec<PeerId>,
+    pub recovery_count: usize,
+    /// See [`RosterStore::find_incomplete_rotation`].
+    incomplete_rotation: Option<RosterVersion>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PullReply {
+    pub version: RosterVersion,
+    pub records: Vec<Arc<CertifiedRecord>>,
+    pub lost_statements: Vec<LostStatement>,
+    /// A recovery that the sender lacks, although its log has passed that slot.
+    pub missed_recovery: Option<Arc<CertifiedRecord>>,
+}
+
+impl Request for PullRequest {
+    const METHOD: Method = Method::PULL_ROSTER;
+    type Reply = Result<PullReply, UnknownSender>;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Notification {
+    /// The receiver stores the record and sends it to every site.
+    Relay(Arc<CertifiedRecord>),
+    Record(Arc<CertifiedRecord>),
+    Version(RosterVersion),
+    Lost(Vec<LostStatement>),
+}
+
+impl Request for Notification {
+    const METHOD: Method = Method::NOTIFY_ROSTER;
+    type Reply = ();
+}
+
+impl RosterStore {
+    pub(super) fn start_exchange(self: &Arc<Self>) {
+        // Whoever certified the stored records has published them already.
+        self.exchange.published_version.store(self.get_roster().version, Ordering::Relaxed);
+        self.environment.serve(self, Self::handle_pull);
+        self.environment.serve(self, Self::handle_notification);
+        self.environment.spawn(self.clone().check_periodically());
+        self.environment.spawn(self.clone().pull_from_refused_senders());
+    }
+
+    /// Returns a roster of at least `version`, fetching records from `source` if this peer lacks them.
+    pub async fn fetch_version(
+        &self,
+        version: RosterVersion,
+        source: PeerId,
+        timeout: Duration,
+    ) -> Result<Arc<Roster>, RosterError> {
+        let roster = self.get_roster();
+        if roster.version >= version {
+            return Ok(roster);
+        }
+        let source_lock = self.exchange.source_locks.lock().entry(source).or_default().clone();
+        // Boxed because nearly every handler awaits this function, and nearly always returns above.
+        let fetch = Box::pin(async {
+            let _source_guard = source_lock.lock().await;
+            let _fetch_guard = self.environment.run_with_timeout(HEDGE_DELAY, self.exchange.fetch_lock.lock()).await;
+            while self.get_roster().version < version {
+                let source_version = self.pull_records(source, timeout).await?;
+                require!(
+                    source_version >= version,
+                    Unavailable,
+                    "peer {source} does not have roster version {version}"
+                );
+            }
+            Ok(self.get_roster())
+        });
+        let arrival = pin!(self.wait_for_version(version).map(Ok));
+        match self.environment.run_with_timeout(timeout, select(arrival, fetch)).await {
+            Ok(result) => result.factor_first().0,
+            Err(error) => Err(RosterError::Unavailable(format!("cannot fetch roster version {version}: {error}"))),
+        }
+    }
+
+    pub(super) fn create_pull_request(&self) -> PullRequest {
+        let roster = self.get_roster();
+        PullRequest {
+            version: roster.version,
+            recovery_count: roster.recovery_versions.len(),
+            incomplete_rotation: self.find_incomplete_rotation(),
+            lost_peers: self.lost_peers.lock().keys().copied().collect(),
+        }
+    }
+
+    /// Fetches one page of records from `source`, and returns the version that `source` has.
+    async fn pull_records(&self, source: PeerId, timeout: Duration) -> Result<RosterVersion, RosterError> {
+        let request = self.create_pull_request();
+        let reply = self.environment.call(source, &request, timeout).await;
+        let reply = reply.map_err(|error| RosterError::Unavailable(format!("cannot fetch the roster: {error}")))?;
+        let reply = reply.map_err(|UnknownSender { version }| {
+            self.offer_records(source, version);
+            RosterError::Unavailable(format!("roster version {version} of peer {source} does not list this peer"))
+        })?;
+        self.apply_reply(&reply)?;
+        self.add_lost_statements(reply.lost_statements);
+        let has_progressed = reply.version <= request.version || self.get_roster().version > request.version;
+        require!(has_progressed, Unavailable, "peer {source} sent no record after roster version {}", request.version);
+        Ok(reply.version)
+    }
+
+    pub(super) fn apply_reply(&self, reply: &PullReply) -> Result<(), RosterError> {
+        self.resolve_fork(reply.missed_recovery.clone())?;
+        self.append_records(&reply.records)
+    }
+
+    async fn handle_pull(self: Arc<Self>, sender: PeerId, request: PullRequest) -> Result<PullReply, UnknownSender> {
+        let roster = self.get_roster();
+        if request.version > roster.version {
+            self.environment.spawn(self.clone().handle_notification(sender, Notification::Version(request.version)));
+        }
+        let is_missing = |statement: &&LostStatement| {
+            !request.lost_peers.contains(&statement.peer) && get_current_peer(&roster, statement.peer).is_some()
+        };
+        let lost_statements = self.lost_peers.lock().values().filter(is_missing).cloned().collect();
+        let rotation = request.incomplete_rotation.and_then(|slot| self.get_record(slot));
+        Ok(PullReply {
+            version: roster.version,
+            records: rotation.into_iter().chain(self.list_records_after(request.version)).collect(),
+            lost_statements,
+            missed_recovery: self.find_missed_recovery(&request),
+        })
+    }
+
+    async fn handle_notification(self: Arc<Self>, sender: PeerId, notification: Notification) {
+        let result = match notification {
+            Notification::Relay(record) => self.add_record(record.clone(), sender).await.map(|()| {
+                let servers = select_site_servers(&self.get_topology(), self.environment.generate_u64());
+                self.environment.notify(servers, &Notification::Record(record));
+            }),
+            Notification::Record(record) => self.add_record(record, sender).await,
+            Notification::Version(version) => self.fetch_version(version, sender, FETCH_TIMEOUT).await.map(drop),
+            Notification::Lost(statements) => return self.add_lost_statements(statements),
+        };
+        if let Err(error) = result {
+            tracing::debug!(%sender, %error, "cannot apply a roster notification");
+        }
+    }
+
+    pub(super) fn publish_record(&self, record: Arc<CertifiedRecord>) {
+        if self.exchange.published_version.fetch_max(record.slot, Ordering::Relaxed) < record.slot {
+            let relays = select_relays(&self.get_topology(), self.environment.generate_u64());
+            self.environment.notify(relays, &Notification::Relay(record));
+        }
+    }
+
+    pub(super) fn publish_lost_statements(&self, statements: Vec<LostStatement>) {
+        let roster = self.get_roster();
+        self.environment.notify(roster.iterate_servers().map(|server| server.id), &Notification::Lost(statements));
+    }
+
+    pub(super) fn announce_version(&self) {
+        let topology = self.get_topology();
+        self.environment.notify(list_dependents(&topology), &Notification::Version(topology.roster.version));
+    }
+
+    async fn check_periodically(self: Arc<Self>) {
+        let environment = &self.environment;
+        let laptop_site = self
+            .get_roster()
+            .get_peer(environment.peer_id)
+            .filter(|peer| peer.kind == PeerKind::Laptop)
+            .map(|peer| peer.site);
+        let mut preferred_site = laptop_site;
+        loop {
+            let partner = select_partner(&self.get_topology(), preferred_site, environment.generate_u64());
+            if let Some(partner) = partner {
+                let is_current = self.pull_all_records(partner).await.is_ok();
+                preferred_site = laptop_site.filter(|_| is_current);
+            }
+            let interval = if preferred_site.is_some() { LONG_CHECK_INTERVAL } else { SHORT_CHECK_INTERVAL };
+            environment.sleep(environment.generate_jitter(interval)).await;
+        }
+    }
+
+    /// A sender that the local roster does not allow may have joined, or been promoted, in a newer one.
+    async fn pull_from_refused_senders(self: Arc<Self>) {
+        loop {
+            let sender = self.environment.authorizer.wait_for_refused_sender().await;
+            // The request waits no longer than this. A failure leaves it to the periodic check.
+            _ = self.environment.run_with_timeout(SHORT_CHECK_INTERVAL, self.pull_all_records(sender)).await;
+        }
+    }
+
+    /// Fetches every record that `source` has.
+    pub async fn pull_all_records(&self, source: PeerId) -> Result<(), RosterError> {
+        while self.pull_records(source, FETCH_TIMEOUT).await? > self.get_roster().version {}
+        Ok(())
+    }
+}

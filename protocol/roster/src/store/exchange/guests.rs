@@ -1,0 +1,78 @@
+//! Exchanges records with senders that the local roster does not list.
+//!
+//! Either this peer is behind and the sender enrolled since, or the sender was removed and does not know it yet.
+//! Records carry their own proof, so they are accepted from any key.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::codec::{decode_reply, decode_request, encode};
+use meshdrive_core::environment::{Method, Request};
+use meshdrive_core::ids::{PeerId, PublicKey, RosterVersion};
+use serde::{Deserialize, Serialize};
+
+use super::{PullReply, PullRequest};
+use crate::error::RosterError;
+use crate::store::RosterStore;
+
+/// The reply of a peer whose roster, at `version`, has never listed the sender.
+#[derive(Serialize, Deserialize)]
+pub struct UnknownSender {
+    pub version: RosterVersion,
+}
+
+/// Records for a peer that cannot pull them because it does not know the sender.
+#[derive(Serialize, Deserialize)]
+struct Offer(Vec<Arc<CertifiedRecord>>);
+
+impl Request for Offer {
+    const METHOD: Method = Method::OFFER_ROSTER;
+    type Reply = ();
+}
+
+impl RosterStore {
+    /// The methods that [`RosterStore::handle_guest_request`] answers.
+    pub const GUEST_METHODS: [Method; 2] = [PullRequest::METHOD, Offer::METHOD];
+
+    /// Answers a request from `sender`, a key that is not in the roster. An invalid request gets an empty reply.
+    pub fn handle_guest_request(&self, method: Method, sender: PublicKey, payload: &[u8]) -> Bytes {
+        let compute_reply = || -> Result<Vec<u8>, RosterError> {
+            if method == Offer::METHOD {
+                self.append_records(&decode_request::<Offer>(payload)?.0).map(|()| Vec::new())
+            } else {
+                Ok(encode(&self.handle_guest_pull(sender, decode_request(payload)?)))
+            }
+        };
+        compute_reply()
+            .inspect_err(|error| tracing::debug!(%error, "a guest's roster request was refused"))
+            .unwrap_or_default()
+            .into()
+    }
+
+    /// Gives a removed peer the log up to its removal, and nothing later.
+    fn handle_guest_pull(&self, sender: PublicKey, request: PullRequest) -> Result<PullReply, UnknownSender> {
+        let roster = self.get_roster();
+        let removed_at = roster.peers.iter().find(|peer| peer.public_key == sender).and_then(|peer| peer.removed_at);
+        let version = removed_at.ok_or(UnknownSender { version: roster.version })?;
+        let mut records = if request.version < version { self.list_records_after(request.version) } else { Vec::new() };
+        records.retain(|record| record.slot <= version);
+        let missed_recovery = self.find_missed_recovery(&request).filter(|record| record.slot <= version);
+        Ok(PullReply { version, records, lost_statements: Vec::new(), missed_recovery })
+    }
+
+    /// Returns the request that a removed peer, whose connections are refused, sends as a guest to learn of its removal.
+    pub fn encode_guest_pull(&self) -> (Method, Bytes) {
+        (PullRequest::METHOD, encode(&self.create_pull_request()).into())
+    }
+
+    /// Verifies and stores the records in the reply to [`RosterStore::encode_guest_pull`].
+    pub fn apply_guest_reply(&self, reply: &[u8]) -> Result<(), RosterError> {
+        let reply: <PullRequest as Request>::Reply = decode_reply(reply)?;
+        reply.map_or(Ok(()), |reply| self.apply_reply(&reply))
+    }
+
+    pub(super) fn offer_records(&self, peer: PeerId, peer_version: RosterVersion) {
+        self.environment.notify([peer], &Offer(self.list_records_after(peer_version)));
+    }
+}

@@ -1,0 +1,222 @@
+//! `put -r`: makes a tree on the drive a copy of a local one.
+
+use std::cell::RefCell;
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, stream};
+use meshdrive_client::{advance_base, parse_etag_version, retry_write, write_on_same_content};
+use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use serde_json::json;
+
+use super::differences::{Differences, ExtraEntry, Respelling};
+use crate::commands::remove::forget_bases;
+use crate::failure::Failures;
+use crate::session::allow_missing;
+use crate::transfer::batch::{BatchOptions, Outcome};
+use crate::transfer::directory_modes::upload_directory;
+use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
+use crate::transfer::upload::{BasePolicy, Uploader};
+
+const MAX_CONCURRENT_DIRECTORIES: usize = 64;
+/// The mode of a directory that the drive creates as the parent of another entry.
+const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
+
+pub struct TreeUpload<'a> {
+    pub uploader: &'a Uploader<'a>,
+    pub batch: &'a BatchOptions,
+    pub deletes_extra_entries: bool,
+    pub is_dry_run: bool,
+}
+
+impl TreeUpload<'_> {
+    /// Entries are deleted after the saves, so an interruption leaves a renamed file under at least one name.
+    pub async fn upload_trees(&self, roots: Vec<Result<UploadItem>>) -> Result<()> {
+        let mut failures = Failures::new(self.uploader.session.format);
+        let Differences { extra_entries, respellings, renamed_copies } =
+            Differences::collect(self.uploader, &roots, self.deletes_extra_entries, &mut failures).await?;
+        renamed_copies.iter().try_for_each(|(item, old_path)| self.uploader.inherit_records(item, old_path))?;
+        for respelling in &respellings {
+            failures.check_result(self.respell_entry(respelling).await.context(respelling.from.clone()));
+        }
+        if !self.is_dry_run && failures.count == 0 {
+            renamed_copies
+                .iter()
+                .try_for_each(|(item, old_path)| self.uploader.forget_copy(&item.remote_path, old_path))?;
+        }
+        let (blocking_entries, other_entries): (Vec<_>, Vec<_>) =
+            extra_entries.iter().partition(|entry| entry.is_blocking);
+        self.delete_entries(&blocking_entries, &mut failures).await;
+        self.save_entries(roots, &mut failures).await;
+        self.delete_entries(&other_entries, &mut failures).await;
+        failures.into_result()
+    }
+
+    async fn save_entries(&self, roots: Vec<Result<UploadItem>>, failures: &mut Failures) {
+        let Uploader { session, secrets, progress, .. } = self.uploader;
+        let directories = RefCell::new(Vec::new());
+        let operations = stream::iter(LocalTree::new(roots, secrets)).map(async |entry| match entry? {
+            LocalEntry::File(item) => self.save_file(&item).await.context(item.remote_path),
+            LocalEntry::Colliding(collision) => {
+                let path = &collision.item.remote_path;
+                let existing = allow_missing(session.get_version(path, None).await).context(path.clone())?;
+                if !collision.is_selected(existing.as_ref()) {
+                    return Err(collision.into_error());
+                }
+                self.save_file(&collision.item).await.context(path.clone())
+            }
+            LocalEntry::Directory { item, attributes, is_empty } => {
+                let is_implied = !is_empty && attributes.mode == DEFAULT_DIRECTORY_MODE;
+                directories.borrow_mut().push((item, attributes, is_implied));
+                Ok(Outcome::Directory)
+            }
+            LocalEntry::Excluded(path, reason) => Ok(Outcome::Excluded(path, reason)),
+        });
+        let verb = if self.is_dry_run { "would save" } else { "saved" };
+        failures.check_result(self.batch.run_batch(operations, verb, session.format, progress).await);
+        // An implied directory exists only as the parent of what was saved in it, so it gets its time last.
+        let (implied, explicit) = directories.into_inner().into_iter().partition(|(.., is_implied)| *is_implied);
+        self.save_directories(explicit, failures).await;
+        self.save_directories(implied, failures).await;
+    }
+
+    async fn save_directories(
+        &self,
+        directories: Vec<(UploadItem, DirectoryAttributes, bool)>,
+        failures: &mut Failures,
+    ) {
+        let Uploader { session, records, .. } = self.uploader;
+        let results = stream::iter(directories).map(async |(item, attributes, is_implied)| {
+            let existing = session.find_local_version(&item.remote_path).await.context(item.remote_path.clone())?;
+            match (existing.filter(|info| info.kind == FileKind::Directory), self.is_dry_run) {
+                (None, true) => self.print_planned_change("create", &item.remote_path, FileKind::Directory),
+                (Some(_), true) => Ok(()),
+                (None, false) if is_implied => Ok(()),
+                (existing, false) => {
+                    upload_directory(session, records, &item, attributes, existing).await.context(item.remote_path)
+                }
+            }
+        });
+        let mut results = std::pin::pin!(results.buffer_unordered(MAX_CONCURRENT_DIRECTORIES));
+        while !failures.is_drive_unusable()
+            && let Some(result) = results.next().await
+        {
+            failures.check_result(result);
+        }
+    }
+
+    async fn save_file(&self, item: &UploadItem) -> Result<Outcome> {
+        let outcome = self.uploader.upload_if_changed(item, self.is_dry_run).await?;
+        if matches!(outcome, Outcome::Planned(_)) {
+            self.print_planned_change("save", &item.remote_path, FileKind::File)?;
+        }
+        Ok(outcome)
+    }
+
+    async fn respell_entry(&self, Respelling { from, to }: &Respelling) -> Result<()> {
+        let session = self.uploader.session;
+        if self.is_dry_run {
+            let change = json!({"action": "rename", "path": from, "to": to});
+            return Ok(session.format.print_result(&change, format!("would rename {from} to {to}"))?);
+        }
+        let (from_etag, from_lease_epoch) =
+            (Some(session.get_version(from, None).await?.etag), session.get_lease_epoch(from));
+        let request =
+            MoveRequest { from: from.clone(), to: to.clone(), from_etag, from_lease_epoch, ..Default::default() };
+        let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+        let moved = retry_write(options, |options| session.drive.move_entry(request.clone(), options)).await?;
+        Ok(session.format.print_result(&moved, format!("renamed {from} to {}", moved.path))?)
+    }
+
+    async fn delete_entries(&self, entries: &[&ExtraEntry], failures: &mut Failures) {
+        if entries.is_empty() || failures.is_drive_unusable() {
+            return;
+        }
+        let Uploader { session, progress, .. } = self.uploader;
+        let get_parent = |entry: &ExtraEntry| entry.path.split_last().map(|(parent, _)| parent);
+        // The directories from which an entry was deleted, and those in which one remains.
+        let (emptied, occupied) = (RefCell::new(HashSet::new()), RefCell::new(HashSet::new()));
+        let record_result =
+            |entry, is_deleted| if is_deleted { &emptied } else { &occupied }.borrow_mut().extend(get_parent(entry));
+        let files = entries.iter().filter(|entry| entry.kind == FileKind::File);
+        let operations = stream::iter(files).map(async |&entry| {
+            let result = self.delete_file(entry).await.context(entry.path.clone());
+            record_result(entry, result.is_ok());
+            result
+        });
+        let verb = if self.is_dry_run { "would delete" } else { "deleted" };
+        failures.check_result(self.batch.run_batch(operations, verb, session.format, progress).await);
+        for &entry in entries.iter().rev().filter(|entry| entry.kind == FileKind::Directory) {
+            let is_skipped = failures.is_drive_unusable() || occupied.borrow().contains(&entry.path);
+            let is_emptied = emptied.borrow().contains(&entry.path);
+            let is_removed = !is_skipped
+                && failures
+                    .check_result(self.remove_directory(entry, is_emptied).await.context(entry.path.clone()))
+                    .is_some();
+            record_result(entry, is_removed);
+        }
+    }
+
+    async fn delete_file(&self, entry: &ExtraEntry) -> Result<Outcome> {
+        let (Uploader { session, bases, policy, .. }, path) = (self.uploader, &entry.path);
+        let Some(current) = allow_missing(session.get_version(path, None).await)? else {
+            return Ok(Outcome::Unchanged);
+        };
+        if !matches!(policy, BasePolicy::Newest) && !self.had_local_copy(entry, &current).await? {
+            bail!(build_refusal(&current));
+        }
+        if self.is_dry_run {
+            return self.print_planned_change("delete", path, FileKind::File).map(|()| Outcome::Planned(0));
+        }
+        let options = session.create_write_options(path, Some(current.etag));
+        let tombstone =
+            write_on_same_content(&session.drive, options, |options| session.drive.delete_file(path, options)).await?;
+        forget_bases(bases, path);
+        bases.set_min_version(path, tombstone.version);
+        Ok(Outcome::Changed(Box::new(tombstone)))
+    }
+
+    /// Returns whether the local tree had the content of `current` at its last transfer.
+    async fn had_local_copy(&self, entry: &ExtraEntry, current: &VersionInfo) -> Result<bool> {
+        let Uploader { session, bases, .. } = self.uploader;
+        let bases: Vec<_> = entry
+            .recorded_paths
+            .iter()
+            .map(|local_path| bases.get_base(&entry.path, local_path))
+            .collect::<Result<_>>()?;
+        let mut etag = bases.into_iter().flatten().map(|base| base.etag).max_by_key(|etag| parse_etag_version(etag));
+        let refusal = DriveError::StaleVersion(Some(Box::new(current.clone())));
+        Ok(etag.as_ref() == Some(&current.etag)
+            || advance_base(&session.drive, &mut etag, &refusal, session.timeout).await)
+    }
+
+    async fn remove_directory(&self, entry: &ExtraEntry, is_emptied: bool) -> Result<()> {
+        let (Uploader { session, policy, .. }, path) = (self.uploader, &entry.path);
+        let mut is_known = is_emptied || matches!(policy, BasePolicy::Newest);
+        for local_path in &entry.recorded_paths {
+            is_known |= self.uploader.is_recorded(path, local_path)?;
+        }
+        if !is_known {
+            bail!(build_refusal(&session.get_version(path, None).await?));
+        }
+        if self.is_dry_run {
+            return self.print_planned_change("delete", path, FileKind::Directory);
+        }
+        let remove = |options| session.drive.remove_directory(path, options);
+        allow_missing(retry_write(session.create_write_options(path, None), remove).await)?;
+        entry.recorded_paths.iter().try_for_each(|local_path| self.uploader.forget_copy(path, local_path))
+    }
+
+    fn print_planned_change(&self, action: &str, path: &DrivePath, kind: FileKind) -> Result<()> {
+        let text = format!("would {action} {path}{}", if kind == FileKind::Directory { "/" } else { "" });
+        let change = json!({"action": action, "path": path, "kind": kind});
+        Ok(self.uploader.progress.suspend(|| self.uploader.session.format.print_result(&change, text))?)
+    }
+}
+
+fn build_refusal(VersionInfo { member, version, .. }: &VersionInfo) -> DriveError {
+    DriveError::PathConflict(format!(
+        "not deleted: {member} saved version {version}, which the local tree never had; --force deletes it too"
+    ))
+}

@@ -1,0 +1,124 @@
+//! `restore`.
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, future};
+use indicatif::ProgressBar;
+use meshdrive_client::retry_write;
+use meshdrive_client::trees::{TreeChange, find_time_before_deletion, plan_restore, stream_history};
+use meshdrive_core::interface::{
+    Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, parse_file_id,
+};
+use meshdrive_core::path::DrivePath;
+
+use super::remove::forget_bases;
+use crate::arguments::{parse_drive_path, parse_time, parse_version};
+use crate::base_versions::BaseVersionStore;
+use crate::failure::create_usage_error;
+use crate::session::{Session, allow_missing};
+use crate::terminal::format_variant;
+use crate::transfer::batch::{BatchOptions, Outcome};
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The file or directory on the drive
+    #[arg(value_parser = parse_drive_path)]
+    path: DrivePath,
+    /// The version to restore, from `meshdrive log` [default: undo the deletion]
+    #[arg(value_parser = parse_version, conflicts_with_all = ["at", "recursive"])]
+    version: Option<u64>,
+    /// Restore the state at this time: "2h ago", "14:30", "2026-03-01 14:30" or RFC 3339
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<i64>,
+    /// Restore a directory with everything in it, and delete what was created in it since
+    #[arg(long, short, short_alias = 'R')]
+    recursive: bool,
+    /// List the changes without making them
+    #[arg(long, short = 'n')]
+    dry_run: bool,
+    #[command(flatten)]
+    batch: BatchOptions,
+}
+
+pub async fn restore_path(session: &Session, arguments: RestoreArguments) -> Result<()> {
+    if arguments.recursive { restore_tree(session, &arguments).await } else { restore_file(session, &arguments).await }
+}
+
+async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result<()> {
+    let (RestoreArguments { path, batch, dry_run, .. }, Session { drive, timeout, .. }) = (arguments, session);
+    let time_ns = match arguments.at {
+        Some(time_ns) => time_ns,
+        None => find_time_before_deletion(drive, path, *timeout).await.context(path.clone())?,
+    };
+    let plan = plan_restore(drive, path, time_ns, *timeout).await.context(path.clone())?;
+    let bases = &session.open_base_versions().await?;
+    let outcomes = plan.run_changes(batch.select_job_count()?, |change| run_change(session, bases, change, *dry_run));
+    let unchanged_files = futures::stream::iter(0..plan.unchanged_count).map(|_| Ok(Outcome::Unchanged));
+    let verb = if *dry_run { "would restore or delete" } else { "restored or deleted" };
+    batch
+        .run_batch(unchanged_files.chain(outcomes).map(future::ready), verb, session.format, &ProgressBar::hidden())
+        .await
+}
+
+async fn run_change(
+    session: &Session,
+    bases: &BaseVersionStore,
+    change: &TreeChange,
+    is_dry_run: bool,
+) -> Result<Outcome> {
+    let (path, is_directory) = (&change.path, change.kind == FileKind::Directory);
+    let outcome = if is_dry_run {
+        let text = format!("{} {path}{}", format_variant(change.action), if is_directory { "/" } else { "" });
+        session.format.print_result(change, text)?;
+        Outcome::Planned(0)
+    } else {
+        let apply_change = |options| change.apply_to(&session.drive, options);
+        let saved = retry_write(session.create_write_options(path, None), apply_change).await.context(path.clone())?;
+        if saved.deleted {
+            forget_bases(bases, path);
+        }
+        bases.set_min_version(path, saved.version);
+        Outcome::Changed(Box::new(saved))
+    };
+    Ok(if is_directory { Outcome::Directory } else { outcome })
+}
+
+async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result<()> {
+    let path = &arguments.path;
+    let newest = session.get_replaced_version(path).await;
+    let source = match (arguments.version, arguments.at, &newest) {
+        (Some(version), ..) => session.get_version(path, Some(version)).await,
+        (_, Some(time_ns), _) => find_version_at(session, path, time_ns).await,
+        (.., Ok(_)) => bail!(create_usage_error(format!("{path} is not deleted: name a version from `meshdrive log`"))),
+        (.., Err(DriveError::NotFound { version: Some(deletion), .. })) => {
+            session.get_version(path, Some(deletion.saturating_sub(1))).await
+        }
+        (.., Err(error)) => Err(error.clone()),
+    };
+    let source = source.context(path.clone())?;
+    if source.kind == FileKind::Directory {
+        bail!(create_usage_error(format!("/{path} is a directory: add --recursive")));
+    }
+    let description = format!("version {} of {}", source.version, source.path);
+    if arguments.dry_run {
+        return Ok(session.format.print_result(&source, format!("would restore {description}"))?);
+    }
+    let (base, file_key) = (allow_missing(newest).context(path.clone())?, parse_file_id(&source.file_id)?);
+    let restore = |options| session.drive.copy_version(path, file_key, source.version, options);
+    let saved = retry_write(session.create_write_options(path, base.map(|base| base.etag)), restore).await;
+    let saved = saved.context(path.clone())?;
+    Ok(session.format.print_result(&saved, format!("restored {description} as version {}", saved.version))?)
+}
+
+/// Returns what was at `path` at `time_ns`, or else the version that its file then had at another path.
+async fn find_version_at(session: &Session, path: &DrivePath, time_ns: i64) -> DriveResult<VersionInfo> {
+    let options = session.create_quorum_read_options();
+    let error = match session.drive.get_info(path, ReadOptions { at: Some(time_ns), ..options }).await {
+        Err(error @ DriveError::NotFound { .. }) => error,
+        result => return result,
+    };
+    let options = ReadOptions { moves: MoveTracing::Follow, newest_first: true, ..options };
+    let versions = stream_history(&session.drive, path.clone(), options);
+    let found = versions.try_skip_while(|info| future::ok(info.saved_ns > time_ns)).try_next().await?;
+    found.filter(|info| !info.deleted).ok_or(error)
+}

@@ -1,0 +1,155 @@
+//! `setup`, `start` and `stop`: the peer and the synchronized directories of a laptop, in the background.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf, absolute};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use meshdrive_client::HttpDrive;
+use meshdrive_core::interface::Administration;
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::{
+    SocketPath, add_login_command, create_private_directory, open_directory_lock, remove_login_command, spawn_detached,
+};
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+
+use super::enrolment::{JoinArguments, enrol_peer, print_site_hint};
+use super::sync::{check_local_root, parse_exclusion, resolve_local_root};
+use crate::arguments::{GlobalOptions, parse_drive_path};
+use crate::locations::get_user_directory;
+use crate::peer_selection::PeerLocation;
+use crate::supervisor::{DirectorySettings, Settings, run_supervisor};
+
+const LOG_FILE: &str = "meshdrive.log";
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct SetupArguments {
+    #[command(flatten)]
+    join: JoinArguments,
+    /// The local directory to synchronize
+    local: PathBuf,
+    /// The directory on the drive
+    #[arg(value_parser = parse_drive_path)]
+    path: DrivePath,
+    /// Do not synchronize this subdirectory or file of LOCAL
+    #[arg(long, value_name = "SUBDIRECTORY", value_parser = parse_exclusion)]
+    exclude: Vec<DrivePath>,
+}
+
+#[derive(Args)]
+pub struct StartArguments {
+    /// Stay in the foreground, and log to standard error
+    #[arg(long)]
+    foreground: bool,
+}
+
+#[derive(Args)]
+pub struct StopArguments {
+    /// Do not start at login any more
+    #[arg(long)]
+    disable: bool,
+}
+
+pub async fn set_up_laptop(
+    SetupArguments { join, local, path, exclude }: SetupArguments,
+    options: &GlobalOptions,
+) -> Result<()> {
+    let (directory, local) = (create_background_directory()?, absolute(local)?);
+    let (data_directory, resolved_local) =
+        (absolute(options.selection.get_data_directory()?)?, resolve_local_root(&local)?);
+    check_local_root(&PeerLocation::DataDirectory(data_directory.clone()), &resolved_local)?;
+    // The directories of another peer, or of a deleted one, may belong to another drive.
+    let old_settings = Settings::read_file(&directory)?
+        .filter(|old| old.data_directory == data_directory && data_directory.join("config.toml").exists());
+    let mut directories = old_settings.map(|old| old.directories).unwrap_or_default();
+    directories.retain(|old| !resolve_local_root(&old.local).is_ok_and(|old_local| old_local == resolved_local));
+    fs::create_dir_all(&local).with_context(|| format!("cannot create the directory {}", local.display()))?;
+    let was_running = stop_supervisor(&directory).await?;
+    let joined = match enrol_peer(join, options).await {
+        Err(error) if was_running => return start_supervisor(&directory).await.and(Err(error)),
+        joined => joined?,
+    };
+    let text = format!(
+        "Joined {} as {}. {} is synchronized with /{path}, now and after each login.",
+        joined.drive,
+        joined.name,
+        local.display()
+    );
+    directories.push(DirectorySettings { local, path, exclude });
+    Settings { data_directory, directories }.write_file(&directory)?;
+    start_supervisor(&directory).await?;
+    add_login_command(&std::env::current_exe()?, "start").context("meshdrive runs, but cannot start at login")?;
+    options.get_output_format().print_result(&joined, text)?;
+    print_site_hint(&joined, options.get_output_format())
+}
+
+pub async fn start_processes(StartArguments { foreground }: StartArguments, options: &GlobalOptions) -> Result<()> {
+    let directory = create_background_directory()?;
+    if foreground {
+        return run_supervisor(&directory, &require_settings(&directory)?).await;
+    }
+    start_supervisor(&directory).await?;
+    let text = format!("meshdrive runs in the background. Its log is {}.", directory.join(LOG_FILE).display());
+    Ok(options.get_output_format().print_result(&json!({"running": true}), text)?)
+}
+
+pub async fn stop_processes(StopArguments { disable }: StopArguments, options: &GlobalOptions) -> Result<()> {
+    stop_supervisor(&create_background_directory()?).await?;
+    if disable
+        && let Err(error) = remove_login_command()
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        return Err(error).context("cannot remove the login command");
+    }
+    Ok(options.get_output_format().print_result(&json!({"running": false}), "meshdrive is stopped.")?)
+}
+
+fn create_background_directory() -> Result<PathBuf> {
+    let directory = get_user_directory()?.join("background");
+    create_private_directory(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    Ok(directory)
+}
+
+fn require_settings(directory: &Path) -> Result<Settings> {
+    Settings::read_file(directory)?.context("nothing is set up: run `meshdrive setup` first")
+}
+
+/// Starts the supervisor unless it runs, and waits until its peer answers, which needs no network.
+async fn start_supervisor(directory: &Path) -> Result<()> {
+    let peer = HttpDrive::from_data_directory(&require_settings(directory)?.data_directory)?;
+    let log_path = directory.join(LOG_FILE);
+    if SocketPath::resolve(directory)?.connect().await.is_err() {
+        fs::rename(&log_path, log_path.with_added_extension("old")).ok();
+        let log = File::options().append(true).create(true).open(&log_path)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["start", "--foreground"]).current_dir(directory);
+        spawn_detached(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log))?;
+    }
+    let wait_for_peer = async {
+        while peer.get_status().await.is_err() {
+            tokio::time::sleep(START_POLL_INTERVAL).await;
+        }
+    };
+    if tokio::time::timeout(START_TIMEOUT, wait_for_peer).await.is_err() {
+        let log = fs::read_to_string(&log_path).unwrap_or_default();
+        let cause =
+            log.lines().rev().find_map(|line| line.strip_prefix("error: ")).unwrap_or("it may still be starting");
+        bail!("the peer does not answer: {cause}; see {}", log_path.display());
+    }
+    Ok(())
+}
+
+/// Waits until every process has exited, and returns whether the supervisor was running.
+async fn stop_supervisor(directory: &Path) -> Result<bool> {
+    let Ok(mut connection) = SocketPath::resolve(directory)?.connect().await else { return Ok(false) };
+    connection.write_u8(0).await?;
+    let lock = open_directory_lock(directory)?;
+    tokio::task::spawn_blocking(move || lock.lock()).await??;
+    Ok(true)
+}

@@ -1,0 +1,110 @@
+//! What `put` and `get` remember about a local copy besides its base version: its mode, and a save in progress.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use meshdrive_client::open_local_database;
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
+use rusqlite::{Connection, OptionalExtension, params};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS records_v1 (key BLOB PRIMARY KEY, json TEXT NOT NULL) WITHOUT ROWID;";
+
+/// The permission bits on both sides after the last transfer. They differ by the umask, so only a change from these
+/// values is a `chmod`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Modes {
+    pub local: u32,
+    pub remote: u32,
+}
+
+/// Identifies the bytes of a file.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentDigest {
+    pub size: u64,
+    pub hash: [u8; 32],
+    pub is_symlink: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct CopyRecord {
+    pub modes: Option<Modes>,
+    /// Written before a save and cleared after its base is recorded. After a kill or on a full disk, the next `put`
+    /// recognizes the version by it.
+    pub pending_save: Option<ContentDigest>,
+}
+
+/// The user's records for one drive. Paths are stored as hashes, so the database holds no file names.
+pub struct CopyRecords {
+    connection: Mutex<Connection>,
+    database_path: PathBuf,
+    history_id: String,
+}
+
+impl CopyRecords {
+    /// Opens the database, creating it if needed.
+    pub fn open(database_path: PathBuf, history_id: String) -> Result<Self> {
+        let connection = open_local_database(&database_path, SCHEMA)
+            .with_context(|| format!("cannot open the database {}", database_path.display()))?;
+        Ok(Self { connection: Mutex::new(connection), database_path, history_id })
+    }
+
+    pub fn get_record(&self, remote_path: &DrivePath, local_path: &Path) -> Result<CopyRecord> {
+        Ok(self.read_value(self.build_key(remote_path, local_path))?.unwrap_or_default())
+    }
+
+    pub fn set_record(&self, remote_path: &DrivePath, local_path: &Path, record: CopyRecord) -> Result<()> {
+        self.write_value(self.build_key(remote_path, local_path), &record)
+    }
+
+    /// Records `modes`, and that no save is pending.
+    pub fn set_modes(&self, remote_path: &DrivePath, local_path: &Path, modes: Modes) -> Result<()> {
+        self.set_record(remote_path, local_path, CopyRecord { modes: Some(modes), pending_save: None })
+    }
+
+    /// Returns the modification time that the directory `local_path` had after its last transfer.
+    pub fn get_directory_time(&self, remote_path: &DrivePath, local_path: &Path) -> Result<Option<i64>> {
+        self.read_value(self.build_time_key(remote_path, local_path))
+    }
+
+    pub fn set_directory_time(&self, remote_path: &DrivePath, local_path: &Path, modified_ns: i64) -> Result<()> {
+        self.write_value(self.build_time_key(remote_path, local_path), &modified_ns)
+    }
+
+    fn build_time_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {
+        hash_key(&format!("time/{}/{}", self.history_id, remote_path.fold()), local_path)
+    }
+
+    /// Returns the hash of the target of the last symbolic link that `get` created at `local_path`, from any drive.
+    pub fn get_fetched_link(&self, local_path: &Path) -> Result<Option<blake3::Hash>> {
+        Ok(self.read_value(hash_key("link", local_path))?.map(blake3::Hash::from_bytes))
+    }
+
+    pub fn set_fetched_link(&self, local_path: &Path, target_hash: blake3::Hash) -> Result<()> {
+        self.write_value(hash_key("link", local_path), target_hash.as_bytes())
+    }
+
+    fn build_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {
+        hash_key(&format!("{}/{}", self.history_id, remote_path.fold()), local_path)
+    }
+
+    fn read_value<T: DeserializeOwned>(&self, key: [u8; 32]) -> Result<Option<T>> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare_cached("SELECT json FROM records_v1 WHERE key = ?1")?;
+        let json: Option<String> = statement.query_row([key], |row| row.get(0)).optional()?;
+        Ok(json.as_deref().map(serde_json::from_str).transpose()?)
+    }
+
+    fn write_value(&self, key: [u8; 32], value: &impl Serialize) -> Result<()> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO records_v1 VALUES (?1, ?2)")?;
+        let result = statement.execute(params![key, serde_json::to_string(value)?]);
+        result.map(drop).with_context(|| format!("cannot write the database {}", self.database_path.display()))
+    }
+}
+
+fn hash_key(scope: &str, local_path: &Path) -> [u8; 32] {
+    blake3::hash(&[scope.as_bytes(), b"\0", local_path.as_os_str().as_encoded_bytes()].concat()).into()
+}

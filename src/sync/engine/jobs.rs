@@ -1,0 +1,209 @@
+//! Runs actions concurrently, and applies their results.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use meshdrive_client::is_outage;
+use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::{Action, Update};
+use meshdrive_core::interface::DriveError;
+use meshdrive_platform::is_sharing_violation;
+use tokio::task::JoinSet;
+
+use super::Engine;
+use crate::sync::Part;
+use crate::sync::delays::RetryPolicy;
+use crate::sync::executor::{Effects, Interruption, recover_database};
+use crate::sync::local_entries::is_missing;
+use crate::sync::remote::wait_for_recovery;
+use crate::sync::scanner::Depth;
+
+/// A plan with at most this many actions is someone's current work, and overtakes a backlog.
+const MAX_INTERACTIVE_ACTION_COUNT: usize = 16;
+const MAX_INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
+/// How often a single pass tries an action whose files keep changing.
+const SINGLE_PASS_ATTEMPT_COUNT: u32 = 8;
+
+pub struct Job {
+    action: Action,
+    parts: Vec<Part>,
+}
+
+pub struct Jobs {
+    max_count: usize,
+    queue: VecDeque<Job>,
+    pub tasks: JoinSet<(Action, Result<Effects>)>,
+    /// The keys of the queued and the running jobs.
+    pub busy_keys: BTreeSet<Key>,
+    /// Has a task while new jobs wait for the end of an outage.
+    pub recovery: JoinSet<()>,
+}
+
+impl Jobs {
+    pub fn new(max_count: usize) -> Self {
+        let (queue, tasks, busy_keys, recovery) = Default::default();
+        Self { max_count, queue, tasks, busy_keys, recovery }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+    }
+}
+
+/// Turns the errors of a race with a program into interruptions.
+fn classify_error(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref::<io::Error>() {
+        Some(cause) if is_sharing_violation(cause) => Interruption::OpenFile.into(),
+        Some(cause) if is_missing(cause) || cause.kind() == io::ErrorKind::AlreadyExists => {
+            Interruption::LocalChange.into()
+        }
+        _ => error,
+    }
+}
+
+impl Engine {
+    fn is_waiting_for_drive(&self) -> bool {
+        !self.jobs.recovery.is_empty() || self.is_single_pass && self.outage.is_some()
+    }
+
+    pub(super) fn queue_jobs(&mut self, actions: Vec<Action>) {
+        let is_interactive = actions.len() <= MAX_INTERACTIVE_ACTION_COUNT;
+        for action in actions {
+            match self.create_parts(&action) {
+                Ok(parts) => {
+                    self.jobs.busy_keys.extend(action.get_keys().iter().cloned());
+                    let index = if is_interactive { 0 } else { self.jobs.queue.len() };
+                    self.jobs.queue.insert(index, Job { action, parts });
+                }
+                Err(error) => self.handle_failure(&action, error),
+            }
+        }
+    }
+
+    fn create_parts(&self, action: &Action) -> Result<Vec<Part>> {
+        let is_in_use = |key: &Key| self.locked_keys.contains(key) || self.held_leases.has_writer_below(key);
+        let changes_local_files = matches!(action, Action::Pull(_) | Action::MoveLocal(_) | Action::RenameConflict(_));
+        ensure!(!changes_local_files || !action.get_keys().iter().any(is_in_use), Interruption::OpenFile);
+        let create_part = |key: &Key| {
+            Ok(Part {
+                key: key.clone(),
+                node: self.tree.get_node(key).clone(),
+                local_path: self.roots.get_local_path(&self.tree, key),
+                remote_path: self.roots.get_remote_path(&self.tree, key)?,
+                lease_epoch: self.held_leases.get_epoch(key),
+            })
+        };
+        action.get_keys().iter().map(create_part).collect()
+    }
+
+    pub(super) fn start_jobs(&mut self) -> Result<()> {
+        // A job's intents refer to the records as they are now.
+        self.executor.store.save_records(&mut self.tree)?;
+        while self.jobs.tasks.len() < self.jobs.max_count
+            && !self.is_waiting_for_drive()
+            && self.next_scan_time.is_some()
+            && let Some(Job { action, parts }) = self.jobs.queue.pop_front()
+        {
+            if let Action::RecoverDatabase(_) = action {
+                // On this thread, so that no scan opens its files.
+                self.finish_job((action, recover_database(&parts)));
+                continue;
+            }
+            let executor = self.executor.clone();
+            self.jobs.tasks.spawn(async move {
+                let result = executor.perform_action(&action, &parts).await;
+                (action, result)
+            });
+        }
+        Ok(())
+    }
+
+    /// Removes the jobs that have not started.
+    pub(super) fn cancel_queued_jobs(&mut self) {
+        for job in self.jobs.queue.drain(..) {
+            job.action.get_keys().iter().for_each(|key| _ = self.jobs.busy_keys.remove(key));
+        }
+    }
+
+    pub(super) fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) {
+        match result {
+            Ok(Effects { updates, notices, created_paths }) => {
+                self.delays.failures.remove(&action.get_keys()[0]);
+                for update in updates {
+                    if let Update::Record(_, Some(record)) = &update {
+                        self.move_hints.add_record(record);
+                    }
+                    self.tree.apply_update(update);
+                }
+                for notice in notices {
+                    self.outage = None;
+                    self.has_met_conflict |= notice.is_conflict();
+                    notice.print_notice(self.format);
+                }
+                for path in created_paths {
+                    self.scanner.refresh_path(&mut self.tree, &path, Depth::AllDirectories);
+                }
+            }
+            Err(error) => self.handle_failure(&action, classify_error(error)),
+        }
+        for key in action.get_keys() {
+            self.jobs.busy_keys.remove(key);
+            self.scanner.refresh_key(&mut self.tree, key);
+        }
+        self.needs_plan = true;
+    }
+
+    fn handle_failure(&mut self, action: &Action, error: anyhow::Error) {
+        tracing::debug!(?action, "{error:#}");
+        let (max_delay, is_transient) = match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(interruption), _) => {
+                if let Interruption::RemoteChange(updates) = interruption {
+                    updates.iter().for_each(|update| self.tree.apply_update(update.clone()));
+                }
+                (MAX_INTERRUPTION_DELAY, true)
+            }
+            (_, Some(drive_error)) => self.handle_drive_error(action, drive_error),
+            _ => (MAX_FAILURE_DELAY, false),
+        };
+        let max_attempt_count = match (self.is_single_pass, is_transient) {
+            (false, _) => u32::MAX,
+            (true, true) => SINGLE_PASS_ATTEMPT_COUNT,
+            (true, false) => 1,
+        };
+        self.delays.record_failure(action.get_keys(), error, RetryPolicy { max_attempt_count, max_delay });
+        self.needs_plan = true;
+    }
+
+    /// Returns the longest delay between attempts, and whether a new observation can resolve `error`.
+    fn handle_drive_error(&mut self, action: &Action, error: &DriveError) -> (Duration, bool) {
+        use DriveError::*;
+        match error {
+            StaleVersion(Some(current)) | PreconditionRequired(current) => {
+                if let Some(key) = self.roots.find_key(&current.path) {
+                    self.tree.apply_update(Update::Version(key, (**current).clone()));
+                }
+            }
+            StaleVersion(None) | NotFound { .. } | PathConflict(_) => {
+                action.get_keys().iter().for_each(|key| self.tree.invalidate_ancestor_listings(key));
+            }
+            LeaseHeld(_) => self.lease_holders.request_query(action.get_keys()[0].clone()),
+            StaleLease(_) => {}
+            _ if is_outage(error) || *error == OutcomeUnknown => {
+                self.outage = Some(error.clone());
+                if !self.is_waiting_for_drive() {
+                    let drive = self.executor.drive.clone();
+                    self.jobs.recovery.spawn(async move { wait_for_recovery(&drive).await });
+                }
+            }
+            _ => return (MAX_FAILURE_DELAY, false),
+        }
+        (
+            MAX_REFUSAL_DELAY,
+            matches!(error, StaleVersion(_) | PreconditionRequired(_) | NotFound { .. } | PathConflict(_)),
+        )
+    }
+}

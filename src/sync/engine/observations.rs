@@ -1,0 +1,279 @@
+//! Feeds the changes of both sides into the tree.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use meshdrive_client::retry_write;
+use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key};
+use meshdrive_client::sync::{Kind, Record, RemoteEntry, Update, VersionUsage};
+use meshdrive_core::interface::{Consistency, DirectoryEntry, Drive, DriveError, ReadOptions, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::Engine;
+use crate::sync::delays::STEP_DELAY;
+use crate::sync::executor::{Executor, Interruption};
+use crate::sync::local_entries::{read_accessed_ns, read_stamp};
+use crate::sync::remote::RemoteEvent;
+use crate::sync::watcher::Watcher;
+use crate::terminal::print_diagnostic;
+use crate::tree::list_tree;
+
+const MAX_CONCURRENT_LISTINGS: usize = 32;
+const LISTING_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A scan finds what no notification reports, such as a change through a hard link or on a network file system.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1800);
+const UNWATCHED_SCAN_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Listing {
+    key: Key,
+    sequence_number: u64,
+    result: Result<Vec<DirectoryEntry>>,
+}
+
+#[derive(Default)]
+pub struct Listings {
+    pub tasks: JoinSet<Listing>,
+    started_keys: BTreeSet<Key>,
+    /// With the time of the failure.
+    pub failures: BTreeMap<Key, (Instant, anyhow::Error)>,
+    /// Whether a listing that begins now stays current through events.
+    is_enabled: bool,
+    /// Whether every directory has been tried since then, and the root has been listed.
+    pub is_current: bool,
+    availability_check_time: Option<Instant>,
+}
+
+/// Hashes of the IDs of recorded files and contents. A new entry with one of them may be the first event of a move.
+#[derive(Default)]
+pub struct MoveHints {
+    hasher: RandomState,
+    hashes: HashSet<u64>,
+}
+
+impl MoveHints {
+    fn new<'a>(records: impl Iterator<Item = &'a Record>) -> Self {
+        let mut hints = Self::default();
+        records.for_each(|record| hints.add_record(record));
+        hints
+    }
+
+    fn hash_ids(&self, entry: &RemoteEntry) -> Vec<u64> {
+        entry.content_id.iter().chain([&entry.file_id]).map(|id| self.hasher.hash_one(id)).collect()
+    }
+
+    pub fn add_record(&mut self, record: &Record) {
+        self.hashes.extend(self.hash_ids(&record.remote));
+    }
+
+    fn is_recorded(&self, entry: &RemoteEntry) -> bool {
+        self.hash_ids(entry).iter().any(|hash| self.hashes.contains(hash))
+    }
+}
+
+async fn list_directory(
+    executor: &Executor,
+    path: DrivePath,
+    consistency: Consistency,
+    may_create: bool,
+) -> Result<Vec<DirectoryEntry>> {
+    let Executor { drive, timeout, .. } = executor;
+    let options = ReadOptions { consistency, timeout: *timeout, ..ReadOptions::default() };
+    let list = || list_tree(drive, path.clone(), false, options).map_ok(|entry| entry.entry).try_collect();
+    match list().await {
+        Err(error) if may_create && matches!(error.downcast_ref(), Some(DriveError::NotFound { .. })) => {
+            let options = WriteOptions { timeout: *timeout, ..WriteOptions::default() };
+            retry_write(options, |options| drive.create_directory(&path, options)).await.context(path.clone())?;
+            list().await
+        }
+        result => result,
+    }
+}
+
+impl Engine {
+    /// Scans the local directory if it is another than before, or if a scan is due.
+    pub(super) fn check_local_root(&mut self) {
+        let identity = read_stamp(&self.roots.local).ok().map(|stamp| stamp.identity);
+        let is_replaced = std::mem::replace(&mut self.pauses.root_identity, identity) != identity;
+        if !is_replaced && self.next_scan_time.is_some_and(|time| time > Instant::now()) {
+            return;
+        }
+        if (is_replaced || self.watcher.is_none()) && identity.is_some() && !self.is_single_pass {
+            self.watcher = None;
+            match Watcher::start(&self.roots.local, self.change_signal.clone()) {
+                Ok(watcher) => self.watcher = Some(watcher),
+                Err(error) if is_replaced => print_diagnostic(format!(
+                    "warning: local changes are found only every {UNWATCHED_SCAN_INTERVAL:?}: {error}"
+                )),
+                Err(_) => {}
+            }
+        }
+        let error = self.scanner.scan_tree(&mut self.tree).err().map(|error| error.to_string());
+        let interval =
+            if self.watcher.is_some() || self.is_single_pass { SCAN_INTERVAL } else { UNWATCHED_SCAN_INTERVAL };
+        self.next_scan_time = error.is_none().then(|| Instant::now() + interval);
+        if error.is_none() {
+            self.move_hints =
+                MoveHints::new(self.tree.iterate_descendants("").filter_map(|(_, node)| node.record.as_ref()));
+        }
+        self.needs_plan |= error.is_none() || error != self.pauses.root_error;
+        self.pauses.root_error = error;
+    }
+
+    pub(super) fn observe_local_changes(&mut self) {
+        let paths = self.watcher.as_mut().map_or(Some(BTreeMap::new()), Watcher::take_changed_paths);
+        if paths.is_none() {
+            // A new directory may lack its watch.
+            (self.watcher, self.next_scan_time) = (None, None);
+        }
+        for (path, depth) in paths.into_iter().flatten() {
+            self.scanner.refresh_path(&mut self.tree, &path, depth);
+            self.roots
+                .find_local_key(&path)
+                .inspect(|key| self.delays.reset_backoff(key, anyhow::Error::is::<Interruption>));
+        }
+        // It comes last, so that no observation of a directory that has been unmounted meanwhile is used.
+        self.check_local_root();
+        for key in std::mem::take(&mut self.scanner.changed_keys) {
+            if self.tree.get_node(&key).has_local_change() && !self.is_single_pass {
+                self.held_leases.candidate_keys.insert(key.clone());
+                self.delays.reset_backoff(&key, |_| true);
+            }
+            self.delays.record_local_change(&self.tree, key);
+        }
+        self.locked_keys = self.scanner.list_locked_documents(&self.tree);
+        self.record_loaded_documents();
+    }
+
+    /// A fetched file that was read and has a lock file is open in an editor, so no edit rests on an older version.
+    pub(super) fn record_loaded_documents(&mut self) {
+        for key in self.locked_keys.difference(&self.jobs.busy_keys) {
+            let Some(mut record) = self.tree.get_node(key).record.clone() else { continue };
+            let path = self.roots.get_local_path(&self.tree, key);
+            if record.replaced_versions.iter().any(|version| version.usage != VersionUsage::Unused)
+                && read_accessed_ns(&path) != record.unread_accessed_ns
+                && read_stamp(&path).is_ok_and(|stamp| stamp == record.stamp)
+            {
+                record.replaced_versions.iter_mut().for_each(|version| version.usage = VersionUsage::Unused);
+                self.tree.apply_update(Update::Record(key.clone(), Some(record)));
+            }
+        }
+    }
+
+    pub(super) fn handle_remote_event(&mut self, event: RemoteEvent) {
+        match event {
+            RemoteEvent::Subscribed => self.restart_listings(),
+            RemoteEvent::Recovered => self.is_outdated = true,
+            RemoteEvent::Interrupted(error) => {
+                self.needs_report |= self.outage.replace(error).is_none();
+                self.listings = Listings::default();
+            }
+            RemoteEvent::Version(info) => {
+                let Some(key) = self.roots.find_key(&info.path) else { return };
+                if self.lease_holders.holders.contains_key(&key) {
+                    self.lease_holders.request_query(key.clone());
+                }
+                self.tree.apply_update(Update::Version(key.clone(), *info));
+                let node = self.tree.get_node(&key);
+                let may_be_move = match &node.remote {
+                    Some(remote) => {
+                        node.record.is_none() && remote.content_id.is_some() && self.move_hints.is_recorded(remote)
+                    }
+                    None => node.record.is_some(),
+                };
+                if may_be_move {
+                    self.delays.delay_key(key, STEP_DELAY);
+                }
+                self.needs_plan = true;
+            }
+            RemoteEvent::LeaseChange(path) => {
+                self.roots.find_key(&path).into_iter().for_each(|key| self.lease_holders.request_query(key));
+                self.lease_holders.start_due_queries(&self.tree);
+            }
+        }
+    }
+
+    pub(super) fn restart_listings(&mut self) {
+        self.listings = Listings { is_enabled: true, ..Listings::default() };
+        self.tree.invalidate_listings();
+        self.start_listings();
+    }
+
+    /// Lists the directories of unavailable files again. No event says that an older version has become available.
+    pub(super) fn retry_unavailable_files(&mut self) {
+        if self.listings.is_current
+            && self.listings.availability_check_time.is_none_or(|time| time.elapsed() > AVAILABILITY_CHECK_INTERVAL)
+        {
+            self.listings.availability_check_time = Some(Instant::now());
+            let nodes = self.tree.iterate_unsettled().filter(|(_, node)| node.match_kind(Kind::Blocked)[2]);
+            Vec::from_iter(nodes.map(|(key, _)| key.clone()))
+                .iter()
+                .for_each(|key| self.tree.invalidate_ancestor_listings(key));
+        }
+    }
+
+    pub(super) fn start_listings(&mut self) {
+        let (Listings { tasks, started_keys, failures, is_enabled, .. }, unlisted_keys) =
+            (&mut self.listings, self.tree.get_unlisted_keys());
+        let is_due = |key: &&Key| {
+            !started_keys.contains(*key)
+                && failures
+                    .get(*key)
+                    .is_none_or(|(time, _)| !self.is_single_pass && time.elapsed() > LISTING_RETRY_INTERVAL)
+                && !iterate_ancestors(key).any(|ancestor| unlisted_keys.contains(ancestor))
+        };
+        let free_count = if *is_enabled { MAX_CONCURRENT_LISTINGS - tasks.len() } else { 0 };
+        for key in Vec::from_iter(unlisted_keys.iter().filter(is_due).take(free_count).cloned()) {
+            // A single pass gets no events, so it asks a quorum.
+            let consistency = if self.is_single_pass { Consistency::Latest } else { Consistency::Local };
+            let may_create = key.is_empty() && self.tree.get_recorded_file_count() == 0;
+            let (path, sequence_number) =
+                (self.roots.get_remote_path(&self.tree, &key), self.tree.get_sequence_number());
+            let executor = self.executor.clone();
+            started_keys.insert(key.clone());
+            tasks.spawn(async move {
+                let result = async { list_directory(&executor, path?, consistency, may_create).await }.await;
+                Listing { key, sequence_number, result }
+            });
+        }
+        if *is_enabled && tasks.is_empty() && !unlisted_keys.contains("") && !self.listings.is_current {
+            (self.listings.is_current, self.outage, self.needs_plan) = (true, None, true);
+        }
+    }
+
+    pub(super) fn finish_listing(&mut self, Listing { key, sequence_number, result }: Listing) -> Result<()> {
+        self.listings.started_keys.remove(&key);
+        self.listings.failures.retain(|other, _| *other != key && self.tree.get_unlisted_keys().contains(other));
+        self.needs_plan |= self.listings.is_current || key.is_empty();
+        let mut entries = match result {
+            Ok(entries) => entries,
+            Err(error) if key.is_empty() && matches!(error.downcast_ref(), Some(DriveError::PathConflict(_))) => {
+                return Err(error);
+            }
+            Err(error) => {
+                self.listings.failures.insert(key, (Instant::now(), error));
+                return Ok(());
+            }
+        };
+        entries.retain(|entry| !self.roots.is_excluded(&join_key(&key, &entry.name)));
+        for entry in entries.iter().filter(|entry| entry.lease_member.is_some()) {
+            self.lease_holders.request_query(join_key(&key, &entry.name));
+        }
+        let entries = Vec::from_iter(entries.into_iter().map(RemoteEntry::from));
+        let is_new = self.tree.get_node(&key).get_kinds() == [None, None, Some(Kind::Directory)];
+        let may_be_move = is_new && entries.iter().any(|entry| self.move_hints.is_recorded(entry));
+        let removed_keys = self.tree.apply_listing(&key, sequence_number, entries);
+        if self.listings.is_current {
+            removed_keys
+                .into_iter()
+                .chain(may_be_move.then_some(key))
+                .for_each(|key| self.delays.delay_key(key, STEP_DELAY));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Describes the state of each file, and the result of a single pass.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, anyhow};
+use meshdrive_client::is_outage;
+use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::names::list_unit_keys;
+use meshdrive_client::sync::{Kind, Node};
+use meshdrive_core::interface::{DriveError, MAX_SYNC_FILE_COUNT, SyncFile, SyncFileState, SyncStatus};
+
+use super::Engine;
+use crate::failure::Failures;
+use crate::sync::executor::Interruption;
+use crate::sync::report::format_counts;
+use crate::terminal::print_diagnostic;
+
+const UNAVAILABLE_DETAIL: &str = "the drive cannot provide its newest version now";
+/// Keeps a report below the API's limit for a JSON body, also if every character is escaped.
+const MAX_LISTED_BYTES: usize = 256 << 10;
+
+/// Returns whether `error` ends without the user's help.
+fn is_transient(error: &anyhow::Error) -> bool {
+    use DriveError::*;
+    error.is::<Interruption>()
+        || error.downcast_ref().is_some_and(|error| {
+            is_outage(error)
+                || matches!(
+                    error,
+                    OutcomeUnknown
+                        | StaleVersion(_)
+                        | PreconditionRequired(_)
+                        | StaleLease(_)
+                        | LeaseHeld(_)
+                        | NotFound { .. }
+                )
+        })
+}
+
+impl Engine {
+    fn is_pending(&self, node: &Node) -> bool {
+        node.has_local_change() || self.listings.is_current
+    }
+
+    fn describe_file(&self, key: &Key) -> Option<SyncFile> {
+        let (node, main_key) = (self.tree.get_node(key), &list_unit_keys(key)[0]);
+        let error = self.delays.failures.get(key).or(self.delays.failures.get(main_key)).map(|failure| &failure.error);
+        let holder = self.lease_holders.holders.get(key);
+        let (state, detail) = if let Some(problem) = self.scanner.problems.get(key) {
+            (SyncFileState::Failed, problem.clone())
+        } else if let Some(holder) = holder {
+            let suffix = if node.has_local_change() { "; your change is not saved" } else { "" };
+            (SyncFileState::Locked, format!("{} is editing it on {}{suffix}", holder.member, holder.peer))
+        } else if let Some(error) = error {
+            (if is_transient(error) { SyncFileState::Pending } else { SyncFileState::Failed }, format!("{error:#}"))
+        } else if self.tree.get_conflict_keys().contains(key) {
+            (SyncFileState::Conflict, "a refused edit; merge it into the file beside it, then delete it".to_owned())
+        } else if node.match_kind(Kind::Blocked)[2] {
+            (SyncFileState::Pending, UNAVAILABLE_DETAIL.to_owned())
+        } else {
+            (
+                SyncFileState::Pending,
+                if node.has_local_change() { "not saved yet" } else { "not fetched yet" }.to_owned(),
+            )
+        };
+        let path = self.roots.get_remote_path(&self.tree, key).ok()?;
+        Some(SyncFile { path, state, member: holder.map(|holder| holder.member.clone()), detail })
+    }
+
+    pub fn build_status(&self) -> SyncStatus {
+        let pending_nodes = Vec::from_iter(self.tree.iterate_unsettled().filter(|(_, node)| self.is_pending(node)));
+        let changed_count =
+            pending_nodes.iter().filter(|(_, node)| node.match_kind(Kind::File)[1] && node.has_local_change()).count();
+        let (mut listed_keys, mut listed_bytes) = (BTreeSet::new(), 0);
+        let keys = (self
+            .scanner
+            .problems
+            .keys()
+            .chain(self.lease_holders.holders.keys())
+            .chain(self.tree.get_conflict_keys()))
+        .chain(pending_nodes.iter().map(|(key, _)| *key));
+        let files =
+            keys.filter(|key| listed_keys.insert(*key)).filter_map(|key| self.describe_file(key)).take_while(|file| {
+                listed_bytes += file.path.as_str().len() + file.detail.len();
+                listed_bytes <= MAX_LISTED_BYTES
+            });
+        SyncStatus {
+            id: self.id.clone(),
+            local_path: self.roots.local.display().to_string(),
+            path: self.roots.remote.clone(),
+            running: true,
+            connected: self.listings.is_current && self.outage.is_none(),
+            paused: self.describe_pause(),
+            saved_count: self.tree.get_recorded_file_count() - changed_count,
+            pending_count: pending_nodes.len(),
+            conflict_count: self.tree.get_conflict_keys().len(),
+            files: files.take(MAX_SYNC_FILE_COUNT).collect(),
+        }
+    }
+
+    /// Passes the status to its subscribers, and prints what has newly gone wrong.
+    pub(super) fn publish_status(&mut self) {
+        let status = self.build_status();
+        let previous = self.status.send_replace(status.clone());
+        if self.is_single_pass {
+            return;
+        }
+        if let Some(reason) = status.paused.filter(|_| previous.paused.is_none()) {
+            print_diagnostic(format!("paused: {reason}"));
+        }
+        if let Some(error) = self.outage.as_ref().filter(|_| previous.connected || !previous.running) {
+            print_diagnostic(format!("offline: {error}; changes are saved when the drive is back"));
+        }
+        for file in
+            status.files.iter().filter(|file| file.state == SyncFileState::Failed && !previous.files.contains(file))
+        {
+            print_diagnostic(format!("warning: {}: {}", file.path, file.detail));
+        }
+    }
+
+    /// Prints what a single pass has left undone, and fails with the highest exit code of that.
+    pub fn report_pass(mut self) -> Result<()> {
+        let status = SyncStatus { running: false, ..self.build_status() };
+        let mut errors =
+            Vec::from_iter(self.scanner.problems.iter().map(|(key, problem)| (key.clone(), anyhow!(problem.clone()))));
+        let unavailable_nodes = self.tree.iterate_unsettled().filter(|(_, node)| node.match_kind(Kind::Blocked)[2]);
+        errors.extend(
+            unavailable_nodes
+                .map(|(key, _)| (key.clone(), DriveError::Unavailable(UNAVAILABLE_DETAIL.to_owned()).into())),
+        );
+        errors.extend(std::mem::take(&mut self.delays.failures).into_iter().map(|(key, failure)| (key, failure.error)));
+        let mut failures = Failures::new(self.format);
+        for (key, error) in errors {
+            let path = self.roots.get_local_path(&self.tree, &key);
+            if error.is::<Interruption>() {
+                print_diagnostic(format!("note: {} is pending: {error}", path.display()));
+            } else {
+                failures.report_error(&error.context(path.display().to_string()));
+            }
+        }
+        if let Some(reason) = &status.paused {
+            failures.report_error(&DriveError::PathConflict(format!("paused: {reason}")).into());
+        } else {
+            self.listings.failures.values().for_each(|(_, error)| _ = failures.report_error(error));
+        }
+        if self.has_met_conflict {
+            failures.report_error(&DriveError::PathConflict("this pass met a conflict".to_owned()).into());
+        }
+        self.format.print_result(&status, format_counts(&status))?;
+        failures.into_result()
+    }
+}

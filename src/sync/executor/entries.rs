@@ -1,0 +1,166 @@
+//! The actions that transfer no content: renames, and changes of directories.
+
+use std::io::ErrorKind;
+use std::{fs, slice};
+
+use anyhow::{Context, Result, ensure};
+use meshdrive_client::retry_write;
+use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::{Kind, Record, RemoteEntry, Tree, Update};
+use meshdrive_core::interface::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_platform::{escape_name, rename_file, rename_no_replace, sync_directory};
+
+use super::units::{Sharing, check_local_parts};
+use super::{Effects, Executor, Interruption, run_blocking};
+use crate::sync::Part;
+use crate::sync::local_entries::read_stamp;
+use crate::sync::report::{Change, Notice};
+use crate::sync::store::{IntentKind, LocalMove};
+
+/// Returns the updates that give the key `to` the records of `from`. `record` is that of the entry itself.
+fn move_records(from: &Key, to: &Key, record: Record) -> Vec<Update> {
+    let mut updates = vec![Update::Record(from.clone(), None), Update::Record(to.clone(), Some(record))];
+    updates.extend((from != to).then(|| Update::MovedRecords(from.clone(), to.clone())));
+    updates
+}
+
+/// Records a rename that was made before a kill. It would otherwise count as the user's, and undo a colleague's next one.
+pub fn recover_local_move(tree: &mut Tree, LocalMove { from, to, new_path, base }: LocalMove) {
+    if let Some(record) = tree.get_node(&from).record.clone()
+        && tree.get_node(&to).record.is_none()
+        && read_stamp(new_path.as_ref()).is_ok_and(|stamp| stamp.identity == record.stamp.identity)
+    {
+        let updates = move_records(&from, &to, Record { remote: base, ..record });
+        updates.into_iter().for_each(|update| tree.apply_update(update));
+    }
+}
+
+pub fn record_move(from: &Part, to: &Part) -> Result<Effects> {
+    let (record, remote) = from.node.record.clone().zip(to.node.remote.clone()).context("the entry is unknown")?;
+    Ok(Effects { updates: move_records(&from.key, &to.key, Record { remote, ..record }), ..Effects::default() })
+}
+
+pub fn remove_record(part: &Part) -> Effects {
+    let is_deletion_refused = part.node.match_kind(Kind::File) == [false, true, true];
+    let notices = Vec::from_iter(is_deletion_refused.then(|| Notice::new(Change::RefusedDeletion, part)));
+    Effects { updates: vec![Update::Record(part.key.clone(), None)], notices, ..Effects::default() }
+}
+
+impl Executor {
+    pub(super) async fn move_remote_entry(&self, from: &Part, to: &Part) -> Result<Effects> {
+        let record = from.node.record.as_ref().context("the source has no record")?;
+        let is_present = from.key == to.key || read_stamp(&to.local_path)?.identity == record.stamp.identity;
+        ensure!(is_present, Interruption::LocalChange);
+        let request = MoveRequest {
+            from: from.remote_path.clone(),
+            to: to.remote_path.clone(),
+            from_etag: from.get_remote_etag(),
+            to_etag: None,
+            from_lease_epoch: from.lease_epoch,
+            to_lease_epoch: to.lease_epoch,
+        };
+        let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
+        let moved = retry_write(options, |options| self.drive.move_entry(request.clone(), options)).await?;
+        // If a colleague's version was moved, the local file still rests on the older one.
+        let base = if from.node.has_remote_change() { record.remote.clone() } else { moved.clone().into() };
+        let remote = RemoteEntry { name: to.get_name().to_owned(), ..base };
+        let mut updates = move_records(&from.key, &to.key, Record { remote, ..record.clone() });
+        updates.extend([to.create_observation(Some(moved)), from.create_observation(None)]);
+        let notice = Notice::new(Change::SavedRename { from: from.spell_path(&record.remote.name) }, to);
+        Ok(Effects { updates, notices: vec![notice], ..Effects::default() })
+    }
+
+    pub(super) async fn move_local_entry(&self, from: &Part, to: &Part) -> Result<Effects> {
+        let (record, remote) =
+            from.node.record.as_ref().zip(to.node.remote.as_ref()).context("the entry is unknown")?;
+        let mut base = RemoteEntry { name: remote.name.clone(), ..record.remote.clone() };
+        if from.key != to.key {
+            let (_, moved) = tokio::try_join!(
+                self.confirm_version(from, Consistency::Latest),
+                self.confirm_version(to, Consistency::Local)
+            )?;
+            base = moved.map_or(base, RemoteEntry::from);
+        }
+        let new_path = to.local_path.with_file_name(escape_name(&remote.name));
+        let created_paths = vec![new_path.clone()];
+        let local_move =
+            LocalMove { from: from.key.clone(), to: to.key.clone(), new_path: new_path.clone().into(), base };
+        self.store.add_intent(&from.key, &from.node, IntentKind::LocalMove, &local_move)?;
+        let rename_entry = move |parts: &[Part]| {
+            check_local_parts(&parts[..1], Sharing::Readers)?;
+            let old_path = &parts[0].local_path;
+            // On a file system that ignores letter case, another spelling of the name exists already.
+            let is_same_entry =
+                parts[0].key == parts[1].key && read_stamp(&new_path).ok() == Some(read_stamp(old_path)?);
+            if is_same_entry {
+                rename_file(old_path, &new_path)?
+            } else {
+                rename_no_replace(old_path, &new_path)?
+            }
+            let new_stamp = read_stamp(&new_path).ok();
+            parts.iter().try_for_each(|part| sync_directory(part.get_directory()))?;
+            Ok(new_stamp)
+        };
+        let new_stamp = run_blocking(&[from.clone(), to.clone()], rename_entry).await?;
+        // The rename has changed the stamp, which would make the file count as edited.
+        let stamp = new_stamp.filter(|stamp| !from.node.has_local_change() && stamp.has_same_write(&record.stamp));
+        let record = Record { remote: local_move.base, stamp: stamp.unwrap_or(record.stamp), ..record.clone() };
+        let notice = Notice {
+            change: Change::FetchedRename { from: from.remote_path.clone() },
+            path: to.spell_path(&remote.name),
+        };
+        Ok(Effects { updates: move_records(&from.key, &to.key, record), notices: vec![notice], created_paths })
+    }
+
+    pub(super) fn rename_conflict(&self, part: &Part) -> Result<Effects> {
+        check_local_parts(slice::from_ref(part), Sharing::Readers)?;
+        let kept_path = part.get_conflict_path(&self.find_conflict_label(slice::from_ref(part)));
+        rename_no_replace(&part.local_path, &kept_path)?;
+        let notices = vec![Notice::new(Change::from_kept_path(&kept_path), part)];
+        Ok(Effects { updates: Vec::new(), notices, created_paths: vec![kept_path] })
+    }
+
+    pub(super) async fn create_directory(&self, part: &Part) -> Result<Effects> {
+        let create_local_directory = |parts: &[Part]| {
+            let part = &parts[0];
+            check_local_parts(parts, Sharing::Readers)?;
+            if part.node.local.is_none() {
+                fs::create_dir(&part.local_path)?;
+            }
+            sync_directory(part.get_directory())?;
+            Ok(read_stamp(&part.local_path)?)
+        };
+        let stamp = run_blocking(slice::from_ref(part), create_local_directory).await?;
+        let mut effects = Effects::default();
+        let remote = match part.node.remote.clone() {
+            Some(remote) => remote,
+            None => {
+                let create = |options| self.drive.create_directory(&part.remote_path, options);
+                let created = retry_write(self.create_write_options(part), create).await?;
+                effects.updates.push(part.create_observation(Some(created.clone())));
+                created.into()
+            }
+        };
+        effects.updates.push(Update::Record(part.key.clone(), Some(Record { stamp, ..part.rebase_record(remote) })));
+        Ok(effects)
+    }
+
+    pub(super) async fn remove_directory(&self, part: &Part) -> Result<Effects> {
+        let mut effects = remove_record(part);
+        check_local_parts(slice::from_ref(part), Sharing::Readers)?;
+        if part.node.match_kind(Kind::Directory)[0] {
+            self.confirm_version(part, Consistency::Latest).await?;
+            match fs::remove_dir(&part.local_path) {
+                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+                result => result?,
+            }
+        } else {
+            let remove = |options| self.drive.remove_directory(&part.remote_path, options);
+            match retry_write(self.create_write_options(part), remove).await {
+                Err(DriveError::PathConflict(_)) => {}
+                result => effects.updates.push(part.create_observation(Some(result?))),
+            }
+        }
+        Ok(effects)
+    }
+}

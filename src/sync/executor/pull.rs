@@ -1,0 +1,201 @@
+//! Brings the drive's state of a unit into the directory.
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use indicatif::ProgressBar;
+use meshdrive_client::sync::{
+    ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, resolve_pull,
+};
+use meshdrive_core::interface::{Consistency, FileKind, VersionInfo};
+use meshdrive_platform::{OpenState, get_open_state, get_path_status, set_mode};
+use tempfile::TempPath;
+
+use super::replacement::{PlacedFile, Replacement, copy_to_conflict_paths, replace_files};
+use super::units::{Sharing, check_local_parts, convert_hash, read_local_file};
+use super::{Effects, Executor, run_blocking};
+use crate::sync::Part;
+use crate::sync::local_entries::{is_database, is_executable, set_executable_bits};
+use crate::sync::report::{Change, Notice};
+use crate::sync::store::IntentKind;
+use crate::transfer::batch::acquire_transfer_slot;
+use crate::transfer::fetch::Fetcher;
+
+/// A record keeps the first replaced version, and the latest others.
+const MAX_REPLACED_VERSION_COUNT: usize = 4;
+
+/// One part, with what the drive has there.
+struct Download<'a> {
+    part: &'a Part,
+    version: Option<VersionInfo>,
+    contents: PartContents,
+    file: Option<TempPath>,
+}
+
+impl Download<'_> {
+    /// Returns the record that has the drive's version as its base.
+    fn create_record(&self, placed_file: Option<PlacedFile>) -> Option<Record> {
+        let mut record =
+            Record { hash: self.contents.remote?, ..self.part.rebase_record(self.version.clone()?.into()) };
+        let PartContents { local, remote, base, ref replaceable, .. } = self.contents;
+        // A crash may have come between the replacement and its record.
+        if placed_file.is_some() || local == remote && local != base && replaceable.contains(&local) {
+            self.add_replaced_version(&mut record, placed_file.and_then(|file| file.replaced_accessed_ns));
+        }
+        let Some(PlacedFile { stamp, accessed_ns, .. }) = placed_file else {
+            let stamp = self.part.node.local.as_ref().map_or(record.stamp, |local| local.stamp);
+            // A push follows, which makes the local file durable, and saves it if it differs.
+            return Some(Record { stamp, is_dirty: self.part.node.has_local_change() || local != remote, ..record });
+        };
+        Some(Record { stamp, is_dirty: false, unread_accessed_ns: accessed_ns, ..record })
+    }
+
+    /// Adds the previous base to `record`. `accessed_ns` is the last access time of its file, if that is known.
+    fn add_replaced_version(&self, record: &mut Record, accessed_ns: Option<i64>) {
+        let Some(previous) = &self.part.node.record else { return };
+        let usage = match previous.unread_accessed_ns {
+            None => VersionUsage::Saved,
+            unread_accessed_ns if unread_accessed_ns == accessed_ns => VersionUsage::Unused,
+            Some(_) => VersionUsage::Read,
+        };
+        let versions = &mut record.replaced_versions;
+        versions.push(ReplacedVersion { etag: previous.remote.etag.clone(), usage });
+        if versions.len() > MAX_REPLACED_VERSION_COUNT {
+            let unused_index = versions[1..].iter().position(|version| version.usage == VersionUsage::Unused);
+            versions.remove(1 + unused_index.unwrap_or(0));
+        }
+    }
+
+    /// Repeats a colleague's change of the execute permission on a file that stays.
+    fn apply_mode(&self) -> Result<()> {
+        if let Some((record, version)) = self.part.node.record.as_ref().zip(self.version.as_ref())
+            && is_executable(record.remote.mode) != is_executable(version.mode)
+            && self.part.get_local_file().is_some_and(|local| !local.stamp.is_symlink)
+            && let Some(mode) = get_path_status(&self.part.local_path)?.mode
+        {
+            set_mode(&self.part.local_path, set_executable_bits(mode, is_executable(version.mode)))?;
+        }
+        Ok(())
+    }
+}
+
+/// A program that reads a database or a shapefile opens further files by name, which must be of the same state.
+fn select_sharing(parts: &[Part]) -> Sharing {
+    let path = &parts[0].local_path;
+    // Reading a closed file would only hide whether a program has read it.
+    let is_open_database =
+        get_open_state(path).is_ok_and(|state| state == OpenState::OpenForReading) && is_database(path);
+    if parts.len() > 1 || is_open_database { Sharing::Exclusive } else { Sharing::Readers }
+}
+
+impl Executor {
+    pub(super) async fn pull_unit(&self, parts: &[Part]) -> Result<Effects> {
+        check_local_parts(parts, select_sharing(parts))?;
+        let _slot =
+            acquire_transfer_slot(parts.iter().filter_map(|part| Some(part.node.remote.as_ref()?.size)).sum()).await;
+        // The events of a transaction's parts arrive one at a time. A second reading of all shows whether any is missing.
+        let versions = try_join_all(parts.iter().map(|part| self.find_version(part, parts.len() > 1))).await?;
+        let mut downloads =
+            try_join_all(parts.iter().zip(versions).map(|(part, version)| self.compare_contents(part, version)))
+                .await?;
+        let resolution = resolve_pull(&Vec::from_iter(downloads.iter().map(|download| download.contents.clone())));
+        let (mut effects, mut replacements) = (Effects::default(), Vec::new());
+        for (index, Download { part, version, contents, file, .. }) in downloads.iter_mut().enumerate() {
+            if resolution == Resolution::Rebase || contents.local == contents.remote {
+                continue;
+            }
+            if let Some(version) = version.as_ref().filter(|_| file.is_none()) {
+                *file = Some(self.fetch_version(part, version).await?.0);
+            }
+            replacements.push(Replacement { index, new_file: file.take() });
+            effects
+                .notices
+                .push(Notice::new(if version.is_some() { Change::Fetched } else { Change::FetchedDeletion }, part));
+        }
+        if resolution == Resolution::Conflict {
+            self.keep_refused_edit(parts, &downloads, &mut effects).await?;
+        }
+        for Download { part, contents, .. } in replacements.iter().map(|replacement| &downloads[replacement.index]) {
+            // Without an atomic exchange, a crash can leave no file.
+            for content in [contents.remote, None] {
+                self.store.add_intent(&part.key, &part.node, IntentKind::Replaceable, content)?;
+            }
+        }
+        let label = self.find_conflict_label(parts);
+        let mut placed_files =
+            run_blocking(parts, move |parts| replace_files(parts, replacements, select_sharing(parts), &label)).await?;
+        for (index, download) in downloads.iter().enumerate() {
+            let placed_file = placed_files.remove(&index);
+            if placed_file.is_none() {
+                download.apply_mode()?;
+            }
+            effects.updates.push(Update::Record(download.part.key.clone(), download.create_record(placed_file)));
+        }
+        Ok(effects)
+    }
+
+    /// Returns the file that the drive has at `part`. A deletion is confirmed by a quorum.
+    async fn find_version(&self, part: &Part, needs_confirmation: bool) -> Result<Option<VersionInfo>> {
+        let version = match &part.node.remote {
+            Some(remote) if remote.content_id.is_some() && !needs_confirmation => {
+                Some(remote.to_version(part.remote_path.clone()))
+            }
+            None if part.node.record.is_some() => self.confirm_version(part, Consistency::Latest).await?,
+            _ => self.confirm_version(part, Consistency::Local).await?,
+        };
+        Ok(version.filter(|version| version.kind == FileKind::File))
+    }
+
+    async fn compare_contents<'a>(&self, part: &'a Part, version: Option<VersionInfo>) -> Result<Download<'a>> {
+        let record = part.node.record.as_ref();
+        let base = record.map(|record| record.hash);
+        let local = match part.node.local.as_ref().filter(|local| local.kind != Kind::Directory) {
+            Some(_) if !part.node.has_local_change() => base,
+            Some(local) => Some(read_local_file(part, &local.stamp).await?.1),
+            None => None,
+        };
+        let has_base_content = |version: &VersionInfo| {
+            record.is_some_and(|record| {
+                (&record.remote.content_id, record.remote.symlink) == (&version.content_id, version.symlink)
+            })
+        };
+        let (file, remote) = match &version {
+            Some(version) if has_base_content(version) => (None, base),
+            Some(version) => Some(self.fetch_version(part, version).await?).unzip(),
+            None => (None, None),
+        };
+        let sent = self.store.list_intents(&part.key, &part.node, IntentKind::Sent)?;
+        let replaceable = self.store.list_intents(&part.key, &part.node, IntentKind::Replaceable)?;
+        Ok(Download {
+            part,
+            version,
+            contents: PartContents {
+                local,
+                has_new_stamp: part.node.has_local_change(),
+                base,
+                remote,
+                sent,
+                replaceable,
+            },
+            file,
+        })
+    }
+
+    async fn fetch_version(&self, part: &Part, version: &VersionInfo) -> Result<(TempPath, ContentHash)> {
+        let fetcher = Fetcher { timeout: self.timeout, progress: ProgressBar::hidden() };
+        let reader = self.drive.open_version(version.clone());
+        let (path, hash, _) = fetcher.fetch_into(&reader, part.get_directory(), &part.local_path).await?;
+        Ok((path, convert_hash(hash, version.symlink)))
+    }
+
+    async fn keep_refused_edit(&self, parts: &[Part], downloads: &[Download<'_>], effects: &mut Effects) -> Result<()> {
+        let label = self.find_conflict_label(parts);
+        effects.created_paths = run_blocking(parts, move |parts| copy_to_conflict_paths(parts, &label)).await?;
+        for Download { part, contents, .. } in downloads {
+            self.store.add_intent(&part.key, &part.node, IntentKind::Replaceable, contents.local)?;
+        }
+        let change = effects.created_paths.first().map_or(Change::RefusedDeletion, |path| Change::from_kept_path(path));
+        let part = parts.iter().find(|part| part.node != Default::default()).unwrap_or(&parts[0]);
+        effects.notices.push(Notice::new(change, part));
+        Ok(())
+    }
+}

@@ -1,0 +1,290 @@
+//! Saves the local state of a unit on the drive.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use meshdrive_client::shapefile::{HEADER_BYTES, PART_COUNT, PartHeaders, RECORD_PART_COUNT, find_mismatch};
+use meshdrive_client::sync::keys::{join_key, split_key};
+use meshdrive_client::sync::{ContentHash, Record, Stamp, Update, VersionUsage};
+use meshdrive_client::{ConflictCopy, Verdict, retry_write};
+use meshdrive_core::interface::{
+    Attributes, Consistency, Drive, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode,
+    WriteOptions,
+};
+use meshdrive_platform::{sync_directory, sync_file};
+
+use super::units::{Sharing, check_local_parts, read_local_file};
+use super::{Effects, Executor, run_blocking};
+use crate::sync::Part;
+use crate::sync::local_entries::{
+    compute_age, is_database, is_executable, read_accessed_ns, read_prefix, set_executable_bits,
+};
+use crate::sync::report::{Change, Notice};
+use crate::sync::store::IntentKind;
+use crate::transfer::batch::acquire_transfer_slot;
+use crate::transfer::local_content::LocalContent;
+use crate::transfer::upload::SECRET_REASON;
+
+/// The step of a file system's clock: a kernel tick, or 2 s on FAT, whose times are multiples of 10 ms.
+const FINE_TIME_STEP: Duration = Duration::from_millis(20);
+const COARSE_TIME_STEP: Duration = Duration::from_secs(2);
+const COARSE_TIME_UNIT_NS: i64 = 10_000_000;
+
+/// One part as it was read.
+struct Snapshot<'a> {
+    part: &'a Part,
+    content: Option<LocalContent>,
+    hash: Option<ContentHash>,
+    /// The access time before this read.
+    accessed_ns: Option<i64>,
+    /// Until then, a further write could leave the same stamp.
+    ambiguity_end: Option<tokio::time::Instant>,
+}
+
+impl<'a> Snapshot<'a> {
+    async fn read(part: &'a Part) -> Result<Self> {
+        let Some(stamp) = part.get_local_file().map(|local| local.stamp) else {
+            return Ok(Self { part, content: None, hash: None, accessed_ns: None, ambiguity_end: None });
+        };
+        let time_step = if stamp.modified_ns % COARSE_TIME_UNIT_NS == 0 { COARSE_TIME_STEP } else { FINE_TIME_STEP };
+        let ambiguity_end =
+            time_step.checked_sub(compute_age(stamp.modified_ns)).map(|time| tokio::time::Instant::now() + time);
+        let accessed_ns = read_accessed_ns(&part.local_path);
+        let (content, hash) = read_local_file(part, &stamp).await?;
+        Ok(Self { part, content: Some(content), hash: Some(hash), accessed_ns, ambiguity_end })
+    }
+
+    fn has_new_content(&self) -> bool {
+        self.hash != self.part.node.record.as_ref().map(|record| record.hash)
+    }
+
+    /// Of an existing file only the execute permission is saved: the umask and leases change the other bits.
+    fn get_new_mode(&self) -> Option<u32> {
+        let Some(record) = &self.part.node.record else { return self.content.as_ref()?.attributes.mode };
+        let is_set = self.part.get_local_file()?.stamp.is_executable?;
+        let is_changed = record.stamp.is_executable != Some(is_set) && is_executable(record.remote.mode) != is_set;
+        is_changed.then(|| set_executable_bits(record.remote.mode, is_set))
+    }
+
+    fn create_file_set_part(&self) -> FileSetPart {
+        let (change, attributes, body) = match &self.content {
+            None => (PartChange::Delete, Attributes::default(), Bytes::new().into()),
+            Some(content) if self.has_new_content() => {
+                (PartChange::Replace, content.attributes, content.create_body(&ProgressBar::hidden()))
+            }
+            Some(content) => (
+                PartChange::Edit { ranges: Vec::new(), size: content.get_size() },
+                content.attributes,
+                Bytes::new().into(),
+            ),
+        };
+        let (path, attributes) =
+            (self.part.remote_path.clone(), Attributes { mode: self.get_new_mode(), ..attributes });
+        FileSetPart {
+            path,
+            base_etag: self.part.get_remote_etag(),
+            lease_epoch: self.part.lease_epoch,
+            attributes,
+            change,
+            body,
+        }
+    }
+
+    /// Returns the record of the part, after it was saved as `version` or found unchanged.
+    async fn create_record(&self, version: Option<&VersionInfo>) -> Option<Record> {
+        let (stamp, hash) = (self.part.get_local_file()?.stamp, self.hash?);
+        let record = match version {
+            Some(version) => self.part.rebase_record(version.clone().into()),
+            None => self.part.node.record.clone()?,
+        };
+        let replaced_versions = if self.has_new_content() { Vec::new() } else { record.replaced_versions };
+        let is_dirty = self.detect_hidden_write(&stamp).await;
+        Some(Record { stamp, hash, is_dirty, unread_accessed_ns: None, replaced_versions, ..record })
+    }
+
+    async fn detect_hidden_write(&self, stamp: &Stamp) -> bool {
+        let Some(ambiguity_end) = self.ambiguity_end else { return false };
+        tokio::time::sleep_until(ambiguity_end).await;
+        read_local_file(self.part, stamp).await.ok().map(|(_, hash)| hash) != self.hash
+    }
+}
+
+/// After a power loss, a truncated or missing file with a valid record would be saved as an edit.
+fn sync_parts(parts: &[Part]) -> Result<()> {
+    for part in parts.iter().filter(|part| part.get_local_file().is_some_and(|local| !local.stamp.is_symlink)) {
+        sync_file(&part.local_path)?;
+    }
+    if parts.iter().any(|part| part.node.local.is_some()) {
+        sync_directory(parts[0].get_directory())?;
+    }
+    Ok(())
+}
+
+impl Executor {
+    pub(super) async fn push_unit(&self, parts: &[Part]) -> Result<Effects> {
+        let size = parts.iter().filter_map(Part::get_local_file).map(|local| local.stamp.size).sum();
+        check_local_parts(parts, Sharing::Readers)?;
+        let _slot = acquire_transfer_slot(size).await;
+        let result = self.read_and_save(parts).await;
+        // A failed read of a file that a program has changed is no fault.
+        result.or_else(|error| check_local_parts(parts, Sharing::Readers).and(Err(error)))
+    }
+
+    async fn read_and_save(&self, parts: &[Part]) -> Result<Effects> {
+        let snapshots = futures::future::try_join_all(parts.iter().map(Snapshot::read)).await?;
+        // The hashes are now known to be of one state without a writer, and each body fails unless it has its hash.
+        check_local_parts(parts, Sharing::Readers)?;
+        let is_changed = |snapshot: &&Snapshot| snapshot.has_new_content() || snapshot.get_new_mode().is_some();
+        let mut changed = Vec::from_iter(snapshots.iter().filter(is_changed));
+        // The version and the lease of the main file stand for all parts.
+        if !changed.is_empty() && !is_changed(&&snapshots[0]) && snapshots[0].content.is_some() {
+            changed.insert(0, &snapshots[0]);
+        }
+        if changed
+            .iter()
+            .filter_map(|snapshot| snapshot.content.as_ref())
+            .any(|content| self.secrets.is_secret(content))
+        {
+            bail!(SECRET_REASON);
+        }
+        if parts.len() == PART_COUNT && !changed.is_empty() {
+            self.check_shapefile(&parts[..RECORD_PART_COUNT]).await?;
+        }
+        let copy = match changed[..] {
+            [snapshot] if parts.len() == 1 => self.plan_conflict_copy(snapshot).await?,
+            _ => None,
+        };
+        let (versions, sync_result) =
+            tokio::join!(self.save_snapshots(&changed, copy.as_ref()), run_blocking(parts, sync_parts));
+        let versions = versions?;
+        sync_result?;
+        let mut effects = Effects::default();
+        if let Some(copy) = versions.get(changed.len()) {
+            let key = join_key(split_key(&parts[0].key).0, copy.path.iterate_names().next_back().unwrap_or_default());
+            effects.updates.push(Update::Version(key, copy.clone()));
+            effects.notices.push(Notice::new(Change::SavedCopy { copy_path: copy.path.clone() }, &parts[0]));
+        }
+        for snapshot in &snapshots {
+            let part = snapshot.part;
+            let version =
+                changed.iter().zip(&versions).find(|(other, _)| other.part.key == part.key).map(|(_, version)| version);
+            effects.updates.push(Update::Record(part.key.clone(), snapshot.create_record(version).await));
+            effects.updates.extend(version.map(|version| part.create_observation(Some(version.clone()))));
+            if is_changed(&snapshot) {
+                effects.notices.push(Notice::new(
+                    if snapshot.hash.is_some() { Change::Saved } else { Change::SavedDeletion },
+                    part,
+                ));
+            }
+        }
+        Ok(effects)
+    }
+
+    /// Fails if the `.shp`, `.shx` and `.dbf` in `parts` would replace a state in which they agree by one in which they
+    /// do not. Some programs write headers that never agree.
+    async fn check_shapefile(&self, parts: &[Part]) -> Result<()> {
+        if parts.iter().any(|part| part.get_local_file().is_none() || part.node.record.is_none()) {
+            return Ok(());
+        }
+        let mut headers = PartHeaders::default();
+        for (part, header) in parts.iter().zip(&mut headers) {
+            let size = part.get_local_file().map_or(0, |local| local.stamp.size);
+            *header = (read_prefix(&part.local_path, HEADER_BYTES as usize)?, size);
+        }
+        if find_mismatch(&headers).is_none() {
+            return Ok(());
+        }
+        for (part, header) in parts.iter().zip(&mut headers) {
+            let reader =
+                self.drive.open_version(self.confirm_version(part, Consistency::Local).await?.unwrap_or_default());
+            let blocks: Vec<_> = reader.read_range(0..HEADER_BYTES, self.timeout).await?.try_collect().await?;
+            *header = (blocks.concat(), reader.get_info().size);
+        }
+        ensure!(
+            find_mismatch(&headers).is_some(),
+            "its .shp, .shx and .dbf describe different features; write all three again"
+        );
+        Ok(())
+    }
+
+    /// Applies the base-version rule: a program may have kept a version in memory while a colleague's replaced the file.
+    async fn plan_conflict_copy(&self, snapshot: &Snapshot<'_>) -> Result<Option<ConflictCopy>> {
+        let part = snapshot.part;
+        let (Some(record), Some(content), Some(local)) = (&part.node.record, &snapshot.content, part.get_local_file())
+        else {
+            return Ok(None);
+        };
+        let is_same_file = local.stamp.identity == record.stamp.identity;
+        if record.replaced_versions.is_empty()
+            || !snapshot.has_new_content()
+            || is_same_file && is_database(&part.local_path)
+        {
+            return Ok(None);
+        }
+        // A save by rename replaces the base's access time, and so does any read after the save.
+        let is_base_read = is_same_file
+            && record.unread_accessed_ns.is_some_and(|unread_ns| snapshot.accessed_ns != Some(unread_ns))
+            && snapshot.accessed_ns <= Some(local.stamp.modified_ns);
+        let may_be_base = |usage| usage == VersionUsage::Read || usage == VersionUsage::Saved && !is_base_read;
+        let list_etags = |is_possible: bool| {
+            let versions = record.replaced_versions.iter().filter(|version| may_be_base(version.usage) == is_possible);
+            versions.map(|version| version.etag.clone()).collect()
+        };
+        let base = self.confirm_version(part, Consistency::Local).await?.unwrap_or_default();
+        let verdict = Verdict::new(base, list_etags(true), list_etags(false));
+        let mut body = content.create_body(&ProgressBar::hidden());
+        Ok(verdict.plan_conflict_copy(&self.drive, &part.remote_path, &mut body, self.timeout).await?)
+    }
+
+    /// Records the contents as sent, so that a version with an unknown outcome is recognized later, and saves them.
+    async fn save_snapshots(
+        &self,
+        snapshots: &[&Snapshot<'_>],
+        copy: Option<&ConflictCopy>,
+    ) -> Result<Vec<VersionInfo>> {
+        if snapshots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut first_attempts = Vec::new();
+        for Snapshot { part, hash, .. } in snapshots {
+            if self.store.add_intent(&part.key, &part.node, IntentKind::Sent, *hash)? {
+                first_attempts.push((part, *hash));
+            }
+        }
+        let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
+        let error = match retry_write(options, |options| self.write_snapshots(snapshots, copy, options)).await {
+            Ok(versions) => return Ok(versions),
+            Err(error) => error,
+        };
+        for (part, hash) in first_attempts.into_iter().filter(|_| error != DriveError::OutcomeUnknown) {
+            self.store.remove_intent(&part.key, &part.node, IntentKind::Sent, hash)?;
+        }
+        Err(LocalContent::explain_failure(snapshots.iter().filter_map(|snapshot| snapshot.content.as_ref()), error))
+    }
+
+    async fn write_snapshots(
+        &self,
+        snapshots: &[&Snapshot<'_>],
+        copy: Option<&ConflictCopy>,
+        options: WriteOptions,
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let mut parts = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.create_file_set_part()));
+        if let Some(copy) = copy {
+            parts.push(copy.create_part(&self.drive, self.timeout).await?);
+        }
+        if parts.len() > 1 {
+            return self.drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await;
+        }
+        let FileSetPart { path, base_etag, lease_epoch, attributes, change, body } = parts.remove(0);
+        let options = WriteOptions { base_etag, lease_epoch, attributes, ..options };
+        let version = match change {
+            PartChange::Replace => self.drive.write_file(&path, WriteMode::Replace, body, options).await?,
+            PartChange::Edit { .. } => self.drive.set_attributes(&path, options).await?,
+            PartChange::Delete => self.drive.delete_file(&path, options).await?,
+        };
+        Ok(vec![version])
+    }
+}

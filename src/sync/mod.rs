@@ -1,0 +1,77 @@
+//! Keeps a local directory and a tree of the drive the same. docs/sync.md describes the behaviour.
+//!
+//! [`meshdrive_client::sync`] makes the decisions. The [`engine`] observes both sides for it, and runs each action as
+//! a job of the [`executor`].
+
+mod delays;
+pub mod engine;
+mod executor;
+mod held_leases;
+mod lease_holders;
+mod local_entries;
+mod remote;
+pub mod report;
+pub mod roots;
+mod scanner;
+pub mod store;
+mod watcher;
+use std::path::{Path, PathBuf};
+
+use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::names::create_conflict_name;
+use meshdrive_client::sync::{Kind, LocalEntry, Node, Record, RemoteEntry, Update};
+use meshdrive_core::interface::VersionInfo;
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::escape_name;
+
+/// One key of an action, as the planner saw it.
+#[derive(Clone)]
+pub struct Part {
+    pub key: Key,
+    pub node: Node,
+    pub local_path: PathBuf,
+    pub remote_path: DrivePath,
+    pub lease_epoch: Option<u64>,
+}
+
+impl Part {
+    fn get_name(&self) -> &str {
+        self.remote_path.iterate_names().next_back().unwrap_or_default()
+    }
+
+    /// Returns the path on the drive with another spelling of its last name.
+    fn spell_path(&self, name: &str) -> DrivePath {
+        let (directory, _) = self.remote_path.split_last().unwrap_or_default();
+        directory.join(name).unwrap_or_else(|_| self.remote_path.clone())
+    }
+
+    fn get_directory(&self) -> &Path {
+        self.local_path.parent().expect("a part is below the root")
+    }
+
+    fn get_local_file(&self) -> Option<&LocalEntry> {
+        self.node.local.as_ref().filter(|local| local.kind == Kind::File)
+    }
+
+    fn get_remote_etag(&self) -> Option<String> {
+        self.node.remote.as_ref().map(|remote| remote.etag.clone())
+    }
+
+    fn get_conflict_path(&self, label: &str) -> PathBuf {
+        self.local_path.with_file_name(escape_name(&create_conflict_name(self.get_name(), label)))
+    }
+
+    /// Returns the update that says that the drive has `info` there now.
+    fn create_observation(&self, info: Option<VersionInfo>) -> Update {
+        match info {
+            Some(info) => Update::Version(self.key.clone(), info),
+            None => Update::Absence(self.key.clone(), self.get_remote_etag().unwrap_or_default()),
+        }
+    }
+
+    /// Returns the current record, or an empty one, with `remote` as its base.
+    fn rebase_record(&self, remote: RemoteEntry) -> Record {
+        let remote = RemoteEntry { name: self.get_name().to_owned(), ..remote };
+        Record { remote, ..self.node.record.clone().unwrap_or_default() }
+    }
+}

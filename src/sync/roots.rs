@@ -1,0 +1,63 @@
+//! Converts between the keys of a tree, local paths and paths on the drive.
+
+use std::path::{Path, PathBuf};
+
+use meshdrive_client::sync::Tree;
+use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key, split_key};
+use meshdrive_client::sync::names::is_local_only;
+use meshdrive_core::path::{DrivePath, PathError};
+use meshdrive_platform::{escape_name, unescape_name};
+
+/// The two directories that are synchronized.
+#[derive(Clone)]
+pub struct Roots {
+    /// Absolute, and without symbolic links.
+    pub local: PathBuf,
+    pub remote: DrivePath,
+    pub excluded_keys: Vec<Key>,
+}
+
+/// Returns the spelling of the last name of `key`. The local one comes first, because the drive accepts any.
+pub fn get_name<'a>(tree: &'a Tree, key: &'a str) -> &'a str {
+    let node = tree.get_node(key);
+    let remote = node.remote.as_ref().or(node.record.as_ref().map(|record| &record.remote));
+    let name = node.local.as_ref().map(|local| &local.name).or(remote.map(|remote| &remote.name));
+    name.map_or(split_key(key).1, String::as_str)
+}
+
+fn iterate_names<'a>(tree: &'a Tree, key: &'a str) -> impl Iterator<Item = &'a str> {
+    iterate_ancestors(key).chain([key]).skip(1).map(|key| get_name(tree, key))
+}
+
+impl Roots {
+    pub fn get_local_path(&self, tree: &Tree, key: &str) -> PathBuf {
+        let mut path = self.local.clone();
+        path.extend(iterate_names(tree, key).map(escape_name));
+        path
+    }
+
+    pub fn get_remote_path(&self, tree: &Tree, key: &str) -> Result<DrivePath, PathError> {
+        iterate_names(tree, key).try_fold(self.remote.clone(), |path, name| path.join(name))
+    }
+
+    /// Returns the key of `path`, unless that is outside the tree or is not synchronized.
+    pub fn find_key(&self, path: &DrivePath) -> Option<Key> {
+        let key = path.fold().splitn(self.remote.iterate_names().count() + 1, '/').last()?.to_owned();
+        let is_inside = path.starts_with(&self.remote) && !self.remote.starts_with(path);
+        (is_inside && !self.is_excluded(&key)).then_some(key)
+    }
+
+    /// Returns the key of the local `path`, unless that is outside the directory.
+    pub fn find_local_key(&self, path: &Path) -> Option<Key> {
+        path.strip_prefix(&self.local)
+            .ok()?
+            .iter()
+            .try_fold(Key::new(), |key, name| Some(join_key(&key, &unescape_name(name)?)))
+    }
+
+    /// Returns whether `key` is left alone on both sides.
+    pub fn is_excluded(&self, key: &str) -> bool {
+        let is_listed = |key: &str| self.excluded_keys.iter().any(|excluded| excluded == key);
+        is_local_only(split_key(key).1) || iterate_ancestors(key).chain([key]).any(is_listed)
+    }
+}

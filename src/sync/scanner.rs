@@ -1,0 +1,191 @@
+//! Brings the local side of a tree up to date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use meshdrive_client::lock_files::LockName;
+use meshdrive_client::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
+use meshdrive_client::sync::{Kind, LocalEntry, Stamp, Tree};
+use meshdrive_platform::{escape_name, unescape_name};
+
+use super::local_entries::{inspect_path, is_missing};
+use super::roots::{Roots, get_name};
+use crate::transfer::local_tree::list_drive_mount_points;
+use crate::transfer::partial_files::{is_partial_name, remove_abandoned_files};
+use crate::transfer::secrets::Secrets;
+
+/// Which directories a scan reads.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Depth {
+    NewDirectories,
+    AllDirectories,
+}
+
+pub struct Scanner {
+    roots: Arc<Roots>,
+    secrets: Arc<Secrets>,
+    mount_points: Vec<PathBuf>,
+    lock_keys: BTreeSet<Key>,
+    /// The directories in which a scan has seen a temporary file.
+    partial_directories: BTreeSet<PathBuf>,
+    /// The entries that cannot be saved, with the reason.
+    pub problems: BTreeMap<Key, String>,
+    /// The keys whose local entries have changed. The caller drains them.
+    pub changed_keys: Vec<Key>,
+}
+
+fn is_local_directory(tree: &Tree, key: &str) -> bool {
+    key.is_empty() || tree.get_node(key).match_kind(Kind::Directory)[0]
+}
+
+impl Scanner {
+    pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>) -> Self {
+        let (mount_points, lock_keys, partial_directories, problems, changed_keys) = Default::default();
+        Self { roots, secrets, mount_points, lock_keys, partial_directories, problems, changed_keys }
+    }
+
+    /// Reads every directory. It fails only if the root is unreadable.
+    pub fn scan_tree(&mut self, tree: &mut Tree) -> io::Result<()> {
+        self.mount_points = list_drive_mount_points();
+        self.scan_directory(tree, "", &self.roots.local.clone(), Depth::AllDirectories)
+    }
+
+    /// Deletes the temporary files that a kill, or a rename of their directory, has left. No job may be running.
+    pub fn remove_partial_files(&mut self) {
+        std::mem::take(&mut self.partial_directories).iter().for_each(|path| remove_abandoned_files(path));
+    }
+
+    /// Observes `path`, or else the first entry on the way to it that is not known to be a directory.
+    pub fn refresh_path(&mut self, tree: &mut Tree, path: &Path, depth: Depth) {
+        let Ok(relative_path) = path.strip_prefix(&self.roots.local) else { return };
+        let (mut parent, mut local_names) = (Key::new(), relative_path.iter().peekable());
+        while let Some(local_name) = local_names.next() {
+            let Some(name) = unescape_name(local_name) else { return self.rescan_directory(tree, &parent) };
+            let key = join_key(&parent, &name);
+            if local_names.peek().is_none() || !is_local_directory(tree, &key) {
+                return self.refresh_entry(tree, &parent, &name, depth);
+            }
+            parent = key;
+        }
+    }
+
+    /// Observes `key` and the directories above it.
+    pub fn refresh_key(&mut self, tree: &mut Tree, key: &str) {
+        for key in iterate_ancestors(key).chain([key]).skip(1) {
+            let (parent, name) = (split_key(key).0, get_name(tree, key).to_owned());
+            if is_local_directory(tree, parent) {
+                self.refresh_entry(tree, parent, &name, Depth::NewDirectories);
+            }
+        }
+    }
+
+    fn refresh_entry(&mut self, tree: &mut Tree, parent: &str, name: &str, depth: Depth) {
+        let (key, path) = (join_key(parent, name), self.roots.get_local_path(tree, parent).join(escape_name(name)));
+        let node = tree.get_node(&key);
+        let known_names =
+            [node.local.as_ref().map(|local| &local.name), node.record.as_ref().map(|record| &record.remote.name)];
+        if self.roots.is_excluded(&key) {
+            self.lock_keys.remove(&key);
+            if LockName::parse(split_key(&key).1).is_some() && path.symlink_metadata().is_ok() {
+                self.lock_keys.insert(key);
+            }
+        } else if self.problems.contains_key(&key) || known_names.into_iter().flatten().any(|known| known != name) {
+            // Only the directory shows which spellings exist.
+            self.rescan_directory(tree, parent);
+        } else {
+            self.observe_entry(tree, key, name, &path, depth);
+        }
+    }
+
+    fn rescan_directory(&mut self, tree: &mut Tree, key: &str) {
+        if let Err(error) = self.scan_directory(tree, key, &self.roots.get_local_path(tree, key), Depth::NewDirectories)
+        {
+            tracing::debug!(%error, "a directory keeps its last observation");
+        }
+    }
+
+    fn scan_directory(&mut self, tree: &mut Tree, directory: &str, path: &Path, depth: Depth) -> io::Result<()> {
+        if self.mount_points.iter().any(|mount_point| path.starts_with(mount_point)) {
+            return Err(io::Error::other("a drive is mounted there"));
+        }
+        if self.secrets.is_private_directory(path) {
+            return Err(io::Error::other("it holds private keys of meshdrive"));
+        }
+        let local_names: Vec<_> = fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        if local_names.iter().any(|name| is_partial_name(name)) {
+            self.partial_directories.insert(path.to_owned());
+        }
+        let is_child = |key: &Key| split_key(key).0 == directory;
+        self.lock_keys.extract_if(get_descendant_range(directory), is_child).for_each(drop);
+        self.problems.extract_if(get_descendant_range(directory), |key, _| is_child(key)).for_each(drop);
+        let mut spellings = BTreeMap::<Key, Vec<String>>::new();
+        for local_name in local_names {
+            let Some(name) = unescape_name(&local_name) else {
+                self.problems
+                    .insert(join_key(directory, &local_name.to_string_lossy()), "its name is not valid Unicode".into());
+                continue;
+            };
+            let key = join_key(directory, &name);
+            if !self.roots.is_excluded(&key) {
+                spellings.entry(key).or_default().push(name);
+            } else if LockName::parse(split_key(&key).1).is_some() {
+                self.lock_keys.insert(key);
+            }
+        }
+        for key in tree.list_children(directory).into_iter().filter(|key| !spellings.contains_key(key)) {
+            self.set_entry(tree, key, None);
+        }
+        for (key, mut names) in spellings {
+            // Any other choice could replace what was saved from another file.
+            names.sort_by_key(|name| (name != get_name(tree, &key), name.clone()));
+            if let [name, other_name, ..] = &names[..] {
+                let detail =
+                    format!("{other_name:?} is not saved, because the drive takes it for {name:?}; rename one of them");
+                self.problems.insert(key.clone(), detail);
+            }
+            self.observe_entry(tree, key, &names[0], &path.join(escape_name(&names[0])), depth);
+        }
+        Ok(())
+    }
+
+    fn observe_entry(&mut self, tree: &mut Tree, key: Key, name: &str, path: &Path, depth: Depth) {
+        let create_entry = |(kind, stamp)| LocalEntry { name: name.to_owned(), kind, stamp };
+        let result = inspect_path(path).and_then(|state| {
+            let is_changed = self.set_entry(tree, key.clone(), state.map(create_entry));
+            if is_local_directory(tree, &key) && (is_changed || depth == Depth::AllDirectories) {
+                self.scan_directory(tree, &key, path, Depth::AllDirectories)?;
+            }
+            Ok(())
+        });
+        if let Err(error) = result {
+            let entry = (!is_missing(&error)).then(|| create_entry((Kind::Blocked, Stamp::default())));
+            self.problems.extend(entry.is_some().then(|| (key.clone(), error.to_string())));
+            self.set_entry(tree, key, entry);
+        }
+    }
+
+    /// Returns whether the entry has changed.
+    fn set_entry(&mut self, tree: &mut Tree, key: Key, entry: Option<LocalEntry>) -> bool {
+        if tree.get_node(&key).local == entry {
+            return false;
+        }
+        self.lock_keys.extract_if(get_descendant_range(&key), |_| true).for_each(drop);
+        self.problems.extract_if(get_descendant_range(&key), |_, _| true).for_each(drop);
+        tree.set_local(&key, entry);
+        self.changed_keys.push(key);
+        true
+    }
+
+    /// Returns the files that have a program's lock file beside them.
+    pub fn list_locked_documents(&self, tree: &Tree) -> BTreeSet<Key> {
+        let list_documents = |lock_key: &Key| {
+            let (directory, name) = split_key(lock_key);
+            let (lock, mut keys) = (LockName::parse(name), tree.list_children(directory));
+            keys.retain(|key| lock.is_some_and(|lock| lock.locks_document(split_key(key).1)));
+            keys
+        };
+        self.lock_keys.iter().flat_map(list_documents).collect()
+    }
+}

@@ -1,0 +1,197 @@
+//! The durable state of one synchronized directory.
+//!
+//! A power loss may undo the newest commits. Older records are safe: they can cause a needless conflict copy, but no
+//! overwrite. So the files are synced before their records are written, and the records need no sync.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use meshdrive_client::open_local_database;
+use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::{ContentHash, Identity, Node, Record, RemoteEntry, Tree};
+use meshdrive_platform::{create_private_directory, try_lock_file};
+use parking_lot::Mutex;
+use rusqlite::{Connection, OptionalExtension, params};
+use serde::{Deserialize, Serialize};
+
+use super::roots::Roots;
+use crate::locations::get_user_directory;
+
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, record TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS intents (
+        key TEXT NOT NULL, base_etag TEXT NOT NULL, kind INTEGER NOT NULL, content TEXT NOT NULL,
+        PRIMARY KEY (key, base_etag, kind, content)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS root_state (id INTEGER PRIMARY KEY, state TEXT NOT NULL)";
+const ANSWER_FILE_NAME: &str = "answer";
+
+/// The user's answer to a pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Confirm,
+    Restore,
+}
+
+/// What an action is about to do with a content. See [`meshdrive_client::sync::PartContents`].
+#[derive(Clone, Copy)]
+pub enum IntentKind {
+    Sent = 0,
+    Replaceable = 1,
+    /// The content is a [`LocalMove`].
+    LocalMove = 2,
+}
+
+/// A colleague's rename that is about to be repeated here.
+#[derive(Serialize, Deserialize)]
+pub struct LocalMove {
+    pub from: Key,
+    pub to: Key,
+    pub new_path: OsString,
+    /// The base version under the new name.
+    pub base: RemoteEntry,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RootState {
+    /// The local directory that the records describe.
+    pub identity: Option<Identity>,
+    /// The files of a mass change that waits for an answer.
+    pub pausing_keys: HashSet<Key>,
+}
+
+pub struct Store {
+    directory: PathBuf,
+    connection: Mutex<Connection>,
+    _lock_file: File,
+}
+
+/// Returns a value that identifies the pair of directories.
+pub fn compute_sync_id(history_id: &str, roots: &Roots) -> String {
+    let remote_path = roots.remote.fold();
+    let fields = [history_id.as_bytes(), remote_path.as_bytes(), roots.local.as_os_str().as_encoded_bytes()];
+    format!("{:.24}", blake3::hash(&fields.join(&0)).to_hex())
+}
+
+pub fn get_state_directory(sync_id: &str) -> Result<PathBuf> {
+    Ok(get_user_directory()?.join("sync").join(sync_id))
+}
+
+/// Passes `answer` to the process that has the store in `directory` open.
+pub fn send_answer(directory: &Path, answer: Answer) -> Result<()> {
+    Ok(fs::write(directory.join(ANSWER_FILE_NAME), serde_json::to_vec(&answer)?)?)
+}
+
+fn get_base_etag(node: &Node) -> &str {
+    node.record.as_ref().map_or("", |record| &record.remote.etag)
+}
+
+impl Store {
+    /// Returns `None` if another process has the store open.
+    pub fn open(directory: &Path) -> Result<Option<Self>> {
+        let describe_failure = || format!("cannot open the synchronization state in {}", directory.display());
+        create_private_directory(directory).with_context(describe_failure)?;
+        let lock_file = File::create(directory.join("process.lock")).with_context(describe_failure)?;
+        match try_lock_file(&lock_file) {
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            result => result.with_context(describe_failure)?,
+        }
+        let connection = open_local_database(&directory.join("state.sqlite"), SCHEMA).with_context(describe_failure)?;
+        let store = Self { directory: directory.to_owned(), connection: connection.into(), _lock_file: lock_file };
+        // An answer to an earlier process does not apply to what this one finds.
+        store.take_answer();
+        Ok(Some(store))
+    }
+
+    pub fn take_answer(&self) -> Option<Answer> {
+        let path = self.directory.join(ANSWER_FILE_NAME);
+        let answer = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
+        fs::remove_file(path).ok().map(|()| answer)
+    }
+
+    pub fn load_root_state(&self) -> Result<RootState> {
+        let text = self.connection.lock().query_row("SELECT state FROM root_state", [], |row| row.get::<_, String>(0));
+        Ok(text.optional()?.map(|text| serde_json::from_str(&text)).transpose()?.unwrap_or_default())
+    }
+
+    pub fn save_root_state(&self, state: &RootState) -> Result<()> {
+        self.connection.lock().execute("REPLACE INTO root_state VALUES (0, ?)", [serde_json::to_string(state)?])?;
+        Ok(())
+    }
+
+    pub fn load_records(&self) -> Result<Vec<(Key, Record)>> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare("SELECT key, record FROM records")?;
+        statement
+            .query_and_then([], |row| Ok((row.get(0)?, serde_json::from_str(row.get_ref(1)?.as_str()?)?)))?
+            .collect()
+    }
+
+    /// Writes the records of `tree` that have changed, and removes the intents that they outdate.
+    pub fn save_records(&self, tree: &mut Tree) -> Result<()> {
+        let keys = tree.take_changed_record_keys();
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let mut connection = self.connection.lock();
+        let transaction = connection.transaction()?;
+        for key in &keys {
+            let node = tree.get_node(key);
+            match node.record.as_ref().map(serde_json::to_string).transpose()? {
+                Some(record) => {
+                    transaction.prepare_cached("REPLACE INTO records VALUES (?, ?)")?.execute([key, &record])?
+                }
+                None => transaction.prepare_cached("DELETE FROM records WHERE key = ?")?.execute([key])?,
+            };
+            let statement = "DELETE FROM intents WHERE key = ? AND base_etag != ?";
+            transaction.prepare_cached(statement)?.execute([key, get_base_etag(node)])?;
+        }
+        transaction.commit().context("cannot write the synchronization state")
+    }
+
+    /// Adds an intent for the file `key`, on the base version of `node`. Returns whether it is new.
+    pub fn add_intent(&self, key: &str, node: &Node, kind: IntentKind, content: impl Serialize) -> Result<bool> {
+        self.change_intent("INSERT OR IGNORE INTO intents VALUES (?, ?, ?, ?)", key, node, kind, content)
+    }
+
+    pub fn remove_intent(
+        &self,
+        key: &str,
+        node: &Node,
+        kind: IntentKind,
+        content: Option<ContentHash>,
+    ) -> Result<bool> {
+        let statement = "DELETE FROM intents WHERE (key, base_etag, kind, content) = (?, ?, ?, ?)";
+        self.change_intent(statement, key, node, kind, content)
+    }
+
+    fn change_intent(
+        &self,
+        statement: &str,
+        key: &str,
+        node: &Node,
+        kind: IntentKind,
+        content: impl Serialize,
+    ) -> Result<bool> {
+        let values = params![key, get_base_etag(node), kind as u8, serde_json::to_string(&content)?];
+        Ok(self.connection.lock().prepare_cached(statement)?.execute(values)? > 0)
+    }
+
+    pub fn list_local_moves(&self) -> Result<Vec<LocalMove>> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare("SELECT content FROM intents WHERE kind = ?")?;
+        let values = [IntentKind::LocalMove as u8];
+        statement.query_and_then(values, |row| Ok(serde_json::from_str(row.get_ref(0)?.as_str()?)?))?.collect()
+    }
+
+    pub fn list_intents(&self, key: &str, node: &Node, kind: IntentKind) -> Result<Vec<Option<ContentHash>>> {
+        let connection = self.connection.lock();
+        let mut statement =
+            connection.prepare_cached("SELECT content FROM intents WHERE (key, base_etag, kind) = (?, ?, ?)")?;
+        let values = params![key, get_base_etag(node), kind as u8];
+        statement.query_and_then(values, |row| Ok(serde_json::from_str(row.get_ref(0)?.as_str()?)?))?.collect()
+    }
+}

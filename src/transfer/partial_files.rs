@@ -1,0 +1,46 @@
+//! The temporary files of downloads. A download locks its file, so an unlocked one was left by a killed process.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::Duration;
+
+pub const PARTIAL_PREFIX: &str = ".meshdrive-partial-";
+/// Begins with [`PARTIAL_PREFIX`], and names the files that a later download may continue.
+pub const RESUMABLE_PREFIX: &str = ".meshdrive-partial-resumable-";
+/// How long those are kept after their last write.
+const RESUMABLE_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Version 0.1.0 named its temporary files with this prefix and 6 random letters and digits.
+const LEGACY_PREFIX: &str = ".meshdrive-";
+
+pub fn create_partial_builder() -> tempfile::Builder<'static, 'static> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(PARTIAL_PREFIX);
+    builder
+}
+
+/// Returns whether `name` is that of a temporary file. A word, as in `.meshdrive-config`, is no random suffix.
+pub fn is_partial_name(name: &OsStr) -> bool {
+    let is_random = |suffix: &str| {
+        suffix.len() == 6
+            && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && !suffix.bytes().all(|byte| byte.is_ascii_lowercase())
+    };
+    let name = name.to_str().unwrap_or_default();
+    name.starts_with(PARTIAL_PREFIX) || name.strip_prefix(LEGACY_PREFIX).is_some_and(is_random)
+}
+
+/// Deletes the temporary files in `directory` that no process writes or will continue. One that cannot be deleted only takes space.
+pub fn remove_abandoned_files(directory: &Path) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        let has_prefix = |prefix: &str| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes());
+        let get_age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+        if has_prefix(PARTIAL_PREFIX)
+            && (!has_prefix(RESUMABLE_PREFIX) || get_age().is_some_and(|age| age > RESUMABLE_LIFETIME))
+            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
+            && File::open(entry.path()).is_ok_and(|file| meshdrive_platform::try_lock_file(&file).is_ok())
+        {
+            fs::remove_file(entry.path()).ok();
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a move of a directory costs a pin.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use super::*;
+
+/// Pins `tree` on [`LAPTOP`], with one file in each of `directory_count` directories.
+fn start_pinned_tree(simulation: &Simulation, directory_count: usize) -> Arc<Cluster> {
+    let cluster = start_cluster(simulation);
+    for index in 0..directory_count {
+        let path = format!("tree/{index}/file");
+        simulation.block_on(append_body(&cluster, SERVER, &path, WriteOptions::default())).unwrap();
+    }
+    simulation.block_on(cluster.get_services(LAPTOP).unwrap().pins.add_pin(&parse_path("tree"))).unwrap();
+    assert_pinned_file_count(simulation, &cluster, directory_count);
+    cluster
+}
+
+fn assert_pinned_file_count(simulation: &Simulation, cluster: &Cluster, file_count: usize) {
+    simulation.run_for(DEFAULT_TIMEOUT * 2);
+    let pin = cluster.get_services(LAPTOP).unwrap().pins.list_pins().remove(0);
+    assert!(pin.complete && pin.local_bytes == (file_count * BODY.len()) as u64, "{pin:?}");
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+/// Returns the laptop's queries for pages after an empty directory of its pin is created and moved within the pin.
+fn count_page_queries(directory_count: usize) -> usize {
+    let simulation = Simulation::new(1);
+    let cluster = start_pinned_tree(&simulation, directory_count);
+    let query_count = Arc::new(AtomicUsize::new(0));
+    let counter = query_count.clone();
+    simulation.set_message_filter(move |message| {
+        counter
+            .fetch_add((message.source == LAPTOP && message.method == Method::QUERY_HEADS).into(), Ordering::Relaxed);
+        Verdict::Deliver
+    });
+    for (source, destination) in [("tree/empty", "tree/renamed"), ("tree/renamed", "tree/0/moved")] {
+        simulation.block_on(move_directory(&cluster, SERVER, source, destination)).unwrap();
+        assert_pinned_file_count(&simulation, &cluster, directory_count);
+    }
+    query_count.load(Ordering::Relaxed)
+}
+
+#[test]
+fn move_of_an_empty_directory_costs_the_same_in_a_pin_of_ten_times_the_size() {
+    let [small, large] = [10, 100].map(count_page_queries);
+    assert!(large == small && small < 10, "{small} and {large} queries");
+}
+
+#[test]
+fn pin_follows_a_directory_that_leaves_it_and_returns_with_a_new_file() {
+    let simulation = Simulation::new(1);
+    let cluster = start_pinned_tree(&simulation, 3);
+    simulation.block_on(move_directory(&cluster, SERVER, "tree/1", "tree/0/1")).unwrap();
+    assert_pinned_file_count(&simulation, &cluster, 3);
+    simulation.block_on(move_directory(&cluster, SERVER, "tree/0", "outside")).unwrap();
+    assert_pinned_file_count(&simulation, &cluster, 1);
+    simulation.block_on(append_body(&cluster, SERVER, "outside/1/new", WriteOptions::default())).unwrap();
+    simulation.block_on(move_directory(&cluster, SERVER, "outside", "tree/2/0")).unwrap();
+    assert_pinned_file_count(&simulation, &cluster, 4);
+
+    // The laptop learns of both moves at once.
+    simulation.isolate_peer(LAPTOP);
+    simulation.block_on(move_directory(&cluster, SERVER, "tree/2", "outside")).unwrap();
+    simulation.block_on(append_body(&cluster, SERVER, "outside/0/1/newer", WriteOptions::default())).unwrap();
+    simulation.block_on(move_directory(&cluster, SERVER, "outside", "tree/3")).unwrap();
+    simulation.heal_network();
+    assert_pinned_file_count(&simulation, &cluster, 5);
+}

@@ -1,0 +1,35 @@
+//! P1: a clean status means that the servers' disks hold every retained version on 3 hosts.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use super::index::Index;
+use super::{Rule, Violations};
+
+/// Until a server commits its next batch, it has a decided record on its disk only as a vote.
+const RECORD_DELAY: Duration = Duration::from_secs(10);
+
+pub(super) fn check_disks(index: &Index<'_>, violations: &mut Violations) {
+    let mut shortfalls = HashMap::new();
+    for check in &index.disk_checks {
+        shortfalls.extend(check.changes.iter().map(|(etag, shortfall)| (etag.as_str(), shortfall.as_deref())));
+        let versions = index.files.iter().flat_map(|(path, file)| {
+            let retained = file.versions.iter().filter(|(number, _)| !index.may_be_expired(file, **number, check.end));
+            retained.map(move |(number, version)| (path, number, version))
+        });
+        let mut failures = versions.filter_map(|(path, number, version)| {
+            let observations = version.observations.iter().filter(|seen| seen.call.end < check.start);
+            let (etag, call) = observations.filter_map(|seen| Some((seen.etag?, seen.call))).next()?;
+            let is_record_due = call.end + RECORD_DELAY < check.start;
+            let shortfall =
+                shortfalls.get(etag).copied().unwrap_or(is_record_due.then_some("no disk has its record"))?;
+            Some((format!("{path} version {number}: {shortfall}"), call))
+        });
+        if let Some((example, call)) = failures.next() {
+            let (peer, start, count) = (&check.peer, check.start, 1 + failures.count());
+            let message =
+                format!("{peer} had a clean status at {start}, but {count} versions lack replicas: {example}");
+            violations.add(Rule::CleanStatus, message, [call]);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! P1: a saved write is on 3 peers besides the writer, and is never lost.
+
+use std::collections::BTreeSet;
+
+use super::index::{FileLog, FileState, Index, WriteLog};
+use super::{Requirements, Rule, Violations};
+use crate::record::{Call, ReadMode, ReadPart, Reply, Request};
+
+pub(crate) const REPLICA_COUNT: usize = 3;
+
+pub(super) fn check_durability(index: &Index<'_>, requirements: Requirements, violations: &mut Violations) {
+    for log in index.writes.values() {
+        check_replicas(index, log, violations);
+    }
+    if index.audit_start.is_some() {
+        for (path, file) in &index.files {
+            check_audit_coverage(index, path, file, violations);
+        }
+    } else if requirements.needs_audit {
+        violations.add(Rule::Durability, "the record has no final audit".to_owned(), []);
+    }
+}
+
+/// If the write was sent through several peers before a success, any of them can be its writer.
+fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: &mut Violations) {
+    for &call in &log.attempts {
+        let Reply::Versions(versions) = &call.reply else { continue };
+        let possible_writers =
+            log.attempts.iter().filter(|attempt| attempt.start <= call.end).map(|attempt| &attempt.peer);
+        for version in versions.iter().filter(|version| !version.deleted) {
+            if !possible_writers.clone().any(|writer| is_redundant(index, &version.replicas, writer)) {
+                let message = format!(
+                    "{}: too few sites, or replicas or hosts besides the writer, in {:?}",
+                    version.path, version.replicas
+                );
+                violations.add(Rule::Replication, message, log.attempts.iter().copied());
+            }
+        }
+    }
+}
+
+/// Returns whether `replicas` are servers on enough hosts besides `writer`, and at two sites if the drive has two.
+fn is_redundant(index: &Index<'_>, replicas: &[String], writer: &String) -> bool {
+    let others = BTreeSet::from_iter(replicas.iter().filter(|name| *name != writer));
+    let Some(servers) = index.servers else { return others.len() >= REPLICA_COUNT };
+    let hosts = BTreeSet::from_iter(others.iter().filter_map(|&name| Some(&servers.get(name)?.host)));
+    let sites = BTreeSet::from_iter(replicas.iter().filter_map(|name| Some(&servers.get(name)?.site)));
+    hosts.len() >= REPLICA_COUNT && (sites.len() > 1 || servers.values().all(|server| sites.contains(&server.site)))
+}
+
+fn check_audit_coverage(index: &Index<'_>, path: &str, file: &FileLog<'_>, violations: &mut Violations) {
+    for (number, version) in &file.versions {
+        let calls = version.observations.iter().map(|observation| observation.call);
+        let requests: Vec<_> = calls.clone().filter(|call| index.is_audit(call)).map(|call| &call.request).collect();
+        let is_listed = requests.iter().any(|request| matches!(request, Request::History { .. }));
+        let is_last_request = |call: &&&Call| match call.request {
+            Request::Read { mode, .. } => mode == ReadMode::Version(*number),
+            _ => matches!(call.request, Request::History { .. }),
+        };
+        let is_expired = || {
+            let last_request = file.calls.iter().rfind(is_last_request);
+            last_request.is_some_and(|call| index.may_be_expired(file, *number, call.end))
+        };
+        let is_read = version.state == Some(FileState::Absent)
+            || requests.iter().any(|request| matches!(request, Request::Read { part: ReadPart::Whole, .. }));
+        if !(is_listed && (is_read || is_expired())) {
+            let problem = if is_listed { "could not be read" } else { "was not in the history" };
+            let last_failure =
+                file.calls.iter().copied().rfind(|call| index.is_audit(call) && !call.reply.is_success());
+            let message = format!("{path}: version {number} {problem} in the final audit");
+            violations.add(Rule::Durability, message, calls.take(1).chain(last_failure));
+        }
+    }
+}

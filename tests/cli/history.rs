@@ -1,0 +1,108 @@
+//! Finding out what happened to a tree, and undoing it.
+
+use anyhow::Result;
+
+use crate::user::{User, assert_contains, launch_drive};
+
+/// Saves the tree `job`, and writes a time after that to the file `time`.
+const SAVE_TREE: &str = "mkdir -p job/raw/day job/empty job/maps; cd job
+    for name in a b c Case kind raw/day/d maps/m same; do echo $name > $name; done; ln -s a link; : > zero
+    chmod 700 raw; chmod 600 a; touch -d 2020-02-02 a b c raw/day/d; cd ..
+    meshdrive put -r job job; date --iso-8601=ns | tr , . > time";
+const RESTORE_TREE: &str = "meshdrive restore -r job --at $(cat time)";
+const COMPARE_TREE: &str = "meshdrive check job job; rm -rf copy; meshdrive get -r --consistency latest job copy
+    describe() { (cd $1; find . -type f -printf '%p %m %T@\n' -o -printf '%p %y %m\n' | sort); }
+    describe job > expected; describe copy | diff expected -";
+
+async fn list_lines(user: &User, script: &str) -> Result<Vec<String>> {
+    Ok(user.run_script(script).await?.lines().map(str::to_owned).collect())
+}
+
+#[tokio::test]
+async fn restore_undoes_every_kind_of_change_and_can_be_repeated() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(SAVE_TREE).await?;
+    let list_content_ids = || ana.collect_field("meshdrive ls -r --json --consistency latest job", "content_id");
+    let content_ids = list_content_ids().await?;
+    // The new `b` has the size and the time of the old one.
+    ben.run_script(
+        "echo X > x; touch -d 2020-02-02 x; meshdrive put --force x job/a; meshdrive mv job/a job/a.locked
+        meshdrive put --force x job/b; meshdrive rm job/c job/kind job/empty job/link job/zero; meshdrive put x job/kind/new/x
+        meshdrive rm -r job/maps; meshdrive put x job/maps; meshdrive mv job/raw job/moved; meshdrive mv job/Case job/CASE",
+    )
+    .await?;
+    let plan = ana.run_script(&format!("{RESTORE_TREE} --dry-run")).await?;
+    assert_contains(&plan, &["restore job/a\n", "delete job/a.locked\n", "restore job/raw/day/\n", "1 unchanged"]);
+    ana.run_failing_script("meshdrive check job job", 3).await?;
+
+    let mut lock = ben.spawn_command("meshdrive lock --ttl 1m job/b -- sh -c 'echo locked; cat'")?;
+    lock.read_until("locked").await?;
+    assert_contains(&ana.run_failing_script(RESTORE_TREE, 3).await?, &["job/b", "user-1"]);
+    lock.wait_for_exit_code().await?;
+    assert_eq!(ana.collect_field(&format!("{RESTORE_TREE} --json"), "path").await?, ["job/b"]);
+    ana.run_script(COMPARE_TREE).await?;
+    assert_eq!(list_content_ids().await?, content_ids);
+    assert_eq!(ana.run_script(&format!("{RESTORE_TREE} --json")).await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn restore_after_a_removal_encrypts_again_and_only_once() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(SAVE_TREE).await?;
+    ben.run_script("echo X > x; meshdrive put --force x job/a; meshdrive rm job/b").await?;
+    User::create(Some(fleet.peers[0].data_directory.clone()))?.run_script("meshdrive member remove user-1").await?;
+    assert_eq!(ana.collect_field(&format!("{RESTORE_TREE} --json"), "key_version").await?, [2, 2]);
+    assert_eq!(ana.run_script(&format!("{RESTORE_TREE} --json")).await?, "");
+    ana.run_script(COMPARE_TREE).await?;
+    assert_eq!(ana.collect_field("meshdrive log -r --json --member user-1", "path").await?, ["job/b", "job/a"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleted_tree_comes_back_without_what_was_deleted_before() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&format!("echo old | meshdrive put - job/old; meshdrive rm job/old; {SAVE_TREE}")).await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore -r job", 2).await?, &["not deleted"]);
+    ana.run_failing_script("meshdrive restore -r job --at '1h ago'", 4).await?;
+    assert_contains(&ana.run_failing_script("meshdrive rm -r job; meshdrive restore job", 2).await?, &["--recursive"]);
+    assert_eq!(list_lines(&ana, "meshdrive find --deleted OL").await?, ["job/old  (deleted)"]);
+    ana.run_script(&format!("meshdrive restore -r job; {COMPARE_TREE}")).await?;
+    assert_eq!(list_lines(&ana, "meshdrive find '[c-m]' job").await?, ["job/c", "job/maps/m", "job/raw/day/d"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn log_follows_moves_in_both_directions() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("echo 1 | meshdrive append d/a; echo 2 | meshdrive append d/a; date -Ins | tr , . > time").await?;
+    ben.run_script("meshdrive mv d/a e/b; echo 3 | meshdrive append e/b; meshdrive mv e/b c").await?;
+    let log = "meshdrive log --json --consistency latest";
+    for path in ["d/a", "e/b", "c"] {
+        let paths = ana.collect_field(&format!("{log} --follow {path}"), "path").await?;
+        assert_eq!(paths, ["d/a", "d/a", "d/a", "e/b", "e/b", "e/b", "c"], "{path}");
+    }
+    assert_eq!(ana.collect_field(&format!("{log} c"), "moved_from").await?, ["e/b"]);
+    assert_contains(&ben.run_script("meshdrive log c").await?, &["user-0", "as d/a  (moved to e/b)"]);
+    assert_eq!(ana.collect_field(&format!("{log} -r --since $(cat time)"), "path").await?, ["c", "e/b", "e/b", "e"]);
+    assert_eq!(ana.collect_field(&format!("{log} -r d --member USER-1"), "moved_to").await?, ["e/b"]);
+    assert_eq!(ana.run_script("meshdrive restore c --at $(cat time) >&2; meshdrive cat c").await?, "1\n2\n");
+
+    // The file returns to its first path, whose directory is then renamed.
+    ana.run_script("meshdrive mv c d/a; meshdrive mv d f").await?;
+    let paths = ana.collect_field(&format!("{log} --follow d/a"), "path").await?;
+    assert_eq!(paths, ["f/a", "f/a", "f/a", "e/b", "e/b", "e/b", "c", "c", "c", "f/a"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn check_compares_by_content() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&format!("{SAVE_TREE}; echo X > job/b; touch -d 2020-02-02 job/b; touch job/a job/new; rm job/c"))
+        .await?;
+    let script = "meshdrive check --json job job || test $? = 3";
+    assert_eq!(ana.collect_field(script, "path").await?, ["job/b", "job/c", "job/new"]);
+    assert_eq!(ana.collect_field(script, "difference").await?, ["differs", "only_on_drive", "only_local"]);
+    assert_eq!(ana.run_script("meshdrive check job/a job/a").await?, "1 equal file, 0 differences\n");
+    Ok(())
+}

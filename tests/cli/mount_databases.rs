@@ -1,0 +1,264 @@
+//! SQLite databases on two mounts: each version is a committed state, and no commit is lost.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::io::AsyncWriteExt;
+
+use crate::mounted_user::launch_mounted_drive;
+use crate::user::{BackgroundCommand, User, assert_contains};
+
+/// Each ends a commit with another system call.
+const MODES: [(&str, &str); 8] = [
+    ("delete", "full"),
+    ("delete", "off"),
+    ("truncate", "off"),
+    ("persist", "full"),
+    ("memory", "full"),
+    ("memory", "off"),
+    ("wal", "full"),
+    ("wal", "off"),
+];
+/// With the small cache of a [`Connection`], this transaction writes pages before its commit, and some of them twice.
+const LARGE_CHANGE: &str = "INSERT INTO points SELECT 'large', randomblob(500) FROM generate_series(1, 500);
+    UPDATE points SET data = randomblob(400);";
+const CHECK: &str = "PRAGMA integrity_check; SELECT group_concat(DISTINCT author) FROM points;";
+
+/// A `sqlite3` process that keeps one database open.
+struct Connection(BackgroundCommand);
+
+impl Connection {
+    /// Opens the database for `mode`, and creates it if needed.
+    async fn open(user: &User, mode: (&str, &str)) -> Result<Self> {
+        let mut connection = Self(user.spawn_command(&format!("sqlite3 drive/{} 2>&1", create_name(mode)))?);
+        let (journal_mode, synchronous) = mode;
+        let setup = format!(
+            "PRAGMA journal_mode = {journal_mode}; PRAGMA synchronous = {synchronous}; PRAGMA cache_size = 5;
+            CREATE TABLE IF NOT EXISTS points(author, data);"
+        );
+        assert_eq!(connection.run_sql(&setup).await?, format!("{journal_mode}\n"));
+        Ok(connection)
+    }
+
+    /// Returns the results and the errors.
+    async fn run_sql(&mut self, sql: &str) -> Result<String> {
+        let input = self.0.child.stdin.as_mut().expect("stdin is piped");
+        input.write_all(format!("{sql}\n.print END\n").as_bytes()).await?;
+        Ok(self.0.read_until("END\n").await?.replace("END\n", ""))
+    }
+
+    async fn insert_row(&mut self, author: &str) -> Result<String> {
+        self.run_sql(&format!("INSERT INTO points VALUES ('{author}', '');")).await
+    }
+}
+
+fn create_name((journal_mode, synchronous): (&str, &str)) -> String {
+    format!("{journal_mode}-{synchronous}.db")
+}
+
+/// Runs [`CHECK`] on a copy of the newest version, and makes that version visible on the peer of `user`.
+async fn check_saved_version(user: &User, name: &str) -> Result<String> {
+    user.run_script(&format!("meshdrive cat --consistency latest {name} > copy-$$; sqlite3 copy-$$ '{CHECK}'")).await
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn commit_saves_the_main_file_alone_and_a_killed_transaction_saves_nothing() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for mode in MODES {
+        let name = create_name(mode);
+        let mut writer = Connection::open(&ana, mode).await?;
+        assert_eq!(writer.insert_row("first").await?, "");
+        assert_eq!(writer.run_sql(&format!("BEGIN; {LARGE_CHANGE}")).await?, "");
+        assert_eq!(check_saved_version(&ben, &name).await?, "ok\nfirst\n", "{name}");
+        assert_eq!(ben.run_script(&format!("sqlite3 drive/{name} '{CHECK}'")).await?, "ok\nfirst\n", "{name}");
+        assert_eq!(writer.run_sql("COMMIT;").await?, "");
+        assert_eq!(check_saved_version(&ben, &name).await?, "ok\nfirst,large\n", "{name}");
+
+        let shrink = "PRAGMA wal_checkpoint(TRUNCATE); DELETE FROM points WHERE author = 'large'; VACUUM;";
+        assert!(!writer.run_sql(shrink).await?.contains("error"));
+        assert_eq!(writer.run_sql(&format!("BEGIN; {LARGE_CHANGE}")).await?, "");
+        writer.0.child.kill().await?;
+        assert_eq!(ana.retry_script(&format!("sqlite3 drive/{name} '{CHECK}'")).await?, "ok\nfirst\n", "{name}");
+        assert_eq!(check_saved_version(&ben, &name).await?, "ok\nfirst\n", "{name}");
+    }
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest | grep -c .db").await?, format!("{}\n", MODES.len()));
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn open_connections_at_two_sites_take_turns_and_exclude_each_other() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let take_turns = async |mode| -> Result<()> {
+        let name = create_name(mode);
+        let make_visible = format!("meshdrive cat --consistency latest {name} | wc -c");
+        let mut first = Connection::open(&ana, mode).await?;
+        ben.run_script(&make_visible).await?;
+        let mut second = Connection::open(&ben, mode).await?;
+        assert_eq!(first.run_sql("BEGIN; INSERT INTO points VALUES ('a', '');").await?, "");
+        assert_contains(&second.insert_row("refused").await?, &["database is locked"]);
+        assert_eq!(first.run_sql("COMMIT; CREATE INDEX authors ON points(author);").await?, "");
+
+        for (index, author) in ["b", "c", "d"].into_iter().enumerate() {
+            let (user, connection) = if index % 2 == 0 { (&ben, &mut second) } else { (&ana, &mut first) };
+            user.run_script(&format!("meshdrive lock --wait {name} -- true; {make_visible}")).await?;
+            assert_eq!(connection.insert_row(author).await?, "", "{name} {author}");
+        }
+        ana.run_script(&format!("{make_visible}; sleep 0.1")).await?;
+        for connection in [&mut first, &mut second] {
+            assert_eq!(connection.run_sql(CHECK).await?, "ok\na,b,c,d\n", "{name}");
+        }
+        Ok(())
+    };
+    futures::future::try_join_all(MODES.map(take_turns)).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn transaction_that_outlived_its_lease_fails_and_harms_no_commit() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    let mut connections = Vec::new();
+    for mode in MODES {
+        let mut connection = Connection::open(&ana, mode).await?;
+        assert_eq!(connection.run_sql(&format!("BEGIN; {LARGE_CHANGE}")).await?, "");
+        connections.push((create_name(mode), connection));
+    }
+    let mut attaching = Connection::open(&ana, ("delete", "normal")).await?;
+    let attach = "ATTACH 'drive/other.db' AS other; CREATE TABLE other.lines(id); BEGIN; INSERT INTO lines VALUES (1);";
+    assert_eq!(attaching.run_sql(&format!("{attach} {LARGE_CHANGE}")).await?, "");
+    connections.push(("delete-normal.db".to_owned(), attaching));
+    fleet.peers[4].pause()?;
+    for (name, _) in &connections {
+        ben.retry_script(&format!("sqlite3 drive/{name} \"INSERT INTO points VALUES ('ben', '')\"")).await?;
+    }
+    fleet.peers[4].resume()?;
+    fleet.peers[4].wait_until_ready().await?;
+
+    for (name, connection) in &mut connections {
+        assert_contains(&connection.run_sql("COMMIT;").await?, &["disk I/O error"]);
+        assert_eq!(check_saved_version(&ana, name).await?, "ok\nben\n", "{name}");
+        assert_eq!(connection.insert_row("ana").await?, "", "{name}");
+    }
+    ana.run_script("meshdrive unsaved retry || test $? = 3").await?;
+    for (name, _) in &connections {
+        assert_eq!(check_saved_version(&ben, name).await?, "ok\nben,ana\n", "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn connection_does_not_follow_a_replacement_with_another_schema() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mut connection = Connection::open(&ana, ("wal", "full")).await?;
+    assert_eq!(connection.insert_row("old").await?, "");
+    let replace = "sqlite3 other 'PRAGMA journal_mode = wal; CREATE TABLE lines(id INTEGER PRIMARY KEY)'
+        meshdrive lock --wait wal-full.db -- meshdrive put --force other wal-full.db";
+    ben.run_script(replace).await?;
+    ana.retry_script("sqlite3 drive/wal-full.db 'INSERT INTO lines VALUES (7)'").await?;
+    assert_eq!(connection.run_sql(CHECK).await?, "ok\nold\n");
+    assert_contains(&connection.insert_row("refused").await?, &["error"]);
+    drop(connection);
+    let query = "sqlite3 drive/wal-full.db 'PRAGMA integrity_check; SELECT * FROM lines'";
+    assert_eq!(ana.run_script(query).await?, "ok\n7\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stored_log_or_journal_is_replayed_and_then_deleted() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let expected = "ok\nfirst\n";
+    for mode in ["delete", "wal"] {
+        let script = format!(
+            "mkdir {mode}; sqlite3 {mode}.db \"PRAGMA journal_mode = {mode}; PRAGMA cache_size = 5;
+                CREATE TABLE points(author, data); INSERT INTO points VALUES ('first', ''); BEGIN; {LARGE_CHANGE}\" \
+                '.shell cp {mode}.db* {mode}'
+            meshdrive put -r {mode} {mode}; ls {mode} | wc -l"
+        );
+        ensure!(!ana.run_script(&script).await?.ends_with("\n1\n"), "{mode} left no sidecar");
+        let name = format!("{mode}/{mode}.db");
+        // Under another client's lease, the replay cannot be saved.
+        for prefix in [format!("meshdrive lock {name} --"), String::new()] {
+            assert_eq!(ana.run_script(&format!("{prefix} sqlite3 drive/{name} '{CHECK}'")).await?, expected);
+        }
+        assert_eq!(check_saved_version(&ben, &name).await?, expected);
+        let names = ben.collect_field(&format!("meshdrive ls --json --consistency latest {mode}"), "name").await?;
+        assert_eq!(names, [format!("{mode}.db")]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stored_journal_is_rolled_back_only_if_no_later_commit_has_followed() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    // The link keeps the journal of the second transaction, whose commit deletes it.
+    let script = "sqlite3 points.db \"CREATE TABLE points(author, data); INSERT INTO points VALUES ('first', '');
+            BEGIN; INSERT INTO points VALUES ('second', '')\" '.shell ln points.db-journal journal' COMMIT
+        meshdrive put points.db interrupted.db; meshdrive put journal interrupted.db-journal
+        sqlite3 points.db \"INSERT INTO points VALUES ('third', zeroblob(9000))\"
+        meshdrive put points.db later.db; meshdrive put journal later.db-journal";
+    ana.run_script(script).await?;
+    for (name, expected) in [("interrupted.db", "ok\nfirst\n"), ("later.db", "ok\nfirst,second,third\n")] {
+        assert_eq!(ana.run_script(&format!("sqlite3 drive/{name} '{CHECK}'")).await?, expected);
+        assert_eq!(check_saved_version(&ben, name).await?, expected);
+    }
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "interrupted.db\nlater.db\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn file_with_the_name_of_a_sidecar_is_saved() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("exec 3> drive/trip; echo day 1 > drive/trip-journal").await?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest trip-journal").await?, "day 1\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn losing_transaction_stays_open_and_commits_nothing_and_a_waiting_one_succeeds() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let race = async |mode| -> Result<()> {
+        let name = create_name(mode);
+        let mut first = Connection::open(&ana, mode).await?;
+        assert_eq!(first.insert_row("first").await?, "");
+        check_saved_version(&ben, &name).await?;
+        let mut second = Connection::open(&ben, mode).await?;
+        assert_eq!(second.run_sql("BEGIN; SELECT count(*) FROM points;").await?, "1\n");
+        assert_eq!(first.insert_row("winner").await?, "");
+        ben.run_script(&format!("meshdrive lock --wait {name} -- true")).await?;
+        // As GDAL does, the program goes on after an error.
+        for _ in 0..4 {
+            assert_contains(&second.insert_row("loser").await?, &["database is locked"]);
+        }
+        assert_eq!(second.run_sql("COMMIT;\n.timeout 120000").await?, "");
+
+        assert_eq!(first.run_sql(".timeout 120000\nBEGIN; INSERT INTO points VALUES ('holder', '');").await?, "");
+        let commit = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            first.run_sql("COMMIT;").await
+        };
+        assert_eq!(tokio::try_join!(second.insert_row("waiter"), commit)?, (String::new(), String::new()), "{name}");
+        assert_eq!(check_saved_version(&ana, &name).await?, "ok\nfirst,winner,holder,waiter\n", "{name}");
+        Ok(())
+    };
+    futures::future::try_join_all(MODES.map(race)).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn outage_is_not_reported_as_corruption() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    let fill = "CREATE TABLE points AS SELECT 'ben' AS author, zeroblob(1000) AS data FROM generate_series(1, 20000)";
+    ben.run_script(&format!("sqlite3 local \"{fill}\"; meshdrive put local delete-full.db")).await?;
+    ana.run_script("meshdrive ls --consistency latest").await?;
+    let mut connection = Connection::open(&ana, MODES[0]).await?;
+    fleet.peers[4].kill()?;
+    assert_contains(&connection.run_sql("SELECT author FROM points WHERE rowid = 15000;").await?, &["disk I/O error"]);
+    Ok(())
+}

@@ -1,0 +1,235 @@
+//! A stale save on the mount is refused or leaves a conflict copy, and taking turns causes neither.
+
+use anyhow::Result;
+
+use crate::mounted_user::{MountedUser, launch_mounted_drive};
+
+const COPY_BACK_COMMANDS: [&str; 8] = [
+    "cp $name drive/$name",
+    "cp -f $name drive/$name",
+    "cp -b $name drive/$name",
+    "mv $name drive/$name",
+    "install $name drive/$name",
+    "rsync $name drive/$name",
+    "rsync --inplace --no-whole-file $name drive/$name",
+    "tar -c $name | tar -x -C drive",
+];
+
+/// Replaces `name` through the peer of `author`, and waits until the peer of `reader` shows that version.
+async fn save_for_reader(author: &MountedUser, reader: &MountedUser, name: &str, text: &str) -> Result<()> {
+    author.run_script(&format!("printf '{text}' | meshdrive put --force - {name}")).await?;
+    reader.run_script("meshdrive ls --consistency latest").await.map(drop)
+}
+
+async fn list_conflict_copies(user: &MountedUser) -> Result<Vec<String>> {
+    let names = user.collect_field("meshdrive ls --json --consistency latest", "name").await?;
+    Ok(names
+        .iter()
+        .filter_map(|name| name.as_str().filter(|name| name.contains(" (version ")).map(str::to_owned))
+        .collect())
+}
+
+async fn read_latest(user: &MountedUser, name: &str) -> Result<String> {
+    user.run_script(&format!("meshdrive cat --consistency latest '{name}'")).await
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn stale_copy_is_refused_or_saved_with_a_conflict_copy() -> Result<()> {
+    let (_fleet, mut ana, ben) = launch_mounted_drive().await?;
+    // What happens on the mount between the colleague's save and the stale one.
+    let steps = ["true", "cat drive/$name", "sed -i '1i title' drive/$name", "echo more >> drive/$name"];
+    let cases = steps.iter().flat_map(|step| COPY_BACK_COMMANDS.map(|command| (*step, command)));
+    let cases: Vec<_> = cases.enumerate().map(|(index, case)| (format!("notes-{index}"), case)).collect();
+    for (name, _) in &cases {
+        save_for_reader(&ben, &ana, name, "first\nbase\n").await?;
+        ana.run_script(&format!("cp drive/{name} .; echo ana >> {name}")).await?;
+        save_for_reader(&ben, &ana, name, "first\nbase\nrow by ben\n").await?;
+    }
+    ana.restart_mount().await?;
+    for (name, (step, command)) in &cases {
+        let output = ana.run_script(&format!("name={name}; {step}; if {command}; then echo saved; fi")).await?;
+        let copies = list_conflict_copies(&ben).await?;
+        let copy_name = copies.iter().find(|copy_name| copy_name.starts_with(&format!("{name} ")));
+        let is_saved = output.contains("saved");
+        assert_eq!(copy_name.is_some(), is_saved, "{step}; {command}");
+        assert!(read_latest(&ben, copy_name.unwrap_or(name)).await?.contains("ben"), "{step}; {command}");
+        assert_eq!(read_latest(&ben, name).await?.contains("ana"), is_saved, "{step}; {command}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn current_copy_is_saved_without_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (index, command) in COPY_BACK_COMMANDS.iter().enumerate() {
+        let name = format!("notes-{index}");
+        save_for_reader(&ben, &ana, &name, "base\n").await?;
+        ana.run_script(&format!("cat drive/{name}")).await?;
+        save_for_reader(&ben, &ana, &name, "ben\nbase\n").await?;
+        ana.run_script(&format!("cat drive/{name} > {name}; echo ana >> {name}")).await?;
+        ben.run_script(&format!("chmod 600 drive/{name}")).await?;
+        ana.run_script(&format!("meshdrive ls --consistency latest; name={name}; {command}")).await?;
+        assert_eq!(read_latest(&ben, &name).await?, "ben\nbase\nana\n", "{command}");
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn opening_without_reading_changes_no_base() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for text in ["1", "22"] {
+        for name in ["read", "unread"] {
+            save_for_reader(&ben, &ana, name, text).await?;
+        }
+        ana.run_script(if text == "1" { "cat drive/read; : < drive/unread" } else { ": < drive/read" }).await?;
+    }
+    ana.run_script("echo ana > edit; cp edit drive/unread; ! cp edit drive/read").await?;
+    assert_eq!([read_latest(&ben, "read").await?, read_latest(&ben, "unread").await?], ["22", "ana\n"]);
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn editor_that_reopens_the_file_while_it_saves_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (name, first_step) in [("opened", ""), ("saved", "save();")] {
+        save_for_reader(&ben, &ana, name, "first\nbase\n").await?;
+        let mut editor = ana.spawn_command(&format!(
+            r#"perl -e '$| = 1; sub load {{ open F, "drive/{name}"; return join "", <F> }}
+                sub save {{ load(); open F, ">", "drive/{name}" or die; print F $text; close F or die }}
+                $text = load(); {first_step} print "ready\n"; <STDIN>; $text .= "ana\n"; save()'"#
+        ))?;
+        editor.read_until("ready").await?;
+        save_for_reader(&ben, &ana, name, "first\nbase\nben\n").await?;
+        assert_eq!(editor.wait_for_exit_code().await?, Some(0));
+    }
+    let copies = list_conflict_copies(&ben).await?;
+    assert_eq!(copies, ["opened (version 2 by user-1)", "saved (version 3 by user-1)"]);
+    assert_eq!(read_latest(&ben, &copies[1]).await?, "first\nbase\nben\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn document_whose_lock_file_was_deleted_is_no_longer_a_base() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "report", "first").await?;
+    let mut editor = ana.spawn_command(
+        r#"perl -e '$| = 1; $lock = "drive/.~lock.report#"; sub load { open F, "drive/report"; <F>; close F }
+            open L, ">", $lock; close L; load(); unlink $lock or die; print "closed\n"; <STDIN>;
+            load(); open F, ">", "drive/report" or die; print F "ana"; close F or die'"#,
+    )?;
+    editor.read_until("closed").await?;
+    save_for_reader(&ben, &ana, "report", "ben").await?;
+    assert_eq!(editor.wait_for_exit_code().await?, Some(0));
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE, vim and GDAL"]
+async fn taking_turns_with_vim_and_gdal_is_never_refused_and_leaves_no_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (turn, backup_mode) in ["yes", "no", "auto", "yes", "no"].into_iter().enumerate() {
+        let script = format!(
+            r#"meshdrive ls --consistency latest; sleep 1.1
+            vim -Nu NONE -es --cmd 'set backup backupskip= backupcopy={backup_mode}' -c 'normal Goturn' -c wq drive/notes
+            printf 'WKT,name\n"POINT (1 {turn})",turn\n' > points.csv
+            for file in drive/points.gpkg drive/points.geojson; do ogr2ogr -append $file points.csv; done
+            cat drive/* > /dev/null"#
+        );
+        [&ana, &ben][turn % 2].run_script(&script).await?;
+    }
+    assert_eq!(read_latest(&ben, "notes").await?.matches("turn").count(), 5);
+    for name in ["points.gpkg", "points.geojson"] {
+        assert_eq!(ana.run_script(&format!("ogrinfo -ro -al drive/{name}")).await?.matches("OGRFeature").count(), 5);
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn stale_copy_at_a_path_that_a_colleague_vacated_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let commands =
+        ["cp $name drive/temp; mv drive/temp drive/$name", "cp $name drive/$name", "rsync $name drive/$name"];
+    for (index, command) in commands.iter().enumerate() {
+        let name = format!("notes-{index}");
+        save_for_reader(&ben, &ana, &name, "base\n").await?;
+        ana.run_script(&format!("cp drive/{name} .; echo ana >> {name}")).await?;
+        save_for_reader(&ben, &ana, &name, "base\nben\n").await?;
+        ben.run_script(&format!("cat drive/{name}; mv drive/{name} drive/{name}~")).await?;
+        ana.retry_script(&format!("meshdrive ls --consistency latest; test ! -e drive/{name}")).await?;
+        ana.run_script(&format!("name={name}; {command}")).await?;
+        let copies = list_conflict_copies(&ben).await?;
+        assert_eq!(copies.len(), index + 1, "{command}");
+        assert_eq!(read_latest(&ben, &format!("{name} (version 2 by user-1)")).await?, "base\nben\n", "{command}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn process_removes_a_link_that_it_created_in_place_of_its_own_file() -> Result<()> {
+    let (_fleet, ana, _) = launch_mounted_drive().await?;
+    // git tests for symbolic links in this way.
+    let script = r#"cd drive; perl -e 'open F, ">", "probe"; close F;
+        unlink "probe" and symlink "target", "probe" and unlink "probe" or die $!'; ls"#;
+    assert_eq!(ana.run_script(script).await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and perl"]
+async fn stale_copy_that_is_written_in_place_after_a_read_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (name, refresh) in [("stale", ""), ("current", "cp drive/current .;")] {
+        save_for_reader(&ben, &ana, name, "first\nbase\n").await?;
+        ana.run_script(&format!("cp drive/{name} .")).await?;
+        save_for_reader(&ben, &ana, name, "first\nrow by ben\nbase\n").await?;
+        let update = r#"open F, "+<", "drive/$ARGV[0]" or die; read F, $header, 1; seek F, 0, 0;
+            print F <>, "ana\n"; truncate F, tell F; close F or die"#;
+        ana.run_script(&format!("{refresh} perl -e '{update}' {name}")).await?;
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, ["stale (version 2 by user-1)"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and perl"]
+async fn backup_file_is_replaced_unless_the_program_has_read_an_older_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "plan.bak", "base\n").await?;
+    let mut editor = ana.spawn_command(
+        r#"perl -e '$| = 1; open F, "drive/plan.bak"; print <F>; <STDIN>; open F, ">", "drive/plan.bak" or exit 3'"#,
+    )?;
+    editor.read_until("base").await?;
+    save_for_reader(&ben, &ana, "plan.bak", "ben\n").await?;
+    assert_eq!(editor.wait_for_exit_code().await?, Some(3));
+    ana.run_script("echo backup > drive/plan.bak").await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn lock_files_and_temporary_files_that_users_create_in_turn_leave_no_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (index, user) in [&ana, &ben, &ana, &ben].into_iter().enumerate() {
+        // The other user reads the lock file too, as when a document is opened while it is in use.
+        let script = format!(
+            "meshdrive ls --consistency latest; cd drive; echo {index} > scratch; cat scratch; rm scratch
+            echo {index} > .~lock.plan.odt#; cat .~lock.plan.odt#; echo saved {index} > .~lock.plan.odt#"
+        );
+        user.run_script(&script).await?;
+        let other = if index % 2 == 0 { &ben } else { &ana };
+        other.run_script("meshdrive ls --consistency latest; cat drive/.~lock.plan.odt#").await?;
+        user.run_script("rm drive/.~lock.plan.odt#").await?;
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    Ok(())
+}

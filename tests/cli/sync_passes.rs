@@ -1,0 +1,206 @@
+//! `sync --once` between the directories of two users.
+
+use anyhow::Result;
+
+use crate::user::{User, assert_contains, launch_drive};
+
+const SYNC: &str = "meshdrive --timeout 60s sync --once work jobs/north";
+
+/// Runs `script` in the user's directory, and then one pass. Returns the output of both.
+async fn edit_and_sync(user: &User, script: &str) -> Result<String> {
+    user.run_script(&format!("mkdir -p work; (cd work; {script}); {SYNC}")).await
+}
+
+/// As [`edit_and_sync`], for a pass that must exit with 3. Returns its standard error.
+async fn edit_and_expect_refusal(user: &User, script: &str) -> Result<String> {
+    user.run_failing_script(&format!("(cd work; {script}); {SYNC}"), 3).await
+}
+
+async fn assert_same_trees(first: &User, second: &User) -> Result<()> {
+    first.run_script(&format!("diff -r --no-dereference work {}", second.get_path("work").display())).await.map(drop)
+}
+
+#[tokio::test]
+async fn changes_travel_in_both_directions_and_renames_stay_renames() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let script = "mkdir -p a/b empty old; echo 1 > a/b/f; echo 2 > g; echo 3 > old/h; : > zero; ln -s g link
+        echo 4 > field-journal; head -c 5000000 /dev/urandom > large; echo 5 > run; echo 6 > kind";
+    edit_and_sync(&ana, script).await?;
+    assert_contains(&ben.run_script(SYNC).await?, &["9 files saved, 0 pending"]);
+    assert_same_trees(&ana, &ben).await?;
+    let inodes = ben.run_script("stat -c %i work/a/b/f work/large").await?;
+
+    let script = "mv a moved; mkdir new; mv large new/scan; mv g G; rm -r old; chmod +x run; rm kind; mkdir kind";
+    let renames = ["north/a to jobs/north/moved", "north/large to jobs/north/new/scan", "north/G"];
+    assert_contains(&edit_and_sync(&ana, script).await?, &renames);
+    // This edit follows the directory that was renamed meanwhile.
+    assert_contains(&edit_and_sync(&ben, "echo edited >> a/b/f").await?, &renames);
+    assert_eq!(ben.run_script("test -x work/run; stat -c %i work/moved/b/f work/new/scan").await?, inodes);
+    ana.run_script(SYNC).await?;
+    assert_same_trees(&ana, &ben).await?;
+    assert_eq!(ana.run_script("cat work/moved/b/f; test -d work/kind; test ! -e work/old").await?, "1\nedited\n");
+    for user in [&ana, &ben] {
+        assert_eq!(user.run_script(SYNC).await?, "7 files saved, 0 pending, 0 in conflict\n");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_changes_are_refused_and_kept() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "for name in plan.dwg edited deleted same; do echo base > $name; done").await?;
+    ben.run_script(SYNC).await?;
+    edit_and_sync(&ana, "echo ana | tee plan.dwg edited; echo both > same; rm deleted; mkdir kind").await?;
+    let script = "echo ben | tee plan.dwg deleted kind; echo both > same; rm edited";
+    let errors = edit_and_expect_refusal(&ben, script).await?;
+    assert_contains(&errors, &["your edit is kept as", "plan (conflict by user-1 ", "so it is not deleted"]);
+    assert_contains(&ana.run_script(SYNC).await?, &["6 files saved, 0 pending, 3 in conflict"]);
+    assert_same_trees(&ana, &ben).await?;
+    let contents = ana.run_script("cd work; cat plan.dwg edited same plan?*.dwg deleted* kind?*").await?;
+    assert_eq!(contents, "ana\nana\nboth\nben\nben\nben\n");
+    ben.run_script(SYNC).await.map(drop)
+}
+
+#[tokio::test]
+async fn save_from_an_editor_that_missed_a_fetched_version_keeps_that_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "seq 20 > notes.txt").await?;
+    ben.run_script(&format!("{SYNC}; cp work/notes.txt buffer")).await?;
+    edit_and_sync(&ana, "sed -i 's/^5$/station five was moved/' notes.txt").await?;
+    ben.run_script(SYNC).await?;
+    edit_and_expect_refusal(&ben, "sed 's/^15$/fifteen is lost/' ../buffer > notes.txt").await?;
+    assert_contains(&ben.run_script("cat work/'notes (version 2 by user-0).txt'").await?, &["five was moved"]);
+    // Taking turns leaves no further copy.
+    for user in [&ana, &ben] {
+        user.run_script(SYNC).await?;
+        assert_contains(&edit_and_sync(user, "sed -i '1i checked' notes.txt").await?, &["2 files saved"]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_edit_that_resembles_the_colleagues_leaves_a_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let names = "saved-in-place saved-by-rename indexed opened";
+    let write_files = |names: &str, row: &str| {
+        format!("for name in {names}; do printf '101,5120.31,FENCE\\n102,5122.80,FENCE\\n{row}' > $name; done")
+    };
+    edit_and_sync(&ana, &write_files("saved-in-place saved-by-rename", "")).await?;
+    edit_and_sync(&ben, &write_files("indexed opened", "")).await?;
+    ana.run_script(&format!("{SYNC}; cat work/indexed")).await?;
+    ben.run_script(SYNC).await?;
+    edit_and_sync(&ben, &write_files(names, "103,5125.10,FENCE")).await?;
+    // This program reads the old version only after its replacement.
+    ana.run_script(&format!("exec 3< work/opened; {SYNC} 3<&-; cat work/indexed")).await?;
+    let stale_saves = write_files("saved-in-place indexed opened new", "103,5125.77,FENCE");
+    edit_and_expect_refusal(&ana, &format!("{stale_saves}; mv new saved-by-rename")).await?;
+    assert_eq!(ana.run_script("grep -l 5125.10 work/*'(version 2 by user-1)' | wc -l").await?, "4\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn missing_or_empty_directory_and_mass_changes_wait_for_an_answer() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let count_files = || ana.run_script("meshdrive ls --consistency latest jobs/north/data | wc -l");
+    edit_and_sync(&ana, "mkdir data; for index in $(seq 30); do echo $index > data/$index; done").await?;
+    for script in ["mv work away", "mkdir work", "rmdir work; mv away work; rm -r work/*"] {
+        assert_contains(&ana.run_failing_script(&format!("{script}; {SYNC}"), 3).await?, &["paused", "--restore"]);
+    }
+    assert_contains(&ana.run_script(&format!("{SYNC} --restore")).await?, &["30 files saved, 0 pending"]);
+
+    let errors = edit_and_expect_refusal(&ana, "for file in data/*; do echo encrypted > $file; done").await?;
+    assert_contains(&errors, &["overwrite 30 files"]);
+    assert_eq!(ana.run_script("meshdrive cat --consistency latest jobs/north/data/7").await?, "7\n");
+    ana.run_script(&format!("{SYNC} --confirm")).await?;
+    assert_contains(&edit_and_expect_refusal(&ana, "rm data/??").await?, &["delete 21 files"]);
+    assert_eq!(count_files().await?, "30\n");
+    ana.run_script(&format!("{SYNC} --confirm")).await?;
+    assert_eq!(count_files().await?, "9\n");
+
+    // Another directory at the same path is merged.
+    ana.run_failing_script(&format!("mv work away; mkdir -p work/data; echo backup > work/data/1; {SYNC}"), 3).await?;
+    assert_eq!(ana.run_script("cat work/data/1 work/data/1?* work/data/9").await?, "encrypted\nbackup\nencrypted\n");
+    let errors = ana.run_failing_script(&format!("meshdrive mv jobs/north jobs/south; {SYNC}"), 3).await?;
+    assert_contains(&errors, &["was deleted or moved on the drive"]);
+    ana.run_script(&format!("{SYNC} --restore")).await?;
+    assert_eq!(count_files().await?, "10\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn excluded_temporary_and_secret_files_stay_where_they_are() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "mkdir Scans; echo 1 | tee Scans/a b b~ b.tmp '~$b' .~lock.c# b.dwl Cargo.lock").await?;
+    let list_files = "cd work; find . -type f | LC_ALL=C sort";
+    let output = ben.run_script(&format!("{SYNC} --exclude scans/ > log; {list_files}")).await?;
+    assert_eq!(output, "./Cargo.lock\n./b\n");
+    let script = format!("{SYNC} --exclude Scans > log; rm -r work/Scans; {SYNC} > log; cat work/Scans/a");
+    assert_eq!(ana.run_script(&script).await?, "1\n");
+
+    let script = format!("cp $MESHDRIVE_DATA_DIR/identity work/key; mkfifo work/pipe; echo 2 > work/B; {SYNC}");
+    assert_contains(&ben.run_failing_script(&script, 1).await?, &["private key", "not a file", "rename one of them"]);
+    assert_eq!(ana.run_script(SYNC).await?, "3 files saved, 0 pending, 0 in conflict\n");
+    ben.run_failing_script("meshdrive sync --once $MESHDRIVE_DATA_DIR/state backup", 2).await.map(drop)
+}
+
+#[tokio::test]
+async fn parts_of_a_unit_are_saved_and_refused_together() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "echo base | tee roads.shp roads.shx roads.dbf").await?;
+    ben.run_script(SYNC).await?;
+    edit_and_sync(&ana, "echo ana > roads.dbf").await?;
+    assert_eq!(ana.collect_field("meshdrive --json log jobs/north/roads.shp", "version").await?, [1, 2]);
+    edit_and_expect_refusal(&ben, "echo ben > roads.shx").await?;
+    let contents = ben.run_script("cd work; cat roads.shp roads.shx roads.dbf roads?*.shp roads?*.shx roads?*.dbf");
+    assert_eq!(contents.await?, "base\nbase\nana\nbase\nben\nbase\n");
+
+    // The copy is what a killed program leaves: its only commit is in the log.
+    let connection = rusqlite::Connection::open(ana.get_path("points.db"))?;
+    connection.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE points AS SELECT 7 AS x")?;
+    edit_and_sync(&ana, "cp ../points.db* .").await?;
+    assert_eq!(ben.run_script(&format!("{SYNC} > log; cd work; ls points*")).await?, "points.db\n");
+    let connection = rusqlite::Connection::open(ben.get_path("work/points.db"))?;
+    assert_eq!(connection.query_row("SELECT x FROM points", [], |row| row.get::<_, i64>(0))?, 7);
+    Ok(())
+}
+
+#[tokio::test]
+async fn pause_ends_when_the_deleted_files_are_back_although_another_was_edited() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    edit_and_sync(&ana, "mkdir photos; echo first | tee notes $(seq -f photos/%g 12)").await?;
+    edit_and_expect_refusal(&ana, "mv photos ../photos; echo second >> notes").await?;
+    edit_and_sync(&ana, "mv ../photos photos").await?;
+    assert_eq!(ana.run_script("meshdrive cat jobs/north/notes").await?, "first\nsecond\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn pause_lasts_if_the_deleted_files_return_with_other_content() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    edit_and_sync(&ana, "echo newest | tee notes $(seq -f photo-%g 12)").await?;
+    edit_and_expect_refusal(&ana, "rm photo-*").await?;
+    edit_and_expect_refusal(&ana, "echo old | tee $(seq -f photo-%g 12)").await?;
+    ana.run_failing_script(&format!("{SYNC} --restore"), 3).await?;
+    assert_eq!(ana.run_script("meshdrive cat jobs/north/photo-1; cat work/photo-1").await?, "newest\nnewest\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn hot_journal_that_is_stored_with_its_database_is_rolled_back() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    edit_and_sync(&ana, "true").await?;
+    // The copy is the journal of the last commit. Without `fsync`, SQLite writes its header at once.
+    let connection = rusqlite::Connection::open(ana.get_path("points.db"))?;
+    connection.execute_batch(
+        "PRAGMA synchronous = OFF; CREATE TABLE points AS SELECT 1 AS x; BEGIN; INSERT INTO points VALUES (2)",
+    )?;
+    std::fs::copy(ana.get_path("points.db-journal"), ana.get_path("journal"))?;
+    connection.execute_batch("COMMIT")?;
+    ana.run_script("meshdrive put points.db jobs/north/points.db; meshdrive put journal jobs/north/points.db-journal")
+        .await?;
+    // A process that opens a file whose opens it blocks waits for the kernel's `lease-break-time` of 45 s.
+    assert_eq!(ana.run_script(&format!("timeout --signal KILL 40 {SYNC} > log; ls work")).await?, "points.db\n");
+    let connection = rusqlite::Connection::open(ana.get_path("work/points.db"))?;
+    assert_eq!(connection.query_row("SELECT count(*) FROM points", [], |row| row.get::<_, i64>(0))?, 1);
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! Running `sync` processes: leases, open files, outages and pauses.
+
+use std::fs::File;
+use std::io::Write;
+
+use anyhow::Result;
+use rusqlite::Connection;
+
+use crate::user::{BackgroundCommand, User, launch_drive};
+
+const SYNC: &str = "meshdrive sync work north";
+
+async fn start_sync(user: &User) -> Result<BackgroundCommand> {
+    let process = user.spawn_command(&format!("{SYNC} > log"))?;
+    wait_for_status(user, "north is running").await.map(|()| process)
+}
+
+async fn wait_for_status(user: &User, pattern: &str) -> Result<()> {
+    user.retry_script(&format!("meshdrive status | tee /dev/stderr | grep '{pattern}'")).await.map(drop)
+}
+
+#[tokio::test]
+async fn file_is_leased_and_read_only_elsewhere_while_it_is_open_or_has_a_lock_file() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let _processes = [start_sync(&ana).await?, start_sync(&ben).await?];
+    ana.run_script("echo first > work/plan.dwg").await?;
+    ben.retry_script("grep first work/plan.dwg").await?;
+
+    let mut file = File::options().append(true).open(ana.get_path("work/plan.dwg"))?;
+    file.write_all(b"half")?;
+    wait_for_status(&ben, "locked .*plan.dwg: user-0 is editing").await?;
+    ben.retry_script("stat -c %A work/plan.dwg | grep '^-r-'").await?;
+    wait_for_status(&ana, "pending .*plan.dwg: a program has it open").await?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest north/plan.dwg").await?, "first\n");
+    file.write_all(b" and rest\n")?;
+    drop(file);
+    ben.retry_script("grep 'half and rest' work/plan.dwg; stat -c %A work/plan.dwg | grep '^-rw'").await?;
+
+    ben.run_script("echo ben > work/plan.dwl").await?;
+    wait_for_status(&ana, "locked .*plan.dwg: user-1 is editing").await?;
+    ben.run_script("echo second >> work/plan.dwg").await?;
+    ana.retry_script("grep second work/plan.dwg; stat -c %A work/plan.dwg | grep '^-r-'").await?;
+    ben.run_script("rm work/plan.dwl").await?;
+    assert_eq!(ana.retry_script("stat -c %A work/plan.dwg | grep -q '^-rw'; ls work").await?, "plan.dwg\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn editor_with_a_lock_file_may_rewrite_the_colleagues_words() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let _processes = [start_sync(&ana).await?, start_sync(&ben).await?];
+    ana.run_script("echo 101 FENCE > work/plan.dwg").await?;
+    ben.retry_script("grep FENCE work/plan.dwg").await?;
+    ben.run_script("echo 101 a new GATE > work/plan.dwg").await?;
+    ana.retry_script("sleep 0.1; grep GATE work/plan.dwg").await?;
+    ana.run_script("echo ana > work/plan.dwl").await?;
+    wait_for_status(&ben, "locked .*plan.dwg: user-0 is editing").await?;
+    ana.run_script("sed -i 's/new GATE/WALL/' work/plan.dwg; rm work/plan.dwl").await?;
+    ben.retry_script("grep WALL work/plan.dwg").await?;
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest north").await?, "plan.dwg\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn open_database_is_not_replaced() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let _processes = [start_sync(&ana).await?, start_sync(&ben).await?];
+    let [ana_path, ben_path] = [&ana, &ben].map(|user| user.get_path("work/points.db"));
+    let compare_files = format!("cmp {} {}", ana_path.display(), ben_path.display());
+    Connection::open(&ana_path)?.execute_batch("CREATE TABLE points AS SELECT 1 AS x")?;
+    ben.retry_script(&compare_files).await?;
+    let reader = Connection::open_with_flags(&ben_path, rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    Connection::open(&ana_path)?.execute_batch("UPDATE points SET x = 2")?;
+    wait_for_status(&ben, "pending .*points.db: a program has it open").await?;
+    ben.run_failing_script(&compare_files, 1).await?;
+    drop(reader);
+    ben.retry_script(&compare_files).await.map(drop)
+}
+
+#[tokio::test]
+async fn work_without_a_peer_arrives_by_itself_and_a_pause_takes_its_answer() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    let _processes = [start_sync(&ana).await?, start_sync(&ben).await?];
+    let compare_trees = format!("diff -r work {}", ben.get_path("work").display());
+    ana.run_script("cd work; mkdir a; echo base | tee a/moved edited deleted stale").await?;
+    for user in [&ana, &ben] {
+        wait_for_status(user, "4 files saved, 0 pending").await?;
+    }
+    fleet.peers[4].kill()?;
+    wait_for_status(&ben, "north is running").await?;
+    ana.run_script("cd work; mv a b; rm deleted; echo ana | tee -a edited new stale").await?;
+    ben.run_script("echo ben >> work/stale").await?;
+    ben.retry_script("meshdrive cat north/stale | grep ben").await?;
+    fleet.peers[4].start()?;
+    ben.retry_script("cd work; grep ana stale?*; grep ana edited; grep ana new; ls b/moved; test ! -e deleted").await?;
+    wait_for_status(&ana, "conflict .*stale (conflict by user-0").await?;
+    wait_for_status(&ana, "5 files saved, 0 pending").await?;
+    ana.retry_script(&compare_trees).await?;
+
+    ana.run_script("mv work unmounted; mkdir work").await?;
+    wait_for_status(&ana, "would delete 5 files").await?;
+    ana.run_script(&format!("{SYNC} --restore")).await?;
+    ana.retry_script(&format!("diff -r work unmounted; {compare_trees}")).await.map(drop)
+}
