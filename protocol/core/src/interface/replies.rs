@@ -78,6 +78,9 @@ pub struct DirectoryEntry {
     /// Length in bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub size: Option<u64>,
+    /// The length that the manifest states, also if the file is not `available`. Only the peer itself has it.
+    #[serde(skip)]
+    pub manifest_size: Option<u64>,
     /// Versions compare within one `file_id`.
     pub file_id: String,
     /// As in a version object.

@@ -47,7 +47,7 @@ fn is_unassigned(letter: char) -> bool {
 }
 
 /// Unicode guarantees that the NFC of assigned characters never changes. The library does not see the others.
-fn normalize_text(text: &str) -> String {
+pub fn normalize_text(text: &str) -> String {
     let mut normalized = String::with_capacity(text.len());
     for segment in text.split_inclusive(is_unassigned) {
         let (assigned, unassigned) = segment.split_at(segment.trim_end_matches(is_unassigned).len());

@@ -266,6 +266,7 @@ impl Namespace {
             available,
             deleted,
             size: available.then_some(info.size),
+            manifest_size: (!version.is_damaged).then_some(info.size),
             version: available.then_some(info.version),
             etag: available.then_some(info.etag),
             file_id: info.file_id,
