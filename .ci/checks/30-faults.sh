@@ -5,5 +5,6 @@ set -euo pipefail
 for profile in fibre field; do
   target/release/meshdrive-testbed faults --profile "$profile" --rate 25 --duration 20s --max-fault-duration 3s
 done
+target/release/meshdrive-testbed faults --profile field --rate 25 --duration 20s --max-fault-duration 3s --destroy-relays
 target/release/meshdrive-testbed bench --duration 3s --warmup 0s --files 50 --max-size 2MiB --fault pause
 cargo test --workspace --test cluster --test membership -- --ignored

@@ -63,7 +63,7 @@ pub(super) async fn run_audit(
     let collection_end = Timestamp::now() + options.retention.map_or(Duration::ZERO, get_collection_delay);
     tokio::join!(auditor.list_until_converged(), watchers.drain_streams());
     tokio::time::sleep(collection_end - Timestamp::now()).await;
-    let destroyed = injector.destroy_servers().await?;
+    let destroyed = injector.destroy_servers(options.destroy_relays).await?;
     eprintln!("{} reading every version, without {destroyed:?}", Timestamp::now());
     auditor.endpoints.retain(|endpoint| !destroyed.contains(&endpoint.name.as_str()));
     auditor.read_every_version().await?;

@@ -14,7 +14,7 @@ use super::FaultOptions;
 use super::bit_flips::flip_bits;
 use super::disks::{DiskChecker, find_clean_peer};
 use super::membership::{drain_temporarily, remove_two_members, replace_server, retire_servers};
-use super::plan::{FaultKind, PlannedFault, Planner, Server};
+use super::plan::{FaultKind, MAX_STATE_LOSSES, PlannedFault, Planner, Server};
 use super::workload::Workload;
 use crate::fleet::{Fleet, Peer, PeerKind, SiteSpec};
 use crate::record::{Entry, Fault, Timestamp};
@@ -23,6 +23,8 @@ const CRASH_LOOP_RESTART_COUNT: u32 = 4;
 const CRASH_LOOP_MAX_UPTIME: Duration = Duration::from_millis(600);
 const THROTTLED_PAUSE: Duration = Duration::from_millis(98);
 const THROTTLED_RUN: Duration = Duration::from_millis(2);
+/// Long enough for every other peer to lose its connections to the relay servers.
+const RELAY_OUTAGE_DURATION: Duration = Duration::from_secs(15);
 /// Each kind of fault on one peer is drawn this many times for each fault of the whole drive.
 const PEER_FAULT_WEIGHT: usize = 3;
 /// After one round in this many, the next waits for a clean status, for at most the longest duration of a fault.
@@ -94,24 +96,39 @@ impl<'a> Injector<'a> {
         self.planner.redraw_state_loss_servers(servers.collect());
     }
 
-    /// Waits for a clean status, then kills and wipes the servers of two hosts for good, and returns their names.
-    pub async fn destroy_servers(&mut self) -> Result<Vec<&'a str>> {
+    /// Waits for a clean status, then kills and wipes the servers of two hosts, and returns their names.
+    ///
+    /// If they were the only relay servers, no site reaches another. One of them is then started with nothing but its
+    /// keys and settings, which is the recovery in docs/disasters.md.
+    pub async fn destroy_servers(&mut self, destroys_relays: bool) -> Result<Vec<&'a str>> {
         let Some(fleet) = &self.workload.deployment.fleet else { return Ok(Vec::new()) };
         self.disks.wait_for_clean_status().await?;
         self.disks.stop_checks();
         self.redraw_state_loss_servers();
-        let mut victims = self.planner.state_loss_servers.clone();
         let is_relay = |index: &usize| {
             let spec = &fleet.peers[*index].spec;
             spec.kind == PeerKind::Server && fleet.sites.iter().any(|site| site.name == spec.site && site.inbound)
         };
-        // Without any server that accepts inbound connections, no site reaches another.
-        if self.list_active_indexes().into_iter().filter(is_relay).all(|relay| victims.contains(&relay)) {
-            let last_relay = victims.iter().copied().rfind(is_relay);
-            victims.retain(|&victim| Some(victim) != last_relay);
+        let relays: Vec<_> = self.list_active_indexes().into_iter().filter(is_relay).collect();
+        let victims = if destroys_relays { &relays } else { &self.planner.state_loss_servers };
+        ensure!(
+            !destroys_relays || relays.len() <= MAX_STATE_LOSSES,
+            "--destroy-relays needs at most {MAX_STATE_LOSSES} relay servers, not {}",
+            relays.len()
+        );
+        victims.iter().try_for_each(|&index| fleet.peers[index].wipe_disk())?;
+        if let Some(&index) = relays.first().filter(|_| relays.iter().all(|relay| victims.contains(relay))) {
+            let replacement = &fleet.peers[index];
+            sleep(RELAY_OUTAGE_DURATION).await;
+            eprintln!(
+                "{} starting {} from its keys, as the only relay server",
+                Timestamp::now(),
+                replacement.spec.name
+            );
+            replacement.start()?;
+            replacement.wait_until_ready().await?;
         }
-        let victims = victims.into_iter().map(|index| &fleet.peers[index]);
-        victims.map(|peer| peer.wipe_disk().map(|()| peer.spec.name.as_str())).collect()
+        Ok(victims.iter().map(|&index| fleet.peers[index].spec.name.as_str()).collect())
     }
 
     async fn run_fault(&self, fleet: &Fleet, fault: &PlannedFault) -> Result<()> {

@@ -115,6 +115,9 @@ pub struct FaultOptions {
     /// --inventory it must be the drive's setting.
     #[arg(long, value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
+    /// Make the final audit destroy the servers that accept inbound connections, instead of two random ones.
+    #[arg(long, conflicts_with = "inventory")]
+    destroy_relays: bool,
     /// One peer in this many subscribes to events.
     #[arg(long, default_value = "11")]
     watcher_stride: NonZeroUsize,

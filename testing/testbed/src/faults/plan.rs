@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use crate::fleet::PeerKind;
 
 /// The fault bound: the servers of at most this many hosts may have lost state that the drive has not yet restored.
-const MAX_STATE_LOSSES: usize = 2;
+pub(super) const MAX_STATE_LOSSES: usize = 2;
 /// Three stopped acceptors leave a shard without a quorum, which must cost only time.
 const MAX_CONCURRENT_FAULTS: usize = 3;
 
