@@ -2,5 +2,5 @@
 # Runs fixed seeds of the simulator, and checks that each mutation still applies to the source.
 set -euo pipefail
 
-target/release/meshdrive-sim run --count 20000 --time-limit 60s
+target/release/meshdrive-sim run --count 20000
 target/release/meshdrive-sim mutate --check

@@ -147,6 +147,18 @@ fn lost_replies_along_a_chain_cost_one_timeout() {
     assert!(elapsed < Duration::from_secs(70), "{elapsed:?}");
 }
 
+/// Simulator seed 15289 met this, and its retries then took over 120 s.
+#[test]
+fn lost_receipts_on_an_idle_uplink_fail_the_save_within_the_transit_timeout() {
+    let (cluster, writer) = (Cluster::start(3, 2, 1), PeerId(2));
+    cluster.simulation.set_message_filter(move |message| {
+        let is_receipt = message.is_reply && message.method == Method::REQUEST_RECEIPT;
+        if is_receipt { Verdict::Drop } else { Verdict::Deliver }
+    });
+    let (result, elapsed) = cluster.measure(cluster.get_peer(writer).save_file(None, 4 * SMALL_LENGTH));
+    assert!(result.is_err() && elapsed < Duration::from_secs(60) + 2 * TIMEOUT, "took {elapsed:?}");
+}
+
 /// Saves on a drive without a spare server. A holder pauses for half the timeout at each of `pause_times`.
 fn save_with_pausing_holder(pause_times: &[Duration], get_chunk_delay: fn(u32) -> Duration) {
     let (cluster, writer, holder) = (Cluster::start(2, 2, 0), PeerId(0), PeerId(3));
