@@ -2,7 +2,7 @@
 # Builds the zip file for Windows. Runs the platform tests, a laptop's setup and the fault test of `sync` under Wine.
 set -euo pipefail
 
-packages=(curl gcc-mingw-w64-x86-64-win32 gdal-bin iproute2 jq nasm sqlite3 unzip vim wine wine64 zip)
+packages=(curl gcc-mingw-w64-x86-64-win32 gdal-bin iproute2 jq nasm sqlite3 unzip vim wine wine64 wine64-preloader zip)
 if ! dpkg --status "${packages[@]}" > /dev/null 2>&1; then
     apt-get update -qq && apt-get install -y -qq --no-install-recommends "${packages[@]}"
 fi

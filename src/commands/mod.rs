@@ -187,7 +187,7 @@ fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_WORKER_COUNT).enable_all().build()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_background();
+    meshdrive_platform::shut_down_runtime(runtime);
     result
 }
 

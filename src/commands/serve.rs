@@ -56,7 +56,7 @@ pub fn serve_peer(data_directory: &Path, arguments: &ServeArguments) -> Result<(
     let directory = DataDirectory::open(data_directory)?;
     let runtime = build_runtime(directory.config.kind, arguments.threads)?;
     let result = runtime.block_on(run_until_stopped(directory, arguments));
-    runtime.shutdown_background();
+    meshdrive_platform::shut_down_runtime(runtime);
     result
 }
 

@@ -27,3 +27,8 @@ pub fn open_standard_output() -> io::Result<File> {
 pub fn replace_process(command: &mut Command) -> io::Error {
     command.exec()
 }
+
+/// Shuts `runtime` down before the process exits. It does not wait for a blocking job, which may never end.
+pub fn shut_down_runtime(runtime: tokio::runtime::Runtime) {
+    runtime.shutdown_background();
+}

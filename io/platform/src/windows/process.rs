@@ -32,3 +32,10 @@ pub fn read_boot_clock() -> Duration {
     static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
     START_TIME.elapsed()
 }
+
+/// Joins the threads of `runtime`, because Wine can crash if a process exits while its threads start or end. After the
+/// timeout, only threads that are blocked in a job remain.
+pub fn shut_down_runtime(runtime: tokio::runtime::Runtime) {
+    const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
+    runtime.shutdown_timeout(JOIN_TIMEOUT);
+}
