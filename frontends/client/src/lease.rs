@@ -60,7 +60,11 @@ impl Lease {
     /// Renews the lease at `path`, which is updated if a directory above it was moved.
     async fn renew_once(&self, drive: &dyn Drive, path: &mut DrivePath, timeout: Duration) -> DriveResult<LeaseGrant> {
         loop {
-            let result = drive.renew_lease(path, self.grant.lease_epoch, timeout).await;
+            let result = match drive.renew_lease(path, self.grant.lease_epoch, timeout).await {
+                // Another file has the path now, with a lease of this member that has the same epoch.
+                Ok(grant) if grant.file_id != self.grant.file_id => Err(DriveError::StaleLease(grant.lease_epoch)),
+                result => result,
+            };
             if matches!(result, Err(DriveError::StaleLease(_)))
                 && let Some(new_path) = find_moved_path(drive, &self.grant.file_id, path, timeout).await
             {

@@ -5,6 +5,8 @@ mod comparison;
 mod plans;
 mod restores;
 mod search;
+mod snapshots;
+mod start_time;
 mod walk;
 
 pub use self::changes::{ChangeFilter, list_changes, stream_history};
@@ -12,4 +14,6 @@ pub use self::comparison::hash_content;
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
 pub use self::restores::{find_time_before_deletion, plan_deletion, plan_restore};
 pub use self::search::{NamePattern, search_tree};
+pub use self::snapshots::list_snapshot;
+pub use self::start_time::StartTime;
 pub use self::walk::{ListingError, TreeEntry, list_tree};

@@ -11,7 +11,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{ChangeFilter, TreeChange, TreePlan, list_changes, list_tree};
+use crate::trees::{ChangeFilter, StartTime, TreeChange, TreePlan, list_changes, list_tree};
 
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
 /// Deletions by one member with shorter pauses than this belong to one deletion of a tree.
@@ -91,12 +91,12 @@ pub async fn find_time_before_deletion(drive: &dyn Drive, root: &DrivePath, time
     Ok(start_ns.saturating_sub(1))
 }
 
-fn convert_version(info: VersionInfo) -> DirectoryEntry {
-    let VersionInfo { kind, file_id, content_id, modified_ns, mode, symlink, .. } = info;
+pub(super) fn convert_version(info: VersionInfo) -> DirectoryEntry {
+    let VersionInfo { kind, file_id, content_id, saved_ns, modified_ns, mode, symlink, .. } = info;
     let name = info.path.iterate_names().next_back().unwrap_or_default().to_owned();
     let (size, version, etag) = (Some(info.size), Some(info.version), Some(info.etag));
     let entry = DirectoryEntry { name, kind, size, version, etag, file_id, content_id, ..DirectoryEntry::default() };
-    DirectoryEntry { modified_ns, mode, symlink, ..entry }
+    DirectoryEntry { saved_ns, modified_ns, mode, symlink, ..entry }
 }
 
 /// Fails if any listing does, because the entries that it lacks would be deleted.
@@ -106,10 +106,17 @@ async fn compare_trees(
     time_ns: Option<i64>,
     options: ReadOptions,
 ) -> DriveResult<TreePlan> {
+    let start_time = StartTime::read_clock();
     let visit = |directory: EntryPair| async move {
         let (mut findings, mut directories) = (Vec::new(), Vec::new());
         match list_children(drive, &directory, time_ns, options).await {
-            Ok(children) => directories.extend(children.filter_map(|child| compare_entries(child, &mut findings))),
+            Ok(children) => directories.extend(children.filter_map(|mut child| {
+                // Without an etag, a write to this file is refused.
+                if let Some(current) = child.current.as_mut().filter(|current| start_time.precedes_save(current)) {
+                    current.etag = None;
+                }
+                compare_entries(child, &mut findings)
+            })),
             Err(error) => return (vec![Err(error)], directories),
         }
         (findings.into_iter().map(Ok).collect(), directories)
