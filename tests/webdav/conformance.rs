@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use meshdrive_testbed::fleet::run_command;
 
@@ -31,7 +32,7 @@ fn run_rclone(drive: &TestDrive, peer_index: usize, arguments: &[&str]) -> anyho
     let password = run_command(Command::new("rclone").args(["obscure", "--", &peer.read_token()?]))?;
     let url = format!("http://{}/dav/", peer.spec.api.as_ref().unwrap());
     let options = ["--config", "", "--webdav-url", &url, "--webdav-user", "user", "--webdav-pass", password.trim()];
-    run_command(Command::new("rclone").args(arguments).args(options))
+    run_command(Command::new("rclone").args(arguments).args(options).args(["--webdav-vendor", "owncloud"]))
 }
 
 #[tokio::test]
@@ -82,4 +83,25 @@ async fn rclone_users_take_turns_and_a_stale_upload_changes_nothing() {
     assert!(copy_file(4, true).is_err());
     assert_eq!(drive.read_latest("plan").await, Some((5, "04141".into())));
     assert_eq!(run_rclone(&drive, 1, &["lsf", ":webdav:"]).unwrap().trim(), "plan");
+}
+
+#[tokio::test]
+#[ignore = "needs rclone"]
+async fn rclone_syncs_an_edit_of_equal_size_and_survives_a_change_of_case() {
+    let drive = TestDrive::start_fleet().await;
+    let tree = drive.fleet.directory.join("tree");
+    fs::create_dir(&tree).unwrap();
+    let sync_tree = || run_rclone(&drive, 4, &["sync", "--retries", "1", tree.to_str().unwrap(), ":webdav:tree"]);
+    for (time_seconds, text) in [(10, "1"), (12, "2"), (12, "2")] {
+        fs::write(tree.join("Plan"), text).unwrap();
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time_seconds);
+        fs::File::open(tree.join("Plan")).unwrap().set_modified(time).unwrap();
+        sync_tree().unwrap();
+    }
+    assert_eq!(drive.read_latest("tree/plan").await, Some((2, "2".into())));
+    fs::rename(tree.join("Plan"), tree.join("plan")).unwrap();
+    assert!(sync_tree().is_err());
+    run_rclone(&drive, 4, &["moveto", ":webdav:tree/Plan", ":webdav:tree/plan"]).unwrap();
+    sync_tree().unwrap();
+    assert_eq!(drive.read_latest("tree/plan").await, Some((3, "2".into())));
 }

@@ -65,3 +65,24 @@ async fn lock_holder_that_was_paused_cannot_overwrite_a_takeover() {
     .await;
     assert_eq!(drive.read_latest("plan").await, Some((2, "12".into())));
 }
+
+#[tokio::test]
+async fn deletion_of_a_tree_spares_a_file_that_is_locked_meanwhile() {
+    let drive = TestDrive::start_fleet().await;
+    let (explorer, editor) = (drive.create_client("explorer"), drive.create_client("editor"));
+    let paths = Vec::from_iter((0..100).map(|index| format!("old/{index}/levels")));
+    futures::future::join_all(paths.iter().map(|path| drive.append_as_colleague(path, "1"))).await;
+    let lock_files = async {
+        let mut locked_paths = Vec::new();
+        for path in &paths {
+            if editor.send_request(&format!("LOCK {path}"), &[], LOCK_BODY).await.status == 200 {
+                locked_paths.push(path);
+            }
+        }
+        locked_paths
+    };
+    let (_, locked_paths) = tokio::join!(biased; explorer.send_request("DELETE old", &[], ""), lock_files);
+    for path in locked_paths {
+        assert!(drive.read_latest(path).await.is_some(), "{path}");
+    }
+}

@@ -5,5 +5,7 @@ mod conditions;
 mod conformance;
 mod drive;
 mod locks;
+mod moved_directories;
+mod rclone;
 mod resources;
 mod saves;

@@ -1,10 +1,12 @@
 //! A save is based on the content that the client read.
 
-use meshdrive_testbed::Consistency;
+use std::time::Duration;
+
+use meshdrive_testbed::{Consistency, retry_until_ok};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::drive::{LOCK_BODY, TestDrive};
+use crate::drive::{LOCK_BODY, TEST_TIMEOUT, TestDrive};
 
 const FILE_SYSTEM_USER_AGENT: &str = "WebDAVFS/3.0.0 (03008000) Darwin/24.0.0";
 
@@ -235,4 +237,27 @@ async fn incomplete_upload_saves_nothing() {
     }
     assert_eq!(drive.read_latest("old").await, Some((1, "kept".into())));
     assert_eq!(drive.read_latest("new").await, None);
+}
+
+#[tokio::test]
+async fn own_save_without_a_reply_does_not_make_the_client_stale() {
+    let drive = TestDrive::start_fleet().await;
+    let (editor, token) = (drive.create_client("editor"), drive.get_laptop().read_token().unwrap());
+    for delay_ms in 0..20 {
+        let path = format!("plan-{delay_ms}");
+        editor.expect_status(201, &format!("PUT {path}"), &[], "1").await;
+        let mut stream = TcpStream::connect(drive.get_address()).await.unwrap();
+        let head =
+            format!("PUT /dav/{path} HTTP/1.1\r\nHost: a\r\nUser-Agent: editor\r\nAuthorization: Bearer {token}");
+        stream.write_all(format!("{head}\r\nContent-Length: 1\r\n\r\n2").as_bytes()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        drop(stream);
+        // A repetition loses against the first request for as long as that is in flight.
+        let repeat_save = || async {
+            let reply = editor.send_request(&format!("PUT {path}"), &[], "2").await;
+            anyhow::ensure!(reply.status == 204, "{reply:?}");
+            Ok(())
+        };
+        retry_until_ok(TEST_TIMEOUT, repeat_save).await.unwrap();
+    }
 }

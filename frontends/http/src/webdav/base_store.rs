@@ -1,4 +1,7 @@
-//! Stores the [`FileBases`] of each WebDAV user and client by path, since most clients send no etag with a save.
+//! Stores the [`FileBases`] of each WebDAV user and client, since most clients send no etag with a save.
+//!
+//! Each value is stored by path and by file ID. After a directory is moved, the second row applies to the file at its new
+//! path, and the first one to whichever file gets the old path.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -22,11 +25,12 @@ const UNKNOWN_ETAG: &str = "\"unknown\"";
 
 /// One user's program, identified by the user name and by the product name in `User-Agent`, which survives upgrades.
 ///
-/// Each field is the suffix of its rows. They differ in length or in their hashes, so they share one table.
+/// Each ID is the suffix of its rows. They differ in length or in their hashes, so they share one table.
 pub(crate) struct Client {
     user_id: [u8; 9],
     program_id: [u8; 9],
     version_1_id: [u8; 8],
+    pub(crate) is_rclone: bool,
 }
 
 impl Client {
@@ -35,10 +39,16 @@ impl Client {
         let user_agent = headers.get(header::USER_AGENT).map_or(&[][..], |value| value.as_bytes());
         let name = user_agent.split(|byte| *byte == b'/').next().unwrap_or_default();
         Self {
-            user_id: truncate_hash(hash_value("webdav user", &user_name)),
-            program_id: truncate_hash(hash_value("webdav program", &(name, &user_name))),
+            user_id: truncate_hash(hash_value("webdav user row", &user_name)),
+            program_id: truncate_hash(hash_value("webdav program row", &(name, &user_name))),
             version_1_id: truncate_hash(hash_value("webdav client", &(name, &user_name))),
+            is_rclone: name == b"rclone",
         }
+    }
+
+    /// Returns a key that identifies `path` for this program.
+    pub(crate) fn hash_path(&self, path: &DrivePath) -> [u8; 16] {
+        truncate_hash(hash_value("webdav program path", &(self.program_id, path.fold())))
     }
 }
 
@@ -48,6 +58,25 @@ pub(crate) struct ClientBases {
     pub(crate) bases: FileBases,
     /// Whether the client has removed the file, or was told that it does not exist, since it last read or saved it.
     pub(crate) is_reported_missing: bool,
+    pub(crate) pending_save: Option<PendingSave>,
+}
+
+/// Identifies the version that a save creates, in case its result is never recorded.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PendingSave {
+    /// `None` if the save creates the file.
+    pub(crate) base_version: Option<u64>,
+    pub(crate) modified_ns: i64,
+}
+
+/// The row of one user or program.
+#[derive(Default, Serialize, Deserialize)]
+struct Row {
+    bases: Bases,
+    /// The file at the path when the row was written, if it is known.
+    file_id: Option<String>,
+    is_reported_missing: bool,
+    pending_save: Option<PendingSave>,
 }
 
 /// A client's row as earlier releases stored it. It is converted when it is read, and deleted by the next update.
@@ -60,13 +89,13 @@ struct OpenedVersionV1 {
 }
 
 impl OpenedVersionV1 {
-    fn convert_row(self) -> (Bases, bool) {
+    fn convert_row(self) -> Row {
         let mut bases = Bases::default();
         if self.last_refusal.is_some_and(|(refused_etag, _)| refused_etag == self.etag) {
             bases.record_read(UNKNOWN_ETAG);
         }
         bases.record_read(&self.etag);
-        (bases, self.is_reported_missing)
+        Row { bases, is_reported_missing: self.is_reported_missing, ..Row::default() }
     }
 }
 
@@ -80,12 +109,23 @@ impl BaseStore {
         Self { table: PathTable::open(database, BASES, key), update_lock: Mutex::new(()) }
     }
 
-    pub(crate) fn get_bases(&self, client: &Client, path: &DrivePath) -> ClientBases {
+    /// `file_id` is that of the file at `path`, if there is one.
+    pub(crate) fn get_bases(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> ClientBases {
+        merge_rows(&self.load_rows(client, path, file_id))
+    }
+
+    /// Returns the rows of the user and of the program.
+    fn load_rows(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> [Row; 2] {
         let convert_version_1 = || self.table.get_row(path, &client.version_1_id).map(OpenedVersionV1::convert_row);
-        let (program, is_reported_missing) =
-            self.table.get_row(path, &client.program_id).or_else(convert_version_1).unwrap_or_default();
-        let user = self.table.get_row(path, &client.user_id).unwrap_or_default();
-        ClientBases { bases: FileBases { user, program }, is_reported_missing }
+        let user_row = self.table.get_row(path, &client.user_id);
+        let program_row = self.table.get_row(path, &client.program_id).or_else(convert_version_1);
+        [(user_row, client.user_id), (program_row, client.program_id)].map(|(path_row, id): (Option<Row>, _)| {
+            let is_other_file = path_row.as_ref().is_some_and(|row| {
+                row.bases != Bases::default() && row.file_id.is_some() && row.file_id.as_deref() != file_id
+            });
+            let load_file_row = |file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, id));
+            file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default()
+        })
     }
 
     /// Applies `update`, and returns whether it changed anything. The change is durable after [`Self::sync_rows`].
@@ -93,31 +133,63 @@ impl BaseStore {
         &self,
         client: &Client,
         path: &DrivePath,
+        file_id: Option<&str>,
         update: impl FnOnce(&mut ClientBases),
     ) -> bool {
         let _guard = self.update_lock.lock();
-        let old_bases = self.get_bases(client, path);
+        let [user_row, program_row] = self.load_rows(client, path, file_id);
+        let old_file_ids = [user_row.file_id.clone(), program_row.file_id.clone()];
+        let old_bases = merge_rows(&[user_row, program_row]);
         let mut new_bases = old_bases.clone();
         update(&mut new_bases);
-        if new_bases != old_bases {
-            let ClientBases { bases, is_reported_missing } = &new_bases;
-            self.table.put_row(path, &client.user_id, &bases.user);
-            self.table.put_row(path, &client.program_id, &(&bases.program, is_reported_missing));
-            self.table.delete_row(path, &client.version_1_id);
+        // A client that has found the file at a new path has no row there yet.
+        let is_new_path =
+            || old_bases != ClientBases::default() && self.table.get_row::<Row>(path, &client.program_id).is_none();
+        if new_bases == old_bases && !is_new_path() {
+            return false;
         }
-        new_bases != old_bases
+        let ClientBases { bases, is_reported_missing, pending_save } = new_bases;
+        let rows = [
+            (client.user_id, Row { bases: bases.user, ..Row::default() }),
+            (client.program_id, Row { bases: bases.program, file_id: None, is_reported_missing, pending_save }),
+        ];
+        for ((id, row), old_file_id) in rows.into_iter().zip(old_file_ids) {
+            let row = Row { file_id: file_id.map(str::to_owned).or(old_file_id), ..row };
+            self.table.put_row(path, &id, &row);
+            if let Some(file_id) = file_id {
+                self.table.put_row(&DrivePath::ROOT, &build_file_suffix(file_id, id), &row);
+            }
+        }
+        self.table.delete_row(path, &client.version_1_id);
+        true
     }
 
     pub(crate) async fn sync_rows(&self) -> DriveResult<()> {
         self.table.sync_rows().await
     }
 
-    /// Records that `client` has moved the directory `source`.
+    /// Records that `client` has moved the directory `source`. It may create its files again, but replace no others.
     pub(crate) fn move_directory(&self, client: &Client, source: &DrivePath, destination: &DrivePath) {
-        for suffix in [&client.user_id[..], &client.program_id, &client.version_1_id] {
-            self.table.move_subtree(source, Some(destination), suffix);
+        let _guard = self.update_lock.lock();
+        for suffix in [client.user_id, client.program_id] {
+            self.table.copy_subtree(source, destination, &suffix, |row: &mut Row| row.is_reported_missing = true);
         }
+        let mark_missing = |row: &mut OpenedVersionV1| row.is_reported_missing = true;
+        self.table.copy_subtree(source, destination, &client.version_1_id, mark_missing);
     }
+}
+
+fn merge_rows([user, program]: &[Row; 2]) -> ClientBases {
+    ClientBases {
+        bases: FileBases { user: user.bases.clone(), program: program.bases.clone() },
+        is_reported_missing: program.is_reported_missing,
+        pending_save: program.pending_save.clone(),
+    }
+}
+
+/// The rows by file ID belong to the root, which has no others.
+fn build_file_suffix(file_id: &str, reader_id: [u8; 9]) -> [u8; 11] {
+    truncate_hash(hash_value("webdav file row", &(file_id, reader_id)))
 }
 
 #[cfg(test)]
@@ -147,12 +219,12 @@ mod tests {
         for (refused_etag, expected_older_base) in [("2", None), ("1", Some(UNKNOWN_ETAG))] {
             // The fields of the old row, with its refusal's time as seconds and nanoseconds.
             store.table.put_row(&path, &client.version_1_id, &("1", Some((refused_etag, 7u64, 0u32)), false));
-            let bases = store.get_bases(&client, &path).bases;
+            let bases = store.get_bases(&client, &path, None).bases;
             assert!(bases.is_known_to_program("1"));
             assert_eq!(bases.find_older_base("1").map(String::as_str), expected_older_base);
         }
-        store.update_bases(&client, &path, |known| known.bases.record_read("2"));
+        store.update_bases(&client, &path, None, |known| known.bases.record_read("2"));
         assert!(store.table.get_row::<OpenedVersionV1>(&path, &client.version_1_id).is_none());
-        assert!(store.get_bases(&client, &path).bases.is_known_to_program("1"));
+        assert!(store.get_bases(&client, &path, None).bases.is_known_to_program("1"));
     }
 }

@@ -1,5 +1,7 @@
 //! Evaluates a request's preconditions, and finds the version and the lease on which it writes.
 
+use std::time::Duration;
+
 use axum::http::StatusCode;
 use meshdrive_client::read_at_least;
 use meshdrive_core::interface::{DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions};
@@ -9,7 +11,11 @@ use crate::api::check_write_conditions;
 use crate::webdav::WebDav;
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::if_header::{Condition, Operand};
+use crate::webdav::rclone::check_spelling;
 use crate::webdav::request::DavRequest;
+
+/// A pinned version is on this peer, so its lookup need not wait for another one.
+const PINNED_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A path as one request sees it.
 pub(crate) struct Resource {
@@ -36,6 +42,10 @@ impl Resource {
     /// Returns the status of a successful write that creates or replaces the resource.
     pub(crate) fn get_write_status(&self) -> StatusCode {
         if self.info.is_some() { StatusCode::NO_CONTENT } else { StatusCode::CREATED }
+    }
+
+    pub(crate) fn get_file_id(&self) -> Option<&str> {
+        self.info.as_ref().map(|info| info.file_id.as_str())
     }
 
     fn get_etag(&self) -> Option<&str> {
@@ -73,6 +83,7 @@ impl WebDav {
 
     /// `resources` are the paths that `request` may write, beginning with its own.
     pub(crate) async fn check_conditions(&self, request: &DavRequest, resources: &mut [Resource]) -> DavResult<()> {
+        check_spelling(request, &resources[0])?;
         resources[0].is_etag_asserted = check_write_conditions(&request.headers, resources[0].info.as_ref())?;
         self.check_if_header(request, resources).await
     }
@@ -110,22 +121,38 @@ impl WebDav {
     /// Checks that `request` may write `resource`, or create it in an existing directory.
     pub(crate) async fn check_writable(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
         if resource.info.is_some() {
+            check_spelling(request, resource)?;
             return self.locks.check_update(&resource.path, &request.if_header);
         }
         let (parent, _) = resource.path.split_last().unwrap_or_default();
-        if !self.find_resource(&parent).await?.is_directory() {
-            return Err(DriveError::PathConflict(format!("the parent directory {parent} does not exist")).into());
+        let parent = self.find_resource(&parent).await?;
+        if !parent.is_directory() {
+            return Err(DriveError::PathConflict(format!("the parent directory {} does not exist", parent.path)).into());
         }
+        check_spelling(request, &parent)?;
         self.locks.check_membership_change(&resource.path, &request.if_header)
     }
 
-    /// Returns the options of a write in place of the version of `resource`, under this peer's lock of it.
-    pub(crate) fn create_write_options(&self, resource: &Resource) -> WriteOptions {
-        let (base_etag, lease_epoch) = (resource.get_etag().map(str::to_owned), self.get_lease_epoch(&resource.path));
-        WriteOptions { base_etag, lease_epoch, ..WriteOptions::default() }
+    /// Returns the options of a write in place of the version of `resource`.
+    ///
+    /// They name the lease of its lock only if `request` has the token, since the lock may be newer than the request.
+    pub(crate) fn create_write_options(&self, request: &DavRequest, resource: &Resource) -> WriteOptions {
+        let mut locks = self.locks.list_locks(&resource.path).into_iter();
+        let lease_epoch =
+            locks.find_map(|lock| lock.get_lease_epoch().filter(|_| request.if_header.contains_token(&lock.token)));
+        WriteOptions { base_etag: resource.get_etag().map(str::to_owned), lease_epoch, ..WriteOptions::default() }
     }
+}
 
-    pub(crate) fn get_lease_epoch(&self, path: &DrivePath) -> Option<u64> {
-        self.locks.find_file_lock(path).and_then(|lock| lock.get_lease_epoch())
+/// Calls `read` for the newest version. If that cannot be fetched, a pin may keep an earlier one.
+pub(crate) async fn read_newest_or_pinned<T, F: Future<Output = DriveResult<T>>>(
+    options: ReadOptions,
+    read: impl Fn(ReadOptions) -> F,
+) -> DriveResult<T> {
+    match read(options).await {
+        Err(error @ DriveError::Unavailable(_)) => {
+            read(ReadOptions { prefer_pinned: true, timeout: PINNED_READ_TIMEOUT, ..options }).await.or(Err(error))
+        }
+        result => result,
     }
 }

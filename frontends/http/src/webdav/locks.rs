@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use meshdrive_core::interface::{Drive, DriveError, FileKind};
-use meshdrive_core::path::DrivePath;
+use meshdrive_core::path::{DrivePath, fold_name};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -18,6 +18,7 @@ use crate::webdav::lease::LockLease;
 const MAX_LOCK_COUNT: usize = 1024;
 
 /// What a `LOCK` request asks for.
+#[derive(Clone)]
 pub(crate) struct LockScope {
     pub(crate) path: DrivePath,
     pub(crate) kind: FileKind,
@@ -32,12 +33,25 @@ pub(crate) struct Lock {
     pub(crate) token: String,
     /// `None` for a directory. The shared locks of one file have the same lease.
     pub(crate) lease: Option<Arc<LockLease>>,
-    key: PathKey,
+    /// The path of `scope`, until a directory above a locked file is moved.
+    location: Mutex<(DrivePath, PathKey)>,
     expiry_time: Mutex<Instant>,
     expiry_changed: Notify,
 }
 
 impl Lock {
+    pub(crate) fn get_path(&self) -> DrivePath {
+        self.location.lock().0.clone()
+    }
+
+    fn has_key(&self, key: &PathKey) -> bool {
+        self.location.lock().1 == *key
+    }
+
+    fn is_in_subtree(&self, key: &PathKey) -> bool {
+        key.contains_key(&self.location.lock().1)
+    }
+
     pub(crate) fn get_lease_epoch(&self) -> Option<u64> {
         self.lease.as_ref().map(|lease| lease.get_epoch())
     }
@@ -52,11 +66,11 @@ impl Lock {
     }
 
     fn covers_key(&self, key: &PathKey) -> bool {
-        if self.scope.is_recursive { self.key.contains_key(key) } else { self.key == *key }
+        if self.scope.is_recursive { self.location.lock().1.contains_key(key) } else { self.has_key(key) }
     }
 
     fn build_refusal(&self) -> DavError {
-        DavError::new(StatusCode::LOCKED, format!("another WebDAV client of this peer has locked /{}", self.scope.path))
+        DavError::new(StatusCode::LOCKED, format!("another WebDAV client of this peer has locked /{}", self.get_path()))
     }
 }
 
@@ -98,7 +112,8 @@ impl LockTable {
         check_compatibility(&locks, &scope, &key)?;
         let token = uuid::Uuid::new_v4().urn().to_string();
         let (expiry_time, expiry_changed) = (Mutex::new(Instant::now() + timeout), Notify::new());
-        let lock = Arc::new(Lock { scope, token, lease, key, expiry_time, expiry_changed });
+        let location = Mutex::new((scope.path.clone(), key));
+        let lock = Arc::new(Lock { scope, token, lease, location, expiry_time, expiry_changed });
         locks.push(lock.clone());
         tokio::spawn(remove_at_expiry(Arc::downgrade(self), lock.clone()));
         Ok(lock)
@@ -110,11 +125,13 @@ impl LockTable {
             let mut locks = self.locks.lock();
             let Some(index) = locks.iter().position(|other| other.token == lock.token) else { return };
             locks.remove(index);
-            lock.lease.as_ref().filter(|_| locks.iter().all(|other| other.key != lock.key))
+            lock.lease.as_ref().filter(|lease| {
+                !locks.iter().flat_map(|other| &other.lease).any(|other_lease| Arc::ptr_eq(lease, other_lease))
+            })
         };
         lock.set_timeout(Duration::ZERO);
         if let Some(lease) = unused_lease {
-            lease.release().await;
+            lease.release(lock.get_path()).await;
         }
     }
 
@@ -125,6 +142,28 @@ impl LockTable {
         }
     }
 
+    /// Updates the paths of the file locks that may have left `path` or arrived at it by the move of a directory.
+    pub(crate) async fn follow_moves(&self, path: &DrivePath) {
+        let get_name = |path: &DrivePath| path.iterate_names().next_back().map(fold_name);
+        let name = get_name(path);
+        for lock in self.filter_locks(path, |lock, key| lock.is_in_subtree(key) || get_name(&lock.scope.path) == name) {
+            if let Some(lease) = &lock.lease
+                && let Some(new_path) = lease.find_moved_path(&lock.get_path()).await
+            {
+                let key = PathKey::new(&new_path);
+                *lock.location.lock() = (new_path, key);
+            }
+        }
+    }
+
+    /// Returns a lock with an accepted token that covers `path`, or that was created at `path` and has moved since.
+    pub(crate) fn find_lock(&self, path: &DrivePath, is_accepted_token: impl Fn(&str) -> bool) -> Option<Arc<Lock>> {
+        let is_match = |lock: &Lock, key: &PathKey| {
+            is_accepted_token(&lock.token) && (lock.covers_key(key) || PathKey::new(&lock.scope.path) == *key)
+        };
+        self.filter_locks(path, is_match).pop()
+    }
+
     /// Returns the locks that cover `path`.
     pub(crate) fn list_locks(&self, path: &DrivePath) -> Vec<Arc<Lock>> {
         self.filter_locks(path, |lock, key| lock.covers_key(key))
@@ -132,11 +171,11 @@ impl LockTable {
 
     /// Returns a lock that holds the lease of `path`.
     pub(crate) fn find_file_lock(&self, path: &DrivePath) -> Option<Arc<Lock>> {
-        self.filter_locks(path, |lock, key| lock.key == *key && lock.lease.is_some()).pop()
+        self.filter_locks(path, |lock, key| lock.has_key(key) && lock.lease.is_some()).pop()
     }
 
     fn list_subtree(&self, path: &DrivePath) -> Vec<Arc<Lock>> {
-        self.filter_locks(path, |lock, key| key.contains_key(&lock.key))
+        self.filter_locks(path, |lock, key| lock.is_in_subtree(key))
     }
 
     fn filter_locks(&self, path: &DrivePath, predicate: impl Fn(&Lock, &PathKey) -> bool) -> Vec<Arc<Lock>> {
@@ -157,7 +196,7 @@ impl LockTable {
     pub(crate) fn check_membership_change(&self, path: &DrivePath, if_header: &IfHeader) -> DavResult<()> {
         let (parent, _) = path.split_last().unwrap_or_default();
         self.check_update(&parent, if_header)?;
-        self.list_subtree(path).iter().try_for_each(|lock| self.check_update(&lock.scope.path, if_header))
+        self.list_subtree(path).iter().try_for_each(|lock| self.check_update(&lock.get_path(), if_header))
     }
 }
 
@@ -167,7 +206,7 @@ fn check_compatibility(locks: &[Arc<Lock>], scope: &LockScope, key: &PathKey) ->
             DriveError::Overloaded(format!("this peer is at its limit of {MAX_LOCK_COUNT} WebDAV locks")).into()
         );
     }
-    let overlaps_scope = |lock: &Lock| lock.covers_key(key) || scope.is_recursive && key.contains_key(&lock.key);
+    let overlaps_scope = |lock: &Lock| lock.covers_key(key) || scope.is_recursive && lock.is_in_subtree(key);
     let conflict = locks.iter().find(|lock| overlaps_scope(lock) && !(scope.is_shared && lock.scope.is_shared));
     conflict.map_or(Ok(()), |lock| Err(lock.build_refusal()))
 }

@@ -12,6 +12,7 @@ mod locks;
 mod methods;
 mod path_table;
 mod properties;
+mod rclone;
 mod request;
 mod saving;
 mod urls;
@@ -26,14 +27,15 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::Database;
-use meshdrive_core::interface::Drive;
+use meshdrive_core::interface::{Body, Drive, DriveError};
 
 use self::base_store::BaseStore;
 use self::errors::DavResult;
 use self::locks::LockTable;
 use self::path_table::PathTable;
 use self::properties::DEAD_PROPERTIES;
-use self::request::parse_request;
+use self::rclone::RcloneViews;
+use self::request::{DavRequest, parse_request};
 use crate::api::WEBDAV_PREFIX;
 
 const ALLOWED_METHODS: &str = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK";
@@ -43,6 +45,7 @@ struct WebDav {
     locks: Arc<LockTable>,
     bases: BaseStore,
     dead_properties: PathTable,
+    rclone_views: RcloneViews,
 }
 
 /// Builds the routes under `/dav`. They check no token: [`crate::api::ApiServer`] adds that for TCP.
@@ -53,6 +56,7 @@ pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>, key: Se
         locks: Arc::new(LockTable::new(drive.clone())),
         bases: BaseStore::open(database.clone(), key.clone()),
         dead_properties: PathTable::open(database, DEAD_PROPERTIES, key),
+        rclone_views: RcloneViews::new(),
         drive,
     };
     let add_route = |router: Router<_>, suffix| router.route(&format!("{WEBDAV_PREFIX}{suffix}"), any(handle_request));
@@ -61,6 +65,16 @@ pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>, key: Se
 
 async fn handle_request(State(service): State<Arc<WebDav>>, request: Request) -> DavResult<Response> {
     let (request, body) = parse_request(request).await?;
+    // A client that disconnects cancels its request. The result of a single write must be recorded even then.
+    if matches!(request.method.as_str(), "PUT" | "MOVE" | "PROPPATCH") {
+        let task = tokio::spawn(dispatch_request(service, request, body));
+        return task.await.map_err(|_| DriveError::OutcomeUnknown)?;
+    }
+    dispatch_request(service, request, body).await
+}
+
+async fn dispatch_request(service: Arc<WebDav>, request: DavRequest, body: Body) -> DavResult<Response> {
+    service.locks.follow_moves(&request.path).await;
     match request.method.as_str() {
         "OPTIONS" => Ok([("allow", ALLOWED_METHODS), ("dav", "1, 2"), ("ms-author-via", "DAV")].into_response()),
         "GET" | "HEAD" => service.read_file(&request).await,
@@ -69,7 +83,7 @@ async fn handle_request(State(service): State<Arc<WebDav>>, request: Request) ->
         "DELETE" => service.delete_resource(&request).await,
         "COPY" => service.copy_resource(&request).await,
         "MOVE" => service.move_resource(&request).await,
-        "PROPFIND" => service.find_properties(&request, body).await,
+        "PROPFIND" => service.find_properties(request, body).await,
         "PROPPATCH" => service.patch_properties(&request, body).await,
         "LOCK" => service.lock_resource(&request, body).await,
         "UNLOCK" => service.unlock_resource(&request).await,

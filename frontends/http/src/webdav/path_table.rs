@@ -42,11 +42,12 @@ impl PathTable {
 
     /// `suffix` distinguishes the rows of one path. It is shorter than [`NAME_HASH_BYTES`].
     pub(crate) fn get_row<T: DeserializeOwned>(&self, path: &DrivePath, suffix: &[u8]) -> Option<T> {
-        let value = self.key.open_bytes(VALUE_DOMAIN, &self.database.get(self.table, &self.build_key(path, suffix))?);
-        Some(
-            self.database
-                .decode_value(&value.unwrap_or_else(|error| self.database.report_corruption(&error.to_string()))),
-        )
+        Some(self.decode_row(&self.database.get(self.table, &self.build_key(path, suffix))?))
+    }
+
+    fn decode_row<T: DeserializeOwned>(&self, sealed_value: &[u8]) -> T {
+        let value = self.key.open_bytes(VALUE_DOMAIN, sealed_value);
+        self.database.decode_value(&value.unwrap_or_else(|error| self.database.report_corruption(&error.to_string())))
     }
 
     pub(crate) fn put_row(&self, path: &DrivePath, suffix: &[u8], value: &impl Serialize) {
@@ -74,6 +75,28 @@ impl PathTable {
                 let new_key = new_prefix.as_ref().map(|new_prefix| [new_prefix, &key[prefix.len()..]].concat());
                 batch.delete(self.table, key);
                 batch.changes.extend(new_key.map(|new_key| (self.table, new_key, Some(value))));
+            }
+        });
+    }
+
+    /// Copies the rows with `suffix` at and below `source` to `destination`, and applies `update` to the originals.
+    pub(crate) fn copy_subtree<T: Serialize + DeserializeOwned>(
+        &self,
+        source: &DrivePath,
+        destination: &DrivePath,
+        suffix: &[u8],
+        update: impl Fn(&mut T),
+    ) {
+        let (prefix, new_prefix) = (self.build_key(source, &[]), self.build_key(destination, &[]));
+        if prefix == new_prefix {
+            return;
+        }
+        self.rewrite_rows(&prefix, |batch, key, value| {
+            if key.ends_with(suffix) {
+                let mut row = self.decode_row(&value);
+                update(&mut row);
+                batch.changes.push((self.table, [&new_prefix, &key[prefix.len()..]].concat(), Some(value)));
+                batch.changes.push((self.table, key, Some(self.key.seal_bytes(VALUE_DOMAIN, encode(&row)).into())));
             }
         });
     }

@@ -39,7 +39,7 @@ impl WebDav {
         }
     }
 
-    /// Returns all properties of `entry`. A file that cannot be fetched now has no length and no etag.
+    /// Returns all properties of `entry`. A file that cannot be fetched now has no etag.
     pub(crate) fn collect_properties(&self, path: &DrivePath, entry: &DirectoryEntry) -> Properties {
         let is_file = entry.kind == FileKind::File;
         let format_lock_entry =
@@ -86,7 +86,8 @@ pub(crate) fn format_response(
 
 pub(crate) fn format_lock(lock: &Lock) -> String {
     let token_xml = format!("<D:locktoken><D:href>{}</D:href></D:locktoken>", lock.token);
-    format_active_lock(&lock.scope, (lock.get_expiry_time() - Instant::now()).as_millis() as u64, &token_xml)
+    let scope = LockScope { path: lock.get_path(), ..lock.scope.clone() };
+    format_active_lock(&scope, (lock.get_expiry_time() - Instant::now()).as_millis() as u64, &token_xml)
 }
 
 /// Describes a lease that was not acquired by a WebDAV lock of this peer, so that a program can show who holds it.

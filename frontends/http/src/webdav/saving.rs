@@ -1,10 +1,11 @@
 //! Applies the rule of [`meshdrive_client::FileBases`] to the reads, saves and removals of clients.
 
+use jiff::Timestamp;
 use meshdrive_client::{ConflictCopy, FileBases};
 use meshdrive_core::interface::{Body, DEFAULT_TIMEOUT, DriveError, DriveResult, VersionInfo, WriteMode, WriteOptions};
-use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
+use crate::webdav::base_store::{ClientBases, PendingSave};
 use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
 
@@ -15,17 +16,46 @@ impl WebDav {
         request: &DavRequest,
         target: &Resource,
         mut body: Body,
-        options: WriteOptions,
+        mut options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         let save = async {
-            match self.judge_save(request, target, &mut body).await? {
+            let conflict_copy = self.judge_save(request, target, &mut body).await?;
+            // A client's time has whole seconds. The nanoseconds identify the save.
+            let now = Timestamp::now();
+            let modified_ns = match options.attributes.modified_ns {
+                Some(time_ns) => time_ns.saturating_add(now.subsec_nanosecond().into()),
+                None => now.as_nanosecond() as i64,
+            };
+            options.attributes.modified_ns = Some(modified_ns);
+            let pending_save = PendingSave { base_version: target.info.as_ref().map(|info| info.version), modified_ns };
+            self.bases.update_bases(&request.client, &target.path, target.get_file_id(), |known| {
+                known.pending_save = Some(pending_save);
+            });
+            match conflict_copy {
                 Some(copy) => copy.save_with_file(&*self.drive, body, options).await,
                 None => self.drive.write_file(&target.path, WriteMode::Replace, body, options).await,
             }
         };
         let saved = save.await.inspect_err(|error| self.record_refusal(request, error))?;
-        self.record_change(request, &target.path, |bases| bases.record_save(Some(&saved.etag), &saved.etag)).await;
+        self.update_durably(request, &saved, |known| record_own_save(known, &saved)).await;
         Ok(saved)
+    }
+
+    /// Returns what the client knows of `resource`. If that is a save of the client whose result was lost, as in a
+    /// timeout, it becomes the base.
+    pub(crate) fn load_bases(&self, request: &DavRequest, resource: &Resource) -> ClientBases {
+        if let Some(current) = &resource.info {
+            self.bases.update_bases(&request.client, &resource.path, Some(&current.file_id), |known| {
+                let is_own_save = known.pending_save.as_ref().is_some_and(|pending| {
+                    pending.modified_ns == current.modified_ns
+                        && pending.base_version.is_none_or(|version| version + 1 == current.version)
+                });
+                if is_own_save {
+                    record_own_save(known, current);
+                }
+            });
+        }
+        self.bases.get_bases(&request.client, &resource.path, resource.get_file_id())
     }
 
     /// Judges a save of `body` as the file `target`. Returns the copy that must be saved with it.
@@ -38,7 +68,7 @@ impl WebDav {
         if target.is_etag_asserted {
             return Ok(None);
         }
-        let mut known = self.bases.get_bases(&request.client, &target.path);
+        let mut known = self.load_bases(request, target);
         // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
         known.bases.ignore_other_programs_saves();
         if target.info.is_none() && !known.is_reported_missing && known.bases.program.get_last_etag().is_some() {
@@ -53,41 +83,51 @@ impl WebDav {
         if resource.is_etag_asserted || resource.is_directory() {
             return Ok(());
         }
-        let bases = self.bases.get_bases(&request.client, &resource.path).bases;
+        let bases = self.load_bases(request, resource).bases;
         let result = bases.check_removal(&*self.drive, resource.get_existing()?, DEFAULT_TIMEOUT).await;
         result.inspect_err(|error| self.record_refusal(request, error))
     }
 
     /// Durably records that the client is about to receive the version `info`.
     pub(crate) async fn record_read(&self, request: &DavRequest, info: &VersionInfo) -> DriveResult<()> {
-        let is_changed = self.bases.update_bases(&request.client, &request.path, |known| {
+        let is_changed = self.bases.update_bases(&request.client, &request.path, Some(&info.file_id), |known| {
             known.bases.record_read(&info.etag);
             known.is_reported_missing = false;
         });
         if is_changed { self.bases.sync_rows().await } else { Ok(()) }
     }
 
-    /// Applies `update` after a change of the existing file at `path`.
+    /// Applies `update` after a request whose result is the file `info`.
     pub(crate) async fn record_change(
         &self,
         request: &DavRequest,
-        path: &DrivePath,
+        info: &VersionInfo,
         update: impl FnOnce(&mut FileBases),
     ) {
-        let is_changed = self.bases.update_bases(&request.client, path, |known| {
+        self.update_durably(request, info, |known| {
             update(&mut known.bases);
             known.is_reported_missing = false;
-        });
-        // The change is made, so the request must succeed. The row stays in memory and is written when the disk recovers.
-        if is_changed && let Err(error) = self.bases.sync_rows().await {
+        })
+        .await;
+    }
+
+    async fn update_durably(&self, request: &DavRequest, info: &VersionInfo, update: impl FnOnce(&mut ClientBases)) {
+        if self.bases.update_bases(&request.client, &info.path, Some(&info.file_id), update) {
+            self.sync_bases().await;
+        }
+    }
+
+    /// The change is made, so the request must succeed. The rows stay in memory and are written when the disk recovers.
+    pub(crate) async fn sync_bases(&self) {
+        if let Err(error) = self.bases.sync_rows().await {
             tracing::warn!(%error, "cannot store the base version of a WebDAV client");
         }
     }
 
-    /// Records that the client has deleted the version with `etag` or moved it away, perhaps as the first step of a save.
-    pub(crate) fn record_removal(&self, request: &DavRequest, path: &DrivePath, etag: &str) {
-        self.bases.update_bases(&request.client, path, |known| {
-            known.bases.record_removal(etag);
+    /// Records that the client has deleted the version `removed` or moved it away, perhaps as the first step of a save.
+    pub(crate) fn record_removal(&self, request: &DavRequest, removed: &VersionInfo) {
+        self.bases.update_bases(&request.client, &removed.path, Some(&removed.file_id), |known| {
+            known.bases.record_removal(&removed.etag);
             known.is_reported_missing = true;
         });
     }
@@ -95,7 +135,8 @@ impl WebDav {
     /// Records that the client is told of a colleague's version, if `error` names one.
     pub(crate) fn record_refusal(&self, request: &DavRequest, error: &DriveError) {
         if let DriveError::StaleVersion(Some(current)) = error {
-            self.bases.update_bases(&request.client, &current.path, |known| known.bases.record_refusal());
+            let file_id = Some(current.file_id.as_str());
+            self.bases.update_bases(&request.client, &current.path, file_id, |known| known.bases.record_refusal());
         }
     }
 
@@ -103,9 +144,14 @@ impl WebDav {
     /// only between two renames of a colleague's save.
     pub(crate) fn record_lookup_error(&self, request: &DavRequest, error: &DriveError) {
         if matches!(error, DriveError::NotFound { .. }) {
-            self.bases.update_bases(&request.client, &request.path, |known| {
+            self.bases.update_bases(&request.client, &request.path, None, |known| {
                 known.is_reported_missing |= known.bases.program.get_last_etag().is_some();
             });
         }
     }
+}
+
+fn record_own_save(known: &mut ClientBases, saved: &VersionInfo) {
+    known.bases.record_save(Some(&saved.etag), &saved.etag);
+    (known.is_reported_missing, known.pending_save) = (false, None);
 }

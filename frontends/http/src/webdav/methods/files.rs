@@ -3,30 +3,37 @@
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use meshdrive_client::read_at_least;
-use meshdrive_core::interface::{Body, DEFAULT_TIMEOUT, DriveError, WriteOptions};
+use meshdrive_core::interface::{Attributes, Body, DEFAULT_TIMEOUT, DriveError, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
 use crate::api::{Delivery, respond_with_content, respond_with_headers};
 use crate::webdav::WebDav;
-use crate::webdav::conditions::Resource;
+use crate::webdav::conditions::{Resource, read_newest_or_pinned};
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::properties::format_http_date;
+use crate::webdav::rclone::{Deletion, check_spelling};
 use crate::webdav::request::{DavRequest, Depth};
 use crate::webdav::xml::read_text;
+
+/// ownCloud's extension. Without it, rclone compares files only by their sizes.
+const MODIFIED_TIME_HEADER: &str = "x-oc-mtime";
 
 impl WebDav {
     pub(crate) async fn read_file(&self, request: &DavRequest) -> DavResult<Response> {
         let path = &request.path;
-        let (options, open) = (self.build_read_options(path), |options| self.drive.open_file(path, options));
-        let reader = match read_at_least(request.get_min_version(), options, open, |file| file.get_info().version).await
-        {
+        let open = |options| read_newest_or_pinned(options, |options| self.drive.open_file(path, options));
+        let (min_version, options) = (request.get_min_version(), self.build_read_options(path));
+        let reader = match read_at_least(min_version, options, open, |file| file.get_info().version).await {
             Err(DriveError::PathConflict(_)) if self.find_resource(path).await?.is_directory() => {
                 return Ok("This is a directory. Open it with a WebDAV client.\n".into_response());
             }
             result => result.inspect_err(|error| self.record_lookup_error(request, error))?,
         };
+        let newest = Resource::new(path, Some(reader.get_info().clone()));
+        check_spelling(request, &newest)?;
+        let reader = self.open_expected_version(request, &newest).await?.unwrap_or(reader);
         let info = reader.get_info();
-        self.check_if_header(request, &mut [Resource::new(path, Some(info.clone()))]).await?;
+        self.check_if_header(request, &mut [newest]).await?;
         let last_modified = [(header::LAST_MODIFIED, format_http_date(info.modified_ns))];
         if request.method == Method::HEAD {
             return Ok((last_modified, respond_with_headers(info, &request.headers)?).into_response());
@@ -34,19 +41,26 @@ impl WebDav {
         let response =
             respond_with_content(&reader, &request.headers, Delivery::AcrossOutages, DEFAULT_TIMEOUT).await?;
         if !response.status().is_client_error() {
+            self.rclone_views.record_version(request, path, &info.etag, info.size);
             self.record_read(request, info).await?;
         }
         Ok((last_modified, response).into_response())
     }
 
     pub(crate) async fn write_file(&self, request: &DavRequest, body: Body) -> DavResult<Response> {
+        self.rclone_views.record_upload(request);
+        let parse_time = |text: &str| text.parse::<i64>().ok()?.checked_mul(1_000_000_000);
+        let modified_ns = request.parse_header(MODIFIED_TIME_HEADER, "seconds since 1970", parse_time)?;
         let target = self.find_target(request).await?;
         if target.is_directory() {
             return Err(DavError::new(StatusCode::METHOD_NOT_ALLOWED, format!("/{} is a directory", target.path)));
         }
         self.check_writable(request, &target).await?;
-        let saved = self.save_body(request, &target, body, self.create_write_options(&target)).await?;
-        Ok((target.get_write_status(), [(header::ETAG, saved.etag)]).into_response())
+        let attributes = Attributes { modified_ns, ..Attributes::default() };
+        let options = WriteOptions { attributes, ..self.create_write_options(request, &target) };
+        let saved = self.save_body(request, &target, body, options).await?;
+        let time_header = modified_ns.map(|_| [(MODIFIED_TIME_HEADER, "accepted")]);
+        Ok((target.get_write_status(), [(header::ETAG, saved.etag)], time_header, ()).into_response())
     }
 
     pub(crate) async fn create_directory(&self, request: &DavRequest, body: Body) -> DavResult<Response> {
@@ -71,7 +85,19 @@ impl WebDav {
         if target.is_directory() && request.get_depth()? != Depth::Infinity {
             return Err(DriveError::InvalidRequest("DELETE of a directory needs Depth infinity".to_owned()).into());
         }
-        self.remove_resource(request, &target).await?;
+        let deletion = self.rclone_views.classify_deletion(request, &target);
+        if deletion.is_err() {
+            // A colleague's save is the more useful reason.
+            self.check_removal(request, &target).await?;
+        }
+        match deletion? {
+            Deletion::Recursive => self.remove_resource(request, &target).await?,
+            Deletion::EmptyDirectory => {
+                self.locks.check_membership_change(&target.path, &request.if_header)?;
+                self.drive.remove_directory(&target.path, self.create_write_options(request, &target)).await?;
+                self.move_local_state(request, &target, None).await;
+            }
+        }
         Ok(StatusCode::NO_CONTENT.into_response())
     }
 
@@ -82,7 +108,7 @@ impl WebDav {
             self.delete_tree(request, &resource.path).await?;
         } else {
             self.check_removal(request, resource).await?;
-            let result = self.drive.delete_file(&resource.path, self.create_write_options(resource)).await;
+            let result = self.drive.delete_file(&resource.path, self.create_write_options(request, resource)).await;
             result.inspect_err(|error| self.record_refusal(request, error))?;
         }
         self.move_local_state(request, resource, None).await;
@@ -97,8 +123,11 @@ impl WebDav {
         destination: Option<&DrivePath>,
     ) {
         match (&source.info, destination) {
-            (Some(info), _) if !source.is_directory() => self.record_removal(request, &source.path, &info.etag),
-            (_, Some(destination)) => self.bases.move_directory(&request.client, &source.path, destination),
+            (Some(info), _) if !source.is_directory() => self.record_removal(request, info),
+            (_, Some(destination)) => {
+                self.bases.move_directory(&request.client, &source.path, destination);
+                self.sync_bases().await;
+            }
             _ => {}
         }
         self.dead_properties.move_subtree(&source.path, destination, &[]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use meshdrive_core::interface::{Body, DriveError, DriveResult, FileKind};
+use meshdrive_core::interface::{Body, DriveError, DriveResult, FileKind, WriteOptions};
 
 use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
@@ -33,39 +33,40 @@ impl WebDav {
         let lock = self.locks.create_lock(scope, timeout).await?;
         // If the request fails or is cancelled from here on, the client never learns the token.
         let lock = scopeguard::guard(lock, |lock| lock.set_timeout(Duration::ZERO));
-        let status = if target.is_directory() { StatusCode::OK } else { self.open_locked_file(request).await? };
+        let status = if target.is_directory() { StatusCode::OK } else { self.open_locked_file(request, &lock).await? };
         let lock = scopeguard::ScopeGuard::into_inner(lock);
         Ok(([("lock-token", format!("<{}>", lock.token))], build_lock_response(status, &lock)).into_response())
     }
 
     /// Creates the file if it is missing, as RFC 4918 requires. It is looked up again, now that nobody else can write.
-    async fn open_locked_file(&self, request: &DavRequest) -> DavResult<StatusCode> {
+    async fn open_locked_file(&self, request: &DavRequest, lock: &Lock) -> DavResult<StatusCode> {
         let file = self.find_resource(&request.path).await?;
         let Some(info) = &file.info else {
-            self.save_body(request, &file, Bytes::new().into(), self.create_write_options(&file)).await?;
+            let options = WriteOptions { lease_epoch: lock.get_lease_epoch(), ..WriteOptions::default() };
+            self.save_body(request, &file, Bytes::new().into(), options).await?;
             return Ok(StatusCode::CREATED);
         };
-        self.record_change(request, &file.path, |bases| bases.record_lock(&info.etag)).await;
+        self.record_change(request, info, |bases| bases.record_lock(&info.etag)).await;
         Ok(StatusCode::OK)
     }
 
     fn refresh_lock(&self, request: &DavRequest, timeout: Duration) -> DavResult<Response> {
-        let locks = self.locks.list_locks(&request.path);
-        let Some(lock) = locks.iter().find(|lock| request.if_header.contains_token(&lock.token)) else {
+        let Some(lock) = self.locks.find_lock(&request.path, |token| request.if_header.contains_token(token)) else {
             return Err(DavError::new(StatusCode::PRECONDITION_FAILED, "the If header names no lock of this path"));
         };
         lock.set_timeout(timeout);
-        Ok(build_lock_response(StatusCode::OK, lock))
+        Ok(build_lock_response(StatusCode::OK, &lock))
     }
 
     pub(crate) async fn unlock_resource(&self, request: &DavRequest) -> DavResult<Response> {
         let token = request.parse_header("lock-token", "<TOKEN>", |text| text.strip_prefix('<')?.strip_suffix('>'))?;
         let token = token.ok_or(DriveError::InvalidRequest("the header Lock-Token is missing".to_owned()))?;
-        let Some(lock) = self.locks.list_locks(&request.path).into_iter().find(|lock| lock.token == token) else {
+        let Some(lock) = self.locks.find_lock(&request.path, |other| other == token) else {
             return Err(DavError::new(StatusCode::CONFLICT, format!("/{} has no lock {token}", request.path)));
         };
         self.locks.remove_lock(&lock).await;
-        self.bases.update_bases(&request.client, &request.path, |known| known.bases.record_unlock());
+        let file_id = lock.lease.as_ref().map(|lease| lease.file_id.as_str());
+        self.bases.update_bases(&request.client, &lock.get_path(), file_id, |known| known.bases.record_unlock());
         Ok(StatusCode::NO_CONTENT.into_response())
     }
 }

@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::response::Response;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DirectoryEntry, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo,
+    Body, DEFAULT_TIMEOUT, DirectoryEntry, DirectoryPage, Drive, DriveError, DriveResult, FileKind, PageRequest,
+    ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
-use super::trees::stream_pages;
 use crate::webdav::WebDav;
+use crate::webdav::conditions::{Resource, read_newest_or_pinned};
 use crate::webdav::errors::DavResult;
 use crate::webdav::properties::{Properties, format_lease, format_response, insert_live_property};
+use crate::webdav::rclone::check_spelling;
 use crate::webdav::request::{DavRequest, Depth};
 use crate::webdav::xml::{
     DAV, DECLARATION, ElementName, MULTISTATUS_END, MULTISTATUS_START, build_xml_response, find_child, parse_document,
@@ -57,12 +59,16 @@ impl PropertySelection {
 
 impl WebDav {
     /// Streams a listing. An error after its first page aborts the response, so no file ever looks deleted.
-    pub(crate) async fn find_properties(self: Arc<Self>, request: &DavRequest, body: Body) -> DavResult<Response> {
+    pub(crate) async fn find_properties(self: Arc<Self>, request: DavRequest, body: Body) -> DavResult<Response> {
         let (selection, depth) = (PropertySelection::parse_body(&read_text(body).await?)?, request.get_depth()?);
         let path = request.path.clone();
-        let options = ReadOptions { prefer_pinned: true, ..self.build_read_options(&path) };
-        let info =
-            self.drive.get_info(&path, options).await.inspect_err(|error| self.record_lookup_error(request, error))?;
+        let options = self.build_read_options(&path);
+        let info = read_newest_or_pinned(options, |options| self.drive.get_info(&path, options)).await;
+        let info = info.inspect_err(|error| self.record_lookup_error(&request, error))?;
+        check_spelling(&request, &Resource::new(&path, Some(info.clone())))?;
+        if info.kind == FileKind::File {
+            self.rclone_views.record_version(&request, &path, &info.etag, info.size);
+        }
         let lists_members = info.kind == FileKind::Directory && depth != Depth::Zero;
         if lists_members && depth == Depth::Infinity {
             let body = format!(r#"{DECLARATION}<D:error xmlns:D="DAV:"><D:propfind-finite-depth/></D:error>"#);
@@ -73,11 +79,16 @@ impl WebDav {
             return Ok(build_xml_response(StatusCode::MULTI_STATUS, start + MULTISTATUS_END));
         }
         let mut pages = stream_pages(self.drive.clone(), path.clone(), options).boxed();
-        let first_page = pages.try_next().await?.map(Ok);
-        let entries = stream::iter(first_page).chain(pages).map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let first_page = pages.try_next().await?;
+        self.rclone_views.record_listing(&request, first_page.as_ref().is_none_or(Vec::is_empty));
+        let entries =
+            stream::iter(first_page.map(Ok)).chain(pages).map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
         let responses = entries.map(move |entry: DriveResult<DirectoryEntry>| {
             let entry = entry?;
             let path = path.join(&entry.name)?;
+            if let (FileKind::File, Some(size)) = (entry.kind, entry.size) {
+                self.rclone_views.record_version(&request, &path, entry.etag.as_deref().unwrap_or_default(), size);
+            }
             Ok(format_response(&path, entry.kind, selection.select_properties(self.collect_properties(&path, &entry))))
         });
         let [start, end] = [start, MULTISTATUS_END.to_owned()].map(|text| stream::iter([Ok::<_, DriveError>(text)]));
@@ -113,4 +124,45 @@ impl WebDav {
         }
         format_response(path, kind, selection.select_properties(properties))
     }
+}
+
+/// Streams the pages of the directory at `path`.
+fn stream_pages(
+    drive: Arc<dyn Drive>,
+    path: DrivePath,
+    options: ReadOptions,
+) -> impl Stream<Item = DriveResult<Vec<DirectoryEntry>>> {
+    stream::try_unfold(Some(PageRequest::default()), move |page_request| {
+        let (drive, path) = (drive.clone(), path.clone());
+        async move {
+            let Some(page_request) = page_request else { return Ok(None) };
+            let page = list_page(&*drive, &path, page_request, options).await?;
+            let next_request = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
+            Ok(Some((page.entries, next_request)))
+        }
+    })
+}
+
+/// Describes each file as the version that a `GET` would return. Clients take a file without a size for an empty one.
+async fn list_page(
+    drive: &dyn Drive,
+    path: &DrivePath,
+    request: PageRequest,
+    options: ReadOptions,
+) -> DriveResult<DirectoryPage> {
+    let lacks_size = |entry: &DirectoryEntry| entry.kind == FileKind::File && entry.size.is_none();
+    let mut page = drive.list_directory(path, request.clone(), options).await?;
+    if page.entries.iter().any(lacks_size) {
+        let pinned_page = drive.list_directory(path, request, ReadOptions { prefer_pinned: true, ..options }).await?;
+        for entry in page.entries.iter_mut().filter(|entry| lacks_size(entry)) {
+            match pinned_page.entries.iter().find(|pinned| pinned.file_id == entry.file_id && pinned.available) {
+                Some(pinned) => entry.clone_from(pinned),
+                None => entry.size = entry.manifest_size,
+            }
+            if lacks_size(entry) {
+                return Err(DriveError::Unavailable(format!("the size of {} is unknown", path.join(&entry.name)?)));
+            }
+        }
+    }
+    Ok(page)
 }

@@ -68,11 +68,10 @@ impl WebDav {
             return Err(DriveError::TooLarge(format!("the properties of one path exceed {MAX_XML_BYTES} bytes")));
         }
         if attributes.modified_ns.is_some() {
-            let options = WriteOptions { attributes, ..self.create_write_options(target) };
+            let options = WriteOptions { attributes, ..self.create_write_options(request, target) };
             let saved = self.drive.set_attributes(&target.path, options).await?;
             if let Some(replaced) = target.info.as_ref().filter(|_| !target.is_directory()) {
-                self.record_change(request, &target.path, |bases| bases.record_own_change(&replaced.etag, &saved.etag))
-                    .await;
+                self.record_change(request, &saved, |bases| bases.record_own_change(&replaced.etag, &saved.etag)).await;
             }
         }
         self.store_dead_properties(&target.path, &properties);

@@ -35,7 +35,8 @@ impl WebDav {
     /// A file replaces a file in one atomic step, as the next version of the destination.
     pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
         let Transfer { source, destination, success_status } = self.prepare_transfer(request, true).await?;
-        let (from_options, to_options) = (self.create_write_options(&source), self.create_write_options(&destination));
+        let (from_options, to_options) =
+            (self.create_write_options(request, &source), self.create_write_options(request, &destination));
         let move_request = MoveRequest {
             from: source.path.clone(),
             to: destination.path.clone(),
@@ -53,10 +54,10 @@ impl WebDav {
         if destination.info.is_some() {
             self.dead_properties.delete_row(&destination.path, &[]);
         }
-        let (moved, source_bases) = (source.get_existing()?, self.bases.get_bases(&request.client, &source.path).bases);
+        let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, &source).bases);
         self.move_local_state(request, &source, Some(&destination.path)).await;
         if !source.is_directory() {
-            self.record_change(request, &destination.path, |bases| match is_new_file {
+            self.record_change(request, &saved, |bases| match is_new_file {
                 true => bases.record_move(&source_bases, Some(&saved.etag), &saved.etag),
                 false => {
                     *bases = source_bases;
@@ -90,7 +91,7 @@ impl WebDav {
     ) -> DriveResult<()> {
         let info = self.drive.get_info(source, self.build_read_options(source)).await?;
         let attributes = Attributes { modified_ns: None, mode: Some(info.mode), symlink: Some(info.symlink) };
-        let options = WriteOptions { attributes, ..self.create_write_options(destination) };
+        let options = WriteOptions { attributes, ..self.create_write_options(request, destination) };
         self.save_body(request, destination, self.create_body(source, &info), options).await?;
         self.copy_dead_properties(source, &destination.path);
         Ok(())
@@ -114,6 +115,7 @@ impl WebDav {
         let parse_flag = |text: &str| ["f", "t"].iter().position(|flag| text.eq_ignore_ascii_case(flag));
         let may_overwrite = request.parse_header("overwrite", "T or F", parse_flag)? != Some(0);
 
+        self.locks.follow_moves(&path).await;
         let source = self.find_resource_at_least(&request.path, request.get_min_version()).await?;
         let mut resources = [source, self.find_resource(&path).await?];
         resources[0].get_existing()?;

@@ -1,12 +1,10 @@
 //! Recursive listing, copying and deletion. They are not atomic, and reply only when no write is in flight.
 
-use std::sync::Arc;
-
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use meshdrive_client::trees::{StartTime, TreeEntry, list_tree};
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_TIMEOUT, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, PageRequest, ReadOptions,
-    WriteOptions,
+    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -19,82 +17,64 @@ use crate::webdav::request::DavRequest;
 /// Each write takes two round trips, so several run at once.
 const MAX_CONCURRENT_WRITES: usize = 16;
 
-/// Streams the pages of the directory at `path`.
-pub(super) fn stream_pages(
-    drive: Arc<dyn Drive>,
-    path: DrivePath,
-    options: ReadOptions,
-) -> impl Stream<Item = DriveResult<Vec<DirectoryEntry>>> {
-    stream::try_unfold(Some(PageRequest::default()), move |page_request| {
-        let (drive, path) = (drive.clone(), path.clone());
-        async move {
-            let Some(page_request) = page_request else { return Ok(None) };
-            let page = drive.list_directory(&path, page_request, options).await?;
-            let next_request = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
-            Ok(Some((page.entries, next_request)))
+/// The members of a directory tree before the first change.
+struct TreeListing {
+    files: Vec<Resource>,
+    /// Each precedes its members. The root is the first.
+    directories: Vec<DrivePath>,
+}
+
+/// Calls `visit_file` for each of `files`, until `errors` is final.
+async fn visit_files<'a, F: Future<Output = DriveResult<()>>>(
+    files: &'a [Resource],
+    errors: &mut MemberErrors,
+    visit_file: impl Fn(&'a Resource) -> F,
+) {
+    let mut waiting_files = files.iter();
+    let mut visits = FuturesUnordered::new();
+    loop {
+        while visits.len() < MAX_CONCURRENT_WRITES
+            && !errors.is_final()
+            && let Some(file) = waiting_files.next()
+        {
+            let visit = visit_file(file);
+            visits.push(async move { (file, visit.await) });
         }
-    })
+        let Some((file, result)) = visits.next().await else { return };
+        result.unwrap_or_else(|error| errors.add_error(file.path.clone(), FileKind::File, error));
+    }
 }
 
 impl WebDav {
-    /// Calls `visit_file` with the path and etag of each file in `directory`, and returns its subdirectories.
-    async fn visit_directory<F: Future<Output = DriveResult<()>>>(
-        &self,
-        directory: &DrivePath,
-        errors: &mut MemberErrors,
-        visit_file: impl Fn(DrivePath, Option<String>) -> F,
-    ) -> DriveResult<Vec<DrivePath>> {
+    async fn list_members(&self, root: &DrivePath) -> DriveResult<TreeListing> {
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
-        let mut pages = stream_pages(self.drive.clone(), directory.clone(), options).boxed();
-        let mut subdirectories = Vec::new();
-        while !errors.is_final()
-            && let Some(entries) = pages.try_next().await?
-        {
-            let mut waiting_visits = Vec::new();
-            for entry in entries {
-                let path = directory.join(&entry.name)?;
-                if entry.kind == FileKind::Directory {
-                    subdirectories.push(path);
-                } else {
-                    let visit = visit_file(path.clone(), entry.etag);
-                    waiting_visits.push(async { visit.await.map_err(|error| (path, error)) });
-                }
-            }
-            let mut waiting_visits = waiting_visits.into_iter();
-            let mut visits: FuturesUnordered<_> = waiting_visits.by_ref().take(MAX_CONCURRENT_WRITES).collect();
-            while let Some(result) = visits.next().await {
-                result.unwrap_or_else(|(path, error)| errors.add_error(path, FileKind::File, error));
-                visits.extend(waiting_visits.next().filter(|_| !errors.is_final()));
+        let mut listing = TreeListing { files: Vec::new(), directories: vec![root.clone()] };
+        let start_time = StartTime::read_clock();
+        let mut entries = list_tree(&*self.drive, root.clone(), true, options);
+        while let Some(entry) = entries.next().await {
+            let TreeEntry { path, entry } = entry?;
+            if entry.kind == FileKind::Directory {
+                listing.directories.push(path);
+            } else {
+                // Without an etag, the deletion of this file is refused.
+                let etag = entry.etag.clone().filter(|_| !start_time.precedes_save(&entry));
+                let describe =
+                    |etag| VersionInfo { path: path.clone(), file_id: entry.file_id, etag, ..Default::default() };
+                listing.files.push(Resource::new(&path, etag.map(describe)));
             }
         }
-        Ok(subdirectories)
+        Ok(listing)
     }
 
-    /// Calls `visit_file` for each file below `root`. Returns the visited directories, each before its members.
-    async fn visit_tree<F: Future<Output = DriveResult<()>>>(
-        &self,
-        root: &DrivePath,
-        errors: &mut MemberErrors,
-        visit_file: impl Fn(DrivePath, Option<String>) -> F,
-    ) -> Vec<DrivePath> {
-        let (mut pending_directories, mut visited_directories) = (vec![root.clone()], Vec::new());
-        while let Some(directory) = pending_directories.pop().filter(|_| !errors.is_final()) {
-            match self.visit_directory(&directory, errors, &visit_file).await {
-                Ok(subdirectories) => pending_directories.extend(subdirectories),
-                Err(error) => errors.add_error(directory.clone(), FileKind::Directory, error),
-            }
-            visited_directories.push(directory);
-        }
-        visited_directories
-    }
-
-    /// Deletes nothing if a member may be newer than the client knows. Other members are deleted although one fails.
+    /// Deletes nothing if a member may be newer than the client knows. Other members are deleted although one fails,
+    /// as does one that was saved or locked after the listing.
     pub(super) async fn delete_tree(&self, request: &DavRequest, root: &DrivePath) -> DavResult<()> {
+        let TreeListing { files, directories } = self.list_members(root).await?;
         let mut errors = MemberErrors::default();
-        self.visit_tree(root, &mut errors, |path, _| self.check_tree_member(request, path)).await;
+        visit_files(&files, &mut errors, |file| self.check_tree_member(request, file)).await;
         errors.take_first_error()?;
-        let delete_file = |path, etag| self.delete_tree_member(request, path, etag);
-        for directory in self.visit_tree(root, &mut errors, delete_file).await.into_iter().rev() {
+        visit_files(&files, &mut errors, |file| self.delete_tree_member(request, file)).await;
+        for directory in directories.into_iter().rev() {
             if !errors.is_final()
                 && !errors.affects_directory(&directory)
                 && let Err(error) = self.drive.remove_directory(&directory, WriteOptions::default()).await
@@ -105,18 +85,18 @@ impl WebDav {
         errors.into_result(root)
     }
 
-    /// Checks that the client knows the newest content of the file at `path`, if it has read any.
+    /// Checks that the client knows the newest content of `file`, if it has read any.
     ///
     /// Replacing a directory is a save of its files. A conflict copy would be deleted with it, so doubt is a refusal.
-    async fn check_tree_member(&self, request: &DavRequest, path: DrivePath) -> DriveResult<()> {
-        let bases = self.bases.get_bases(&request.client, &path).bases;
+    async fn check_tree_member(&self, request: &DavRequest, file: &Resource) -> DriveResult<()> {
+        let (path, bases) = (&file.path, self.load_bases(request, file).bases);
         let reader = if request.method == "DELETE" { &bases.program } else { &bases.user };
         if reader.get_last_etag().or(bases.program.get_last_etag()).is_none() {
             return Ok(());
         }
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
-        let current = self.drive.get_info(&path, options).await?;
-        let verdict = bases.judge_save(&*self.drive, &path, Some(&current), DEFAULT_TIMEOUT).await;
+        let current = self.drive.get_info(path, options).await?;
+        let verdict = bases.judge_save(&*self.drive, path, Some(&current), DEFAULT_TIMEOUT).await;
         if verdict.inspect_err(|error| self.record_refusal(request, error))?.is_ambiguous() {
             let detail = format!("a colleague saved {path} after this client read it; move or delete that file first");
             return Err(DriveError::PathConflict(detail));
@@ -124,20 +104,14 @@ impl WebDav {
         Ok(())
     }
 
-    async fn delete_tree_member(&self, request: &DavRequest, path: DrivePath, etag: Option<String>) -> DriveResult<()> {
-        // A colleague may have saved between the check and this listing.
-        let bases = self.bases.get_bases(&request.client, &path).bases;
-        if etag.as_ref().is_some_and(|etag| bases.find_older_base(etag).is_some()) {
-            self.check_tree_member(request, path.clone()).await?;
+    async fn delete_tree_member(&self, request: &DavRequest, file: &Resource) -> DriveResult<()> {
+        let result = self.drive.delete_file(&file.path, self.create_write_options(request, file)).await;
+        result.inspect_err(|error| self.record_refusal(request, error))?;
+        if let Some(info) = file.info.as_ref().filter(|_| self.load_bases(request, file).bases != Default::default()) {
+            self.record_removal(request, info);
         }
-        let options =
-            WriteOptions { base_etag: etag.clone(), lease_epoch: self.get_lease_epoch(&path), ..Default::default() };
-        self.drive.delete_file(&path, options).await.inspect_err(|error| self.record_refusal(request, error))?;
-        if let Some(etag) = etag.filter(|_| bases != Default::default()) {
-            self.record_removal(request, &path, &etag);
-        }
-        self.dead_properties.delete_row(&path, &[]);
-        self.locks.remove_subtree(&path).await;
+        self.dead_properties.delete_row(&file.path, &[]);
+        self.locks.remove_subtree(&file.path).await;
         Ok(())
     }
 
@@ -158,20 +132,23 @@ impl WebDav {
             self.copy_dead_properties(directory, &copy);
             Ok(())
         };
+        if !is_recursive {
+            return Ok(create_directory(source).await?);
+        }
+        let TreeListing { files, directories } = self.list_members(source).await?;
         create_directory(source).await?;
         let mut errors = MemberErrors::default();
-        if is_recursive {
-            let copy_file = |path: DrivePath, _| async move {
-                // The directory is new, so the client cannot be replacing a file that it has read.
-                let target = Resource { is_etag_asserted: true, ..Resource::new(&map_path(&path)?, None) };
-                self.copy_file(request, &path, &target).await
-            };
-            for directory in self.visit_tree(source, &mut errors, copy_file).await.into_iter().skip(1) {
-                if !errors.is_final()
-                    && let Err(error) = create_directory(&directory).await
-                {
-                    errors.add_error(directory, FileKind::Directory, error);
-                }
+        visit_files(&files, &mut errors, |file| async move {
+            // The directory is new, so the client cannot be replacing a file that it has read.
+            let target = Resource { is_etag_asserted: true, ..Resource::new(&map_path(&file.path)?, None) };
+            self.copy_file(request, &file.path, &target).await
+        })
+        .await;
+        for directory in directories.into_iter().skip(1) {
+            if !errors.is_final()
+                && let Err(error) = create_directory(&directory).await
+            {
+                errors.add_error(directory, FileKind::Directory, error);
             }
         }
         errors.into_result(source)

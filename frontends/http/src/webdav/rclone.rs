@@ -1,0 +1,158 @@
+//! Guards against the assumptions of rclone, which sends no condition with any request.
+//!
+//! | rclone assumes | Guard |
+//! | --- | --- |
+//! | Two spellings of a name are two files | [`check_spelling`] |
+//! | A failed upload leaves a partial file, and a directory stays empty | [`RcloneViews::classify_deletion`] |
+//! | A file does not change between its listing and the ranges of its download | [`WebDav::open_expected_version`] |
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::header;
+use meshdrive_client::parse_etag_version;
+use meshdrive_core::interface::{DriveError, DriveResult, FileReader, ReadOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::unicode::normalize_text;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::webdav::WebDav;
+use crate::webdav::conditions::Resource;
+use crate::webdav::request::DavRequest;
+
+/// At least this many views are kept, and at most twice as many.
+const GENERATION_LENGTH: usize = 1 << 16;
+/// rclone repeats a request for about 10 s, so an early one may belong to an upload that this process never received.
+const STARTUP_PERIOD: Duration = Duration::from_secs(60);
+
+/// The last thing that one user's rclone has done with one path.
+#[derive(Clone)]
+enum View {
+    File {
+        etag: String,
+        size: u64,
+    },
+    Directory {
+        is_empty: bool,
+    },
+    /// After a successful upload, rclone reads the file's properties.
+    Upload,
+    /// The upload has failed, and its deletion was refused.
+    FailedUpload,
+}
+
+/// What a `DELETE` may remove.
+pub(crate) enum Deletion {
+    Recursive,
+    EmptyDirectory,
+}
+
+pub(crate) struct RcloneViews {
+    start_time: Instant,
+    /// The newer generation, then the older one.
+    generations: Mutex<[HashMap<[u8; 16], View>; 2]>,
+}
+
+impl RcloneViews {
+    pub(crate) fn new() -> Self {
+        Self { start_time: Instant::now(), generations: Mutex::default() }
+    }
+
+    fn get_view(&self, request: &DavRequest, path: &DrivePath) -> Option<View> {
+        let key = request.client.hash_path(path);
+        self.generations.lock().iter().find_map(|views| views.get(&key).cloned())
+    }
+
+    fn set_view(&self, request: &DavRequest, path: &DrivePath, view: View) {
+        if request.client.is_rclone {
+            let [newer, older] = &mut *self.generations.lock();
+            if newer.len() >= GENERATION_LENGTH {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(request.client.hash_path(path), view);
+        }
+    }
+
+    /// Records that the client is told of a version of the file at `path`. `etag` is empty if that is unavailable.
+    pub(crate) fn record_version(&self, request: &DavRequest, path: &DrivePath, etag: &str, size: u64) {
+        // Another command, or a mount, may list the directory during an upload.
+        let is_uploading = || matches!(self.get_view(request, path), Some(View::Upload));
+        if request.client.is_rclone && (*path == request.path || !is_uploading()) {
+            self.set_view(request, path, View::File { etag: etag.to_owned(), size });
+        }
+    }
+
+    pub(crate) fn record_listing(&self, request: &DavRequest, is_empty: bool) {
+        self.set_view(request, &request.path, View::Directory { is_empty });
+    }
+
+    pub(crate) fn record_upload(&self, request: &DavRequest) {
+        self.set_view(request, &request.path, View::Upload);
+    }
+
+    /// Refuses the `DELETE` that follows a failed upload, since `target` is then the last saved version.
+    pub(crate) fn classify_deletion(&self, request: &DavRequest, target: &Resource) -> DriveResult<Deletion> {
+        let reason = match self.get_view(request, &request.path) {
+            _ if !request.client.is_rclone => return Ok(Deletion::Recursive),
+            Some(View::Directory { is_empty: true }) if target.is_directory() => return Ok(Deletion::EmptyDirectory),
+            Some(View::Upload) => {
+                self.set_view(request, &request.path, View::FailedUpload);
+                "an upload has failed, and left no partial file"
+            }
+            None if self.start_time.elapsed() < STARTUP_PERIOD => "it was not listed since the peer started",
+            _ => return Ok(Deletion::Recursive),
+        };
+        Err(DriveError::PathConflict(format!("{} is not deleted: {reason}", target.path)))
+    }
+}
+
+impl WebDav {
+    /// Returns the version to which a `Range` without a condition refers, unless `newest` can answer the request.
+    pub(crate) async fn open_expected_version(
+        &self,
+        request: &DavRequest,
+        newest: &Resource,
+    ) -> DriveResult<Option<Arc<dyn FileReader>>> {
+        let Some(range) = request.headers.get(header::RANGE) else { return Ok(None) };
+        if !request.client.is_rclone || request.get_min_version() > 0 {
+            return Ok(None);
+        }
+        let (info, is_first_range) = (newest.get_existing()?, range.as_bytes().starts_with(b"bytes=0-"));
+        let expected_etag = match self.rclone_views.get_view(request, &request.path) {
+            Some(View::File { etag, size }) if size == info.size && (is_first_range || etag.is_empty()) => None,
+            Some(View::File { etag, .. }) => Some(etag),
+            _ if is_first_range && ends_with_file(range.as_bytes(), info.size) => None,
+            _ => self.load_bases(request, newest).bases.program.get_last_etag().cloned(),
+        };
+        let Some(expected_etag) = expected_etag.filter(|etag| *etag != info.etag) else { return Ok(None) };
+        let options = ReadOptions { version: parse_etag_version(&expected_etag), ..ReadOptions::default() };
+        match self.drive.open_file(&request.path, options).await {
+            Ok(reader) if reader.get_info().etag == expected_etag => Ok(Some(reader)),
+            Ok(_) | Err(DriveError::NotFound { .. }) => Err(DriveError::StaleVersion(Some(Box::new(info.clone())))),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// Returns whether the `Range` header `range` includes the last byte of a file of `size` bytes.
+fn ends_with_file(range: &[u8], size: u64) -> bool {
+    let range = String::from_utf8_lossy(range);
+    range.rsplit('-').next().and_then(|last| last.parse::<u64>().ok()).is_none_or(|last| last.saturating_add(1) >= size)
+}
+
+/// Hides `resource` from rclone if the request spells its path differently than the drive, and refuses to write there.
+///
+/// rclone would otherwise copy or move a file onto itself, and then delete the "other" one.
+pub(crate) fn check_spelling(request: &DavRequest, resource: &Resource) -> DriveResult<()> {
+    let Some(info) = resource.info.as_ref().filter(|_| request.client.is_rclone) else { return Ok(()) };
+    // rclone's listings ignore Unicode normalization, so it may name an existing directory in either form.
+    let is_lookup = resource.path == request.path && !matches!(request.method.as_str(), "PUT" | "MKCOL");
+    let is_same_name = !is_lookup || resource.path.iterate_names().next_back() == info.path.iterate_names().next_back();
+    if is_same_name && normalize_text(resource.path.as_str()) == normalize_text(info.path.as_str()) {
+        return Ok(());
+    }
+    let detail = format!("the drive ignores letter case, and spells {} as {}", resource.path, info.path);
+    Err(if is_lookup { DriveError::NotFound { detail, version: None } } else { DriveError::PathConflict(detail) })
+}
