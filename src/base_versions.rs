@@ -98,12 +98,12 @@ impl BaseVersionStore {
         Ok(self.connection.lock().prepare_cached(sql)?.execute(keys).map(drop)?)
     }
 
-    /// Forgets every copy of a path that this user deleted or moved away, so that the next `put` creates it again.
-    pub fn remove_bases(&self, remote_path: &DrivePath) -> Result<()> {
-        let connection = self.connection.lock();
-        let mut statement = connection.prepare_cached("DELETE FROM base_versions_v1 WHERE remote_key = ?1")?;
-        statement.execute([self.hash_remote_path(remote_path)])?;
-        Ok(())
+    /// Forgets the copies of the `version` that this user deleted or moved away, so that a `put` of one creates the file
+    /// again. An older copy stays stale.
+    pub fn remove_bases(&self, remote_path: &DrivePath, version: u64) -> Result<()> {
+        let sql = "DELETE FROM base_versions_v1 WHERE remote_key = ?1 AND etag LIKE ?2";
+        let parameters = params![self.hash_remote_path(remote_path), format!("\"{version}-%")];
+        Ok(self.connection.lock().prepare_cached(sql)?.execute(parameters).map(drop)?)
     }
 
     fn hash_remote_path(&self, remote_path: &DrivePath) -> [u8; 32] {
@@ -120,7 +120,7 @@ mod tests {
     use super::*;
 
     fn create_base(version: u64) -> BaseVersion {
-        BaseVersion { etag: format!("\"{version}\""), content_hash: blake3::hash(b"content") }
+        BaseVersion { etag: format!("\"{version}-ab\""), content_hash: blake3::hash(b"content") }
     }
 
     #[test]
@@ -137,7 +137,8 @@ mod tests {
         let other_drive = BaseVersionStore::open(&database_path, "second".into()).unwrap();
         assert_eq!(other_drive.get_base(&remote_path, old_copy).unwrap(), None);
 
-        store.remove_bases(&remote_path).unwrap();
+        store.remove_bases(&remote_path, 2).unwrap();
+        assert_eq!(store.get_base(&remote_path, old_copy).unwrap(), Some(create_base(1)));
         assert_eq!(store.get_base(&remote_path, new_copy).unwrap(), None);
     }
 }

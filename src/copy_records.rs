@@ -1,4 +1,4 @@
-//! What `put` and `get` remember about a local copy besides its base version: its mode, and a save in progress.
+//! What `put` and `get` remember about a local copy besides its base version: its mode, its origin, and a save in progress.
 
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::transfer::copy_origin::CopyOrigin;
 
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS records_v1 (key BLOB PRIMARY KEY, json TEXT NOT NULL) WITHOUT ROWID;";
 
@@ -84,6 +86,32 @@ impl CopyRecords {
 
     pub fn set_fetched_link(&self, local_path: &Path, target_hash: blake3::Hash) -> Result<()> {
         self.write_value(hash_key("link", local_path), target_hash.as_bytes())
+    }
+
+    /// Returns what `get` last wrote at `local_path`, from any drive.
+    pub fn get_origin(&self, local_path: &Path) -> Result<Option<CopyOrigin>> {
+        Ok(self.read_value(hash_key("origin", local_path))?.flatten())
+    }
+
+    pub fn set_origin(&self, local_path: &Path, origin: Option<&CopyOrigin>) -> Result<()> {
+        self.write_value(hash_key("origin", local_path), &origin)
+    }
+
+    /// Returns the [`CopyOrigin::source_hash`] of `remote_path`.
+    pub fn hash_source(&self, remote_path: &DrivePath) -> [u8; 32] {
+        self.build_key(remote_path, Path::new(""))
+    }
+
+    /// Returns whether the file at `local_path` is older than the last `get` of `remote_path` to there. The base of
+    /// that path is then another file's.
+    pub fn is_older_copy(&self, remote_path: &DrivePath, local_path: &Path, follows_link: bool) -> Result<bool> {
+        let origin = self.get_origin(local_path)?.filter(|origin| origin.source_hash == self.hash_source(remote_path));
+        match origin.map(|origin| origin.is_newer_than(local_path, follows_link)) {
+            Some(Err(error)) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+            result => {
+                Ok(result.transpose().with_context(|| format!("cannot read {}", local_path.display()))? == Some(true))
+            }
+        }
     }
 
     fn build_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {

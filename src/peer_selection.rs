@@ -1,8 +1,8 @@
 //! Choosing the peer that a command calls.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs};
+use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -103,14 +103,20 @@ impl PeerSelection {
 
 /// Returns the data directory of the user's peer, else of the system's, else of the local drive's first peer.
 ///
-/// A stopped peer still counts, so that a file meant for a real drive is never saved on the local trial drive.
+/// A stopped peer still counts, so that a file meant for a real drive is never saved on the local trial drive. So
+/// does one whose directory this user may not read.
 pub fn find_default_peer() -> Result<PathBuf> {
     let cluster_peer = get_default_cluster_directory()?.join(DEFAULT_PEER);
     let candidates = [get_default_data_directory()?, SYSTEM_DATA_DIRECTORY.into(), cluster_peer];
-    candidates.into_iter().find(|directory| directory.join("config.toml").exists()).ok_or_else(|| {
+    candidates.into_iter().find(|directory| may_hold_peer(directory)).ok_or_else(|| {
         let detail = "no peer found: pass --data-dir, or run `meshdrive cluster up` or `meshdrive join` first";
         DriveError::Unavailable(detail.to_owned()).into()
     })
+}
+
+fn may_hold_peer(directory: &Path) -> bool {
+    let is_hidden = |error: io::Error| error.kind() == io::ErrorKind::PermissionDenied && directory.exists();
+    directory.join("config.toml").try_exists().unwrap_or_else(is_hidden)
 }
 
 impl PeerLocation {

@@ -109,12 +109,18 @@ impl Session {
 
     /// Returns the version of `path` that this peer exposes, if the path exists.
     pub async fn find_local_version(&self, path: &DrivePath) -> DriveResult<Option<VersionInfo>> {
-        allow_missing(self.drive.get_info(path, ReadOptions { timeout: self.timeout, ..ReadOptions::default() }).await)
+        let options = ReadOptions { timeout: self.timeout, ..ReadOptions::default() };
+        allow_missing(self.get_info_for_write(path, options).await)
+    }
+
+    /// Waits for a peer that is catching up or overloaded as long as the write that follows would.
+    pub async fn get_info_for_write(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
+        retry_write(self.create_write_options(path, None), |_| self.drive.get_info(path, options)).await
     }
 
     /// Asks a quorum for `version` of `path`, or else for its newest version.
     pub async fn get_version(&self, path: &DrivePath, version: Option<u64>) -> DriveResult<VersionInfo> {
-        self.drive.get_info(path, ReadOptions { version, ..self.create_quorum_read_options() }).await
+        self.get_info_for_write(path, ReadOptions { version, ..self.create_quorum_read_options() }).await
     }
 
     /// Asks a quorum for the newest version of `path`, to replace it. Its content may be lost.
@@ -140,7 +146,11 @@ impl Session {
         if text.ends_with('/') || path.is_root() {
             return Ok(true);
         }
-        Ok(self.find_local_version(path).await?.is_some_and(|info| info.kind == FileKind::Directory))
+        match self.find_local_version(path).await {
+            // Only a file has content that can be lost.
+            Err(DriveError::Unavailable(_)) if self.drive.get_status().await?.ready => Ok(false),
+            result => Ok(result?.is_some_and(|info| info.kind == FileKind::Directory)),
+        }
     }
 }
 

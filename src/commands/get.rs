@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf, is_separator};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
+use meshdrive_client::trees::list_snapshot;
 use meshdrive_client::{read_at_least, stream_across_outages};
 use meshdrive_core::interface::{Drive, FileKind};
 use meshdrive_core::path::DrivePath;
@@ -24,7 +25,7 @@ use crate::transfer::download::Downloader;
 use crate::transfer::local_tree::DirectoryAttributes;
 use crate::transfer::progress::create_progress_bar;
 use crate::transfer::resumable_file::discard_all_downloads;
-use crate::tree::{TreeEntry, list_tree};
+use crate::tree::{TreeEntry, convert_listing_error};
 
 #[derive(Args)]
 pub struct CatArguments {
@@ -129,12 +130,12 @@ async fn download_tree(
     directories.prepare_directory(root, local_root, root_attributes)?;
     // Directories are created in the listing's order. Nothing is written below one that failed, which may be a link.
     let mut failed_directories = HashSet::new();
-    let entries = list_tree(&downloader.session.drive, root.clone(), true, downloader.options).and_then(|entry| {
-        let TreeEntry { path, entry } = entry;
+    let entries = list_snapshot(&downloader.session.drive, root, downloader.options).await;
+    let entries = stream::iter(entries).map_err(convert_listing_error).and_then(|TreeEntry { path, entry }| {
         let local_path = local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
         future::ready(match entry.kind {
             _ if local_path.ancestors().any(|ancestor| failed_directories.contains(ancestor)) => Ok(None),
-            FileKind::File => Ok(Some((path, entry.etag, local_path))),
+            FileKind::File => Ok(Some((TreeEntry { path, entry }, local_path))),
             FileKind::Directory => {
                 let attributes = DirectoryAttributes { mode: entry.mode, modified_ns: entry.modified_ns };
                 let result = directories.prepare_directory(&path, &local_path, attributes);
@@ -143,7 +144,7 @@ async fn download_tree(
         })
     });
     let operations = entries.map(async |entry| match entry? {
-        Some((path, etag, local_path)) => downloader.download_if_changed(&path, etag, &local_path).await.context(path),
+        Some((listed, local_path)) => downloader.download_if_changed(&listed, &local_path).await.context(listed.path),
         None => Ok(Outcome::Directory),
     });
     let mut failures = Failures::new(downloader.session.format);

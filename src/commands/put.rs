@@ -77,7 +77,7 @@ pub async fn put_files(session: &Session, arguments: PutArguments) -> Result<()>
     };
     let (bases, records) = (session.open_base_versions().await?, session.open_copy_records().await?);
     let (secrets, progress) = (Secrets::load(&session.location), create_progress_bar(session.format));
-    let uploader = Uploader { session, bases, records, secrets, policy, progress };
+    let uploader = Uploader { session, bases, records, secrets, policy, progress, lost_files: Default::default() };
     let versions = if arguments.atomic {
         uploader.upload_file_set(&collect_file_set(session, LocalTree::new(roots, &uploader.secrets))?).await?
     } else if roots.len() == 1 && !arguments.recursive {

@@ -4,9 +4,10 @@ use std::cell::RefCell;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
+use meshdrive_client::trees::StartTime;
 use meshdrive_core::interface::{Drive, DriveError, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
@@ -40,8 +41,13 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     }
     let bases = session.open_base_versions().await?;
     let mut failures = Failures::new(session.format);
+    // Everything is looked up before the first deletion, so that a version saved meanwhile is not deleted.
+    let (start_time, mut removals) = (StartTime::read_clock(), Vec::new());
     for path in &arguments.paths {
-        if let Some(tombstone) = failures.check_result(remove_path(session, &bases, &arguments, path.clone()).await) {
+        removals.extend(failures.check_result(plan_removal(session, &arguments, path, start_time).await));
+    }
+    for removal in removals {
+        if let Some(tombstone) = failures.check_result(remove_path(session, &bases, &arguments, removal).await) {
             let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
             session.format.print_result(&tombstone, text)?;
         }
@@ -49,29 +55,57 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     failures.into_result()
 }
 
+/// One argument as it was when the command started.
+struct Removal {
+    path: DrivePath,
+    info: VersionInfo,
+    /// The entries below a directory, with `--recursive`.
+    members: Option<Vec<Result<TreeEntry>>>,
+}
+
+async fn plan_removal(
+    session: &Session,
+    arguments: &RemoveArguments,
+    path: &DrivePath,
+    start_time: StartTime,
+) -> Result<Removal> {
+    let info = match arguments.base {
+        Some(version) => session.get_version(path, Some(version)).await,
+        None => session.get_replaced_version(path).await,
+    };
+    let mut removal = Removal { path: path.clone(), info: info.context(path.clone())?, members: None };
+    if arguments.recursive && removal.info.kind == FileKind::Directory {
+        let check_time = |listed: TreeEntry| {
+            if start_time.precedes_save(&listed.entry) {
+                let detail = format!("not deleted: {} saved it after this command started", listed.entry.member);
+                return Err(DriveError::PathConflict(detail)).context(listed.path);
+            }
+            Ok(listed)
+        };
+        let entries = list_tree(&session.drive, path.clone(), true, session.create_quorum_read_options());
+        removal.members = Some(entries.map(|entry| entry.and_then(check_time)).collect().await);
+    }
+    Ok(removal)
+}
+
 async fn remove_path(
     session: &Session,
     bases: &BaseVersionStore,
     arguments: &RemoveArguments,
-    path: DrivePath,
+    Removal { path, info, members }: Removal,
 ) -> Result<VersionInfo> {
-    let info = match arguments.base {
-        Some(version) => session.get_version(&path, Some(version)).await,
-        None => session.get_replaced_version(&path).await,
-    };
-    let info = info.context(path.clone())?;
     if info.kind == FileKind::File {
         return delete_file(session, bases, path, Some(info.etag)).await;
     }
-    if arguments.recursive {
-        empty_directory(session, bases, &arguments.batch, &path).await?;
+    if let Some(members) = members {
+        empty_directory(session, bases, &arguments.batch, members).await?;
     }
-    remove_directory(session, path).await
+    remove_directory(session, path, arguments.base.map(|_| info.etag)).await
 }
 
 /// The change is saved, so a failure here is none of the command.
-pub fn forget_bases(bases: &BaseVersionStore, path: &DrivePath) {
-    if let Err(error) = bases.remove_bases(path) {
+pub fn forget_bases(bases: &BaseVersionStore, path: &DrivePath, removed_version: u64) {
+    if let Err(error) = bases.remove_bases(path, removed_version) {
         print_diagnostic(format!("warning: cannot forget the base versions of {path}: {error:#}"));
     }
 }
@@ -84,25 +118,24 @@ async fn delete_file(
 ) -> Result<VersionInfo> {
     let delete = |options| session.drive.delete_file(&path, options);
     let tombstone = retry_write(session.create_write_options(&path, etag), delete).await.context(path.clone())?;
-    forget_bases(bases, &path);
+    forget_bases(bases, &path, tombstone.version - 1);
     bases.set_min_version(&path, tombstone.version);
     Ok(tombstone)
 }
 
-async fn remove_directory(session: &Session, path: DrivePath) -> Result<VersionInfo> {
+async fn remove_directory(session: &Session, path: DrivePath, etag: Option<String>) -> Result<VersionInfo> {
     let remove = |options| session.drive.remove_directory(&path, options);
-    retry_write(session.create_write_options(&path, None), remove).await.context(path)
+    retry_write(session.create_write_options(&path, etag), remove).await.context(path)
 }
 
 async fn empty_directory(
     session: &Session,
     bases: &BaseVersionStore,
     batch: &BatchOptions,
-    root: &DrivePath,
+    entries: Vec<Result<TreeEntry>>,
 ) -> Result<()> {
     let directories = RefCell::new(Vec::new());
-    let entries = list_tree(&session.drive, root.clone(), true, session.create_quorum_read_options());
-    let operations = entries.map(async |entry| {
+    let operations = stream::iter(entries).map(async |entry| {
         let TreeEntry { path, entry } = entry?;
         if entry.kind == FileKind::Directory {
             directories.borrow_mut().push(path);
@@ -116,7 +149,7 @@ async fn empty_directory(
     // A path sorts after its parent, so the reverse order removes children first.
     directories.sort_unstable();
     for path in directories.into_iter().rev() {
-        match remove_directory(session, path).await {
+        match remove_directory(session, path, None).await {
             // The entry that keeps it from being empty has been reported.
             Err(error) if failures.count > 0 && matches!(error.downcast_ref(), Some(DriveError::PathConflict(_))) => {}
             Err(error) if failures.report_error(&error) >= EXIT_UNAVAILABLE => break,

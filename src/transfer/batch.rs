@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use futures::{Stream, StreamExt, future};
+use futures::{Stream, StreamExt, future, stream};
 use indicatif::ProgressBar;
 use meshdrive_core::interface::VersionInfo;
 use serde_json::json;
@@ -35,6 +35,8 @@ pub async fn acquire_transfer_slot(size: u64) -> Option<SemaphorePermit<'static>
 pub enum Outcome {
     /// It saved, fetched or deleted this version of a file.
     Changed(Box<VersionInfo>),
+    /// It handled several files together.
+    Unit(Vec<Outcome>),
     /// A dry run found a file to change, with this many bytes to transfer.
     Planned(u64),
     /// The file needed no transfer.
@@ -86,7 +88,11 @@ impl BatchOptions {
     ) -> Result<()> {
         let error_count = Cell::new(0);
         let operations = operations.take_while(|_| future::ready(error_count.get() < MAX_ERROR_COUNT));
-        let mut outcomes = std::pin::pin!(operations.buffer_unordered(self.select_job_count()?));
+        let outcomes = operations.buffer_unordered(self.select_job_count()?).flat_map(|outcome| match outcome {
+            Ok(Outcome::Unit(outcomes)) => stream::iter(Vec::from_iter(outcomes.into_iter().map(Ok))),
+            outcome => stream::iter(vec![outcome]),
+        });
+        let mut outcomes = std::pin::pin!(outcomes);
         let mut failures = Failures::new(format);
         let mut summary = Summary::default();
         while let Some(outcome) = outcomes.next().await {
@@ -106,7 +112,7 @@ impl BatchOptions {
                     summary.byte_count += size;
                 }
                 Ok(Outcome::Unchanged) => summary.unchanged_count += 1,
-                Ok(Outcome::Directory) => {}
+                Ok(Outcome::Directory | Outcome::Unit(_)) => {}
                 Ok(Outcome::Excluded(path, reason)) => progress.suspend(|| print_exclusion(&path, reason, format)),
                 Err(error) => {
                     let exit_code = progress.suspend(|| failures.report_error(&error));

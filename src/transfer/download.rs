@@ -6,19 +6,23 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use meshdrive_core::interface::{FileReader, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{Drive, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use meshdrive_core::path::DrivePath;
-use meshdrive_platform::{get_mode, rename_file, sync_directory};
+use meshdrive_platform::{
+    FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
+};
 use serde_json::json;
 
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::canonicalize_parent;
+use super::copy_origin::CopyOrigin;
 use super::fetch::Fetcher;
 use super::local_content::LocalContent;
 use crate::base_versions::{BaseVersion, BaseVersionStore};
 use crate::copy_records::{CopyRecords, Modes};
 use crate::session::Session;
 use crate::terminal::{OutputFormat, print_diagnostic};
+use crate::tree::TreeEntry;
 
 /// The longest chain of symbolic links, and the longest name, as on Linux.
 const MAX_LINK_COUNT: usize = 40;
@@ -76,62 +80,116 @@ impl Downloader<'_> {
         target_path: &Path,
     ) -> Result<VersionInfo> {
         let info = reader.get_info();
-        let base = self.bases.get_base(remote_path, local_path)?;
         let _slot = acquire_transfer_slot(info.size).await;
         let directory = target_path.parent().context("the destination is not a file name")?;
         let fetcher = Fetcher { timeout: self.options.timeout, progress: self.progress.clone() };
         let (mut temporary_path, content_hash, _locked_file) =
             fetcher.fetch_into(reader, directory, target_path).await?;
-        // Checked after the transfer, since the user may have edited the file during it.
-        let local_hash = hash_existing_copy(target_path).await?;
-        if let Some(local_hash) = local_hash {
-            let is_edited = local_hash != content_hash && base.is_none_or(|base| base.content_hash != local_hash);
-            if is_edited && !self.discard_edits {
-                self.back_up_edits(target_path)?;
-            }
-        }
         if info.symlink {
             self.records.set_fetched_link(target_path, content_hash)?;
         }
+        let base = self.bases.get_base(remote_path, local_path)?;
+        let saved_hashes = [Some(content_hash), base.as_ref().map(|base| base.content_hash)];
+        // Checked after the transfer, since the user may have edited the file during it.
+        let local_copy = self.inspect_copy(target_path, saved_hashes).await?;
         let modes =
             Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
         self.records.set_modes(remote_path, local_path, modes)?;
-        rename_file(&temporary_path, target_path)
-            .with_context(|| format!("cannot create {}", target_path.display()))?;
-        temporary_path.disable_cleanup(true);
-        if local_hash.is_some() {
-            // A power cut must not leave the old content with the new base.
-            let directory = directory.to_owned();
-            tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
+        let origin =
+            CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?;
+        // Neither a concurrent `put` nor one after a kill may find the new content with the old base.
+        self.bases.remove_base(remote_path, local_path)?;
+        if let Err(error) = self.install_file(&temporary_path, target_path, local_copy) {
+            base.map_or(Ok(()), |base| self.bases.set_base(remote_path, local_path, &base))?;
+            return Err(error).with_context(|| format!("cannot create {}", target_path.display()));
         }
+        temporary_path.disable_cleanup(true);
+        // A power cut must not leave the old content with the new base.
+        let directory = directory.to_owned();
+        tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
+        self.record_origin(local_path, target_path, &origin)?;
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
     }
 
-    /// Fetches a file of a tree, unless the copy came from the version with `listed_etag`, even if it was edited.
-    pub async fn download_if_changed(
-        &self,
-        remote_path: &DrivePath,
-        listed_etag: Option<String>,
-        local_path: &Path,
-    ) -> Result<Outcome> {
+    /// An earlier copy of the same version is as current as this one, so its origin stays.
+    fn record_origin(&self, local_path: &Path, target_path: &Path, origin: &CopyOrigin) -> Result<()> {
+        let is_same_version = |old: CopyOrigin| (old.source_hash, &old.etag) == (origin.source_hash, &origin.etag);
+        if self.records.get_origin(local_path)?.is_some_and(|old| {
+            old.is_newer_than(target_path, false).is_ok_and(|is_newer| !is_newer) && is_same_version(old)
+        }) {
+            return Ok(());
+        }
+        self.records.set_origin(local_path, Some(origin))
+    }
+
+    /// Fetches the `listed` version of a file of a tree, unless the copy came from that version, even if it was edited.
+    pub async fn download_if_changed(&self, listed: &TreeEntry, local_path: &Path) -> Result<Outcome> {
+        let TreeEntry { path: remote_path, entry } = listed;
         let is_current = match self.bases.get_base(remote_path, local_path)? {
-            Some(base) if Some(&base.etag) != listed_etag.as_ref() => false,
-            Some(base) if self.discard_edits => hash_existing_copy(local_path).await? == Some(base.content_hash),
+            Some(base) if Some(&base.etag) != entry.etag.as_ref() => false,
+            Some(base) if self.discard_edits || self.is_replaced(remote_path, local_path)? => {
+                hash_existing_copy(local_path).await? == Some(base.content_hash)
+            }
             Some(_) => local_path.symlink_metadata().is_ok(),
             None => false,
         };
         if is_current {
             return Ok(Outcome::Unchanged);
         }
-        let reader = self.open_file(remote_path, local_path).await?;
+        let reader = self.open_listed_version(listed, local_path).await?;
         Ok(Outcome::Changed(Box::new(self.download_file(&reader, remote_path, local_path, local_path).await?)))
     }
 
-    fn back_up_edits(&self, local_path: &Path) -> Result<()> {
-        let backup_path = find_backup_path(local_path);
-        fs::rename(local_path, &backup_path).with_context(|| format!("cannot create {}", backup_path.display()))?;
-        let (local_path, backup_path) = (local_path.to_string_lossy(), backup_path.to_string_lossy());
+    /// Returns whether `local_path` holds a copy of another file, or an older one than its base describes.
+    fn is_replaced(&self, remote_path: &DrivePath, local_path: &Path) -> Result<bool> {
+        let source_hash = self.records.hash_source(remote_path);
+        Ok(self.records.get_origin(local_path)?.is_some_and(|origin| origin.source_hash != source_hash)
+            || self.records.is_older_copy(remote_path, local_path, false)?)
+    }
+
+    /// A later version could belong to another file set than the other listed files.
+    async fn open_listed_version(&self, listed: &TreeEntry, local_path: &Path) -> Result<Arc<dyn FileReader>> {
+        let TreeEntry { path, entry } = listed;
+        let min_version = self.bases.get_min_version(path, Some(local_path))?;
+        let Some(version) = entry.version.filter(|version| *version >= min_version && self.options.at.is_none()) else {
+            return self.open_file(path, local_path).await;
+        };
+        let file_key = Some(parse_file_id(&entry.file_id)?);
+        let reader =
+            self.session.drive.open_file(path, ReadOptions { version: Some(version), file_key, ..self.options });
+        Ok(reader.await.inspect(|_| self.bases.set_min_version(path, version))?)
+    }
+
+    /// Returns the status of the file at `path`, if its content has one of `saved_hashes`.
+    async fn inspect_copy(&self, path: &Path, saved_hashes: [Option<blake3::Hash>; 2]) -> Result<Option<FileStatus>> {
+        let status = get_path_status(path).ok();
+        let hash = hash_existing_copy(path).await?;
+        Ok(status.filter(|_| hash.is_some() && saved_hashes.contains(&hash)))
+    }
+
+    /// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`.
+    fn install_file(&self, new_path: &Path, target_path: &Path, saved_status: Option<FileStatus>) -> io::Result<()> {
+        if self.discard_edits {
+            return rename_file(new_path, target_path);
+        }
+        match rename_no_replace(new_path, target_path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => return result,
+        }
+        let backup_path = find_backup_path(target_path);
+        let saved_status = saved_status.filter(|status| get_path_status(target_path).ok().as_ref() == Some(status));
+        replace_file(new_path, target_path, &backup_path)?;
+        // The rename has changed `changed_ns`.
+        let identify_content = |status: FileStatus| (status.file_id, status.size, status.modified_ns);
+        if saved_status.is_some_and(|status| {
+            get_path_status(&backup_path).ok().map(identify_content) == Some(identify_content(status))
+        }) {
+            // A file that stays only takes space.
+            remove_file(&backup_path).ok();
+            return Ok(());
+        }
+        let (local_path, backup_path) = (target_path.to_string_lossy(), backup_path.to_string_lossy());
         let notice = match self.session.format {
             OutputFormat::Text => format!("note: {local_path} had unsaved changes, which are kept in {backup_path}"),
             OutputFormat::Json => json!({"local_path": local_path, "backup_path": backup_path}).to_string(),

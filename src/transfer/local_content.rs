@@ -53,7 +53,9 @@ impl LocalContent {
             return Self::from_pipe(io::stdin());
         }
         let file = File::open(path)?;
-        if file.metadata()?.is_file() { Self::from_file(file) } else { Self::from_pipe(file) }
+        // These name another file in each command.
+        let is_descriptor = ["/dev/stdin", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix));
+        if file.metadata()?.is_file() && !is_descriptor { Self::from_file(file) } else { Self::from_pipe(file) }
     }
 
     fn open_symlink(path: &Path) -> io::Result<Self> {
@@ -85,6 +87,11 @@ impl LocalContent {
     pub fn read_bytes(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.get_size() as usize];
         self.file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+    }
+
+    pub fn starts_with(&self, prefix: &[u8]) -> bool {
+        let mut bytes = vec![0; prefix.len()];
+        self.file.read_exact_at(&mut bytes, 0).is_ok() && bytes == prefix
     }
 
     /// Returns the local cause of a write's `error`, if the body of one of `contents` failed.

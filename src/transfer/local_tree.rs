@@ -42,6 +42,13 @@ pub struct UploadItem {
     pub is_symlink: bool,
 }
 
+impl UploadItem {
+    /// Returns 0 if the file cannot be read.
+    pub fn read_size(&self) -> u64 {
+        fs::metadata(&self.local_path).map_or(0, |metadata| metadata.len())
+    }
+}
+
 pub enum LocalEntry {
     File(UploadItem),
     Colliding(Collision),

@@ -1,16 +1,22 @@
 //! Saving local files on the version that each was fetched as.
 
+pub mod lost_files;
+pub mod units;
+
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::{advance_base, parse_etag_version, retry_write, write_on_same_content};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, FileKind, FileSetPart, VersionInfo, WriteMode, WriteOptions,
+    Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
+use self::lost_files::LostFiles;
+use self::units::{ObsoleteSidecar, check_sidecars_listed};
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::local_content::LocalContent;
 use super::local_tree::UploadItem;
@@ -41,6 +47,14 @@ pub struct Uploader<'a> {
     pub secrets: Secrets,
     pub policy: BasePolicy,
     pub progress: ProgressBar,
+    pub lost_files: LostFiles,
+}
+
+/// An open file, with the base that its path had while it was opened.
+struct OpenCopy {
+    content: LocalContent,
+    recorded_base: Option<BaseVersion>,
+    is_older_copy: bool,
 }
 
 /// A file that has been read once, and the preconditions of its save.
@@ -50,6 +64,10 @@ struct Upload<'a> {
     digest: ContentDigest,
     /// The base of the local copy, if the save replaces that version.
     base: Option<BaseVersion>,
+    /// The entry of the local path when the file was opened.
+    recorded_base: Option<BaseVersion>,
+    /// Whether that entry describes a later file at the same path.
+    is_older_copy: bool,
     modes: Option<Modes>,
     options: WriteOptions,
 }
@@ -57,33 +75,32 @@ struct Upload<'a> {
 impl Uploader<'_> {
     /// Saves one file.
     pub async fn upload_file(&self, item: &UploadItem) -> Result<VersionInfo> {
-        self.save_content(&self.prepare_upload(item, self.open_named_file(item).await?).await?).await
+        self.save_content(&mut self.prepare_upload(item, self.open_named_file(item).await?).await?).await
     }
 
     /// Saves one file, unless it has not changed since it was fetched or saved, or the drive has the same bytes.
     pub async fn upload_if_changed(&self, item: &UploadItem, is_dry_run: bool) -> Result<Outcome> {
-        let content = LocalContent::open(&item.local_path, item.is_symlink).await?;
-        if self.secrets.is_secret(&content) {
+        let _slot = acquire_transfer_slot(item.read_size()).await;
+        let copy = self.open_copy(item).await?;
+        if self.secrets.is_secret(&copy.content) {
             return Ok(Outcome::Excluded(item.local_path.clone(), SECRET_REASON));
         }
-        let _slot = acquire_transfer_slot(content.get_size()).await;
-        let upload = self.prepare_upload(item, content).await?;
-        if let Some(base) = upload.base.as_ref().filter(|base| base.content_hash == upload.digest.hash)
-            && let Some(current) = self.find_readable_version(&item.remote_path).await?
-            && (current.etag != base.etag || current.symlink == item.is_symlink)
-        {
+        let mut upload = self.prepare_upload(item, copy).await?;
+        if let Some(current) = self.find_unchanged_version(&upload).await? {
             return self.save_mode_if_changed(&upload, &current, is_dry_run).await;
         }
         if is_dry_run {
             return self.predict_save(&upload).await;
         }
-        let error = match self.save_content(&upload).await {
+        check_sidecars_listed(&upload, &[])?;
+        let error = match self.save_content(&mut upload).await {
             Ok(saved) => return Ok(Outcome::Changed(Box::new(saved))),
             Err(error) => error,
         };
         match error.downcast_ref() {
             Some(DriveError::PreconditionRequired(current) | DriveError::StaleVersion(Some(current)))
-                if self.has_content(current, upload.digest).await? =>
+                if current.path.fold() == item.remote_path.fold()
+                    && self.has_content(current, upload.digest).await? =>
             {
                 self.remember_version(&upload, current);
                 Ok(Outcome::Unchanged)
@@ -92,11 +109,48 @@ impl Uploader<'_> {
         }
     }
 
+    /// Returns the newest version, if neither its content nor that of the local copy has changed since their last transfer.
+    async fn find_unchanged_version(&self, upload: &Upload<'_>) -> Result<Option<VersionInfo>> {
+        let Some(base) = upload.base.as_ref().filter(|base| base.content_hash == upload.digest.hash) else {
+            return Ok(None);
+        };
+        let Session { drive, timeout, .. } = self.session;
+        let current = self.find_stored_version(&upload.item.remote_path).await?;
+        let Some(current) = current.filter(|current| current.symlink == upload.item.is_symlink) else {
+            return Ok(None);
+        };
+        let refusal = DriveError::StaleVersion(Some(Box::new(current.clone())));
+        let is_unchanged =
+            current.etag == base.etag || advance_base(drive, &mut Some(base.etag.clone()), &refusal, *timeout).await;
+        Ok(is_unchanged.then_some(current))
+    }
+
+    /// As [`Self::find_unchanged_version`], but also compares the bytes, and makes an equal version the base.
+    async fn find_equal_version(&self, upload: &Upload<'_>) -> Result<Option<VersionInfo>> {
+        if let Some(current) = self.find_unchanged_version(upload).await? {
+            return Ok(Some(current));
+        }
+        match self.find_stored_version(&upload.item.remote_path).await? {
+            Some(current)
+                if upload.options.base_etag.as_ref() != Some(&current.etag)
+                    && self.has_content(&current, upload.digest).await? =>
+            {
+                self.remember_version(upload, &current);
+                Ok(Some(current))
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// With [`BasePolicy::Newest`], a file whose content is lost counts as missing, so that it is saved again.
-    async fn find_readable_version(&self, path: &DrivePath) -> Result<Option<VersionInfo>, DriveError> {
-        match (self.session.find_local_version(path).await, self.policy) {
+    async fn find_stored_version(&self, path: &DrivePath) -> Result<Option<VersionInfo>, DriveError> {
+        match (self.session.get_version(path, None).await, self.policy) {
             (Err(DriveError::Unavailable(_)), BasePolicy::Newest) => Ok(None),
-            (result, _) => result,
+            (Ok(info), BasePolicy::Newest) => {
+                let is_stored = self.lost_files.contains_file(self.session, &info).await == Ok(false);
+                Ok(is_stored.then_some(info))
+            }
+            (result, _) => allow_missing(result),
         }
     }
 
@@ -151,8 +205,25 @@ impl Uploader<'_> {
         for item in items {
             uploads.push(self.prepare_upload(item, self.open_named_file(item).await?).await?);
         }
+        self.save_uploads(uploads).await
+    }
+
+    async fn save_uploads(&self, mut uploads: Vec<Upload<'_>>) -> Result<Vec<VersionInfo>> {
+        let mut sidecars = Vec::new();
+        for upload in &uploads {
+            sidecars.extend(self.find_obsolete_sidecars(upload).await?);
+        }
+        self.save_on_same_content(&mut uploads, &sidecars).await
+    }
+
+    /// Returns the versions of `uploads`, with which it deletes `sidecars`.
+    async fn save_on_same_content(
+        &self,
+        uploads: &mut [Upload<'_>],
+        sidecars: &[ObsoleteSidecar],
+    ) -> Result<Vec<VersionInfo>> {
         loop {
-            let error = match self.save_file_set(&uploads).await {
+            let error = match self.save_file_set(uploads, sidecars).await {
                 Ok(versions) => return Ok(versions),
                 Err(error) => error,
             };
@@ -167,7 +238,7 @@ impl Uploader<'_> {
         }
     }
 
-    async fn save_file_set(&self, uploads: &[Upload<'_>]) -> Result<Vec<VersionInfo>> {
+    async fn save_file_set(&self, uploads: &[Upload<'_>], sidecars: &[ObsoleteSidecar]) -> Result<Vec<VersionInfo>> {
         let options = WriteOptions { timeout: self.session.timeout, ..WriteOptions::default() };
         let save = retry_write(options, |options| {
             let progress = self.progress.clone();
@@ -185,31 +256,59 @@ impl Uploader<'_> {
                     body: content.create_body(&progress),
                 })
             });
-            self.session.drive.write_file_set(parts.boxed(), options)
+            let deletions = Vec::from_iter(sidecars.iter().map(|ObsoleteSidecar { path, base_etag }| {
+                Ok(FileSetPart {
+                    path: path.clone(),
+                    base_etag: base_etag.clone(),
+                    lease_epoch: self.session.get_lease_epoch(path),
+                    attributes: Attributes::default(),
+                    change: PartChange::Delete,
+                    body: Bytes::new().into(),
+                })
+            }));
+            self.session.drive.write_file_set(parts.chain(stream::iter(deletions)).boxed(), options)
         });
-        let versions = self.track_save(uploads, save).await?;
+        let mut versions = self.track_save(uploads, save).await?;
+        for tombstone in versions.split_off(uploads.len().min(versions.len())) {
+            // A base that stays only makes the next sidecar of this name stale.
+            self.bases.remove_bases(&tombstone.path, tombstone.version - 1).ok();
+        }
         uploads.iter().zip(&versions).for_each(|(upload, saved)| self.remember_version(upload, saved));
         Ok(versions)
     }
 
-    async fn open_named_file(&self, item: &UploadItem) -> Result<LocalContent> {
-        let content = LocalContent::open(&item.local_path, item.is_symlink).await?;
-        if self.secrets.is_secret(&content) {
+    async fn open_named_file(&self, item: &UploadItem) -> Result<OpenCopy> {
+        let copy = self.open_copy(item).await?;
+        if self.secrets.is_secret(&copy.content) {
             bail!(create_usage_error(format!("{} is not saved: {SECRET_REASON}", item.local_path.display())));
         }
-        Ok(content)
+        Ok(copy)
     }
 
-    async fn prepare_upload<'a>(&self, item: &'a UploadItem, content: LocalContent) -> Result<Upload<'a>> {
+    /// `get` removes the base before it replaces a file, so a base that is the same before and after belongs to the bytes.
+    async fn open_copy(&self, item: &UploadItem) -> Result<OpenCopy> {
         let UploadItem { local_path, remote_path, is_symlink } = item;
+        self.recover_pending_save(item, self.records.get_record(remote_path, local_path)?).await?;
+        loop {
+            let recorded_base = self.bases.get_base(remote_path, local_path)?;
+            let content = LocalContent::open(local_path, *is_symlink).await?;
+            if content.is_pipe {
+                return Ok(OpenCopy { content, recorded_base: None, is_older_copy: false });
+            }
+            let is_older_copy = self.records.is_older_copy(remote_path, local_path, !is_symlink)?;
+            if self.bases.get_base(remote_path, local_path)? == recorded_base {
+                return Ok(OpenCopy { content, recorded_base, is_older_copy });
+            }
+        }
+    }
+
+    async fn prepare_upload<'a>(&self, item: &'a UploadItem, copy: OpenCopy) -> Result<Upload<'a>> {
+        let (UploadItem { local_path, remote_path, is_symlink }, OpenCopy { content, recorded_base, is_older_copy }) =
+            (item, copy);
         let hash = content.compute_hash().await?.into();
         let digest = ContentDigest { size: content.get_size(), hash, is_symlink: *is_symlink };
-        let (mut base, mut modes) = (None, None);
-        if !content.is_pipe {
-            let record = self.records.get_record(remote_path, local_path)?;
-            self.recover_pending_save(item, record).await?;
-            (base, modes) = (self.bases.get_base(remote_path, local_path)?, record.modes);
-        }
+        let base = recorded_base.clone().filter(|base| !is_older_copy || base.content_hash == hash);
+        let modes = self.records.get_record(remote_path, local_path)?.modes.filter(|_| !content.is_pipe);
         let base_etag = match self.policy {
             BasePolicy::Remembered => base.as_ref().map(|base| base.etag.clone()),
             BasePolicy::Version(version) => Some(self.session.get_version(remote_path, Some(version)).await?.etag),
@@ -223,7 +322,7 @@ impl Uploader<'_> {
         let attributes = Attributes { mode: content.attributes.mode.filter(|_| !is_mode_kept), ..content.attributes };
         let base = base.filter(|base| Some(&base.etag) == base_etag.as_ref());
         let options = WriteOptions { attributes, ..self.session.create_write_options(remote_path, base_etag) };
-        Ok(Upload { item, content, digest, base, modes, options })
+        Ok(Upload { item, content, digest, base, recorded_base, is_older_copy, modes, options })
     }
 
     /// Makes the newest version the base of `item`, if an earlier `put` of `item` saved it and could not record that.
@@ -237,7 +336,12 @@ impl Uploader<'_> {
         Ok(())
     }
 
-    async fn save_content(&self, upload: &Upload<'_>) -> Result<VersionInfo> {
+    async fn save_content(&self, upload: &mut Upload<'_>) -> Result<VersionInfo> {
+        let sidecars = self.find_obsolete_sidecars(upload).await?;
+        if !sidecars.is_empty() {
+            return Ok(self.save_on_same_content(std::slice::from_mut(upload), &sidecars).await?.remove(0));
+        }
+        let upload = &*upload;
         let save = write_on_same_content(&self.session.drive, upload.options.clone(), |options| {
             let body = upload.content.create_body(&self.progress);
             self.session.drive.write_file(&upload.item.remote_path, WriteMode::Replace, body, options)
@@ -310,17 +414,27 @@ impl Uploader<'_> {
     }
 
     /// The drive has the version, so a failure here is none of the command: the pending record identifies the version.
-    fn remember_version(&self, Upload { item, content, digest, .. }: &Upload<'_>, version: &VersionInfo) {
-        self.bases.set_min_version(&item.remote_path, version.version);
-        let modes = Modes { local: content.attributes.mode.unwrap_or(version.mode), remote: version.mode };
-        if !content.is_pipe
-            && let Err(error) = self
-                .set_base(item, version, *digest)
-                .and_then(|()| self.records.set_modes(&item.remote_path, &item.local_path, modes))
+    fn remember_version(&self, upload: &Upload<'_>, version: &VersionInfo) {
+        self.bases.set_min_version(&upload.item.remote_path, version.version);
+        if !upload.content.is_pipe
+            && let Err(error) = self.record_copy(upload, version)
         {
             let warning = format!("warning: cannot record version {} of {}: {error:#}", version.version, version.path);
             self.progress.suspend(|| print_diagnostic(warning));
         }
+    }
+
+    fn record_copy(&self, upload: &Upload<'_>, version: &VersionInfo) -> Result<()> {
+        let Upload { item: item @ UploadItem { local_path, remote_path, .. }, content, .. } = upload;
+        // A `get` may have replaced the file since it was read.
+        if self.bases.get_base(remote_path, local_path)? == upload.recorded_base {
+            self.set_base(item, version, upload.digest)?;
+            if upload.is_older_copy {
+                self.records.set_origin(local_path, None)?;
+            }
+        }
+        let modes = Modes { local: content.attributes.mode.unwrap_or(version.mode), remote: version.mode };
+        self.records.set_modes(remote_path, local_path, modes)
     }
 
     fn set_base(&self, item: &UploadItem, version: &VersionInfo, digest: ContentDigest) -> Result<()> {

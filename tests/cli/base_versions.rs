@@ -60,3 +60,63 @@ async fn lower_version_in_a_replaced_directory_is_fetched() -> Result<()> {
     assert_eq!(ana.run_script("cat plan").await?, "new\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn older_copy_does_not_inherit_the_base_of_its_path() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("echo 1 | meshdrive put - site/notes; echo 1 | meshdrive put - site/levels").await?;
+    let edit = "echo ana > old/new; mv old/new old/levels";
+    for (index, (put_aside, bring_back)) in [
+        ("mv work old", "rm -r work; mv old work"),
+        ("mv work old", &format!("{edit}; rm -r work; mv old work")),
+        ("mv work old", "echo ana >> old/levels; mv old/levels work"),
+        ("cp -a work old", "rm -r work; cp -a old work"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        ana.run_script(&format!("rm -rf work old; meshdrive get -r site work; {put_aside}")).await?;
+        ben.run_script(&format!("echo ben{index} | meshdrive put --force - site/levels")).await?;
+        ana.run_script(&format!("meshdrive get -r --consistency latest site work; {bring_back}")).await?;
+        ana.run_failing_script(&format!("echo {index} >> work/notes; meshdrive put -r work site"), 3).await?;
+        assert_eq!(ana.run_script("meshdrive cat site/levels").await?, format!("ben{index}\n"));
+        assert_eq!(ana.run_script("meshdrive cat site/notes | tail -1").await?, format!("{index}\n"));
+        assert_eq!(ana.run_script("meshdrive get -r site work >&2; cat work/levels").await?, format!("ben{index}\n"));
+    }
+    // An editor may replace the fetched file, and a forced save makes any file current.
+    ana.run_script("echo 2 > new; mv new work/levels; meshdrive put work/levels site").await?;
+    ana.run_script("mv old/levels work; meshdrive put --force work/levels site").await?;
+    ana.run_script("echo 3 >> work/levels; meshdrive put work/levels site").await.map(drop)
+}
+
+#[tokio::test]
+async fn removal_does_not_make_an_older_copy_current() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    for (name, removal) in [("a", "rm a"), ("b", "mv b moved")] {
+        ana.run_script(&format!("echo 1 > {name}; meshdrive put {name}")).await?;
+        ben.run_script(&format!("echo 2 | meshdrive put --force - {name}")).await?;
+        ana.run_script(&format!("meshdrive {removal}")).await?;
+        ana.run_failing_script(&format!("meshdrive put {name}"), 3).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn redirected_standard_input_has_no_base() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("echo 1 > a; echo 2 > b; meshdrive put /dev/stdin plan < a").await?;
+    ana.run_failing_script("meshdrive put /dev/stdin plan < b", 3).await.map(drop)
+}
+
+#[tokio::test]
+async fn lookup_before_a_save_waits_for_a_peer_that_is_catching_up() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    fleet.kill_all()?;
+    fleet.peers[4].start()?;
+    ana.retry_script("meshdrive --json status | grep '\"ready\":false'").await?;
+    // The first attempt and the retries take one timeout and three.
+    let start_time = std::time::Instant::now();
+    ana.run_failing_script("echo 1 | meshdrive --timeout 500ms put - site/plan", 5).await?;
+    assert!(start_time.elapsed().as_millis() >= 1500);
+    Ok(())
+}

@@ -74,6 +74,7 @@ async fn modes_of_files_and_directories_follow_chmod_and_ignore_the_umask() -> R
     assert_eq!(ben.collect_field("echo edit > job/private/a; meshdrive put --json -r job", "mode").await?, [0o664]);
     assert_eq!(ben.collect_field("meshdrive ls --json", "mode").await?, [0o775]);
 
+    ana.run_script("meshdrive get --consistency latest job/private/a job/private").await?;
     let summary = ana.run_script("chmod 750 job/run job/private job/frozen; meshdrive put -r job").await?;
     assert_contains(&summary, &["saved 1 file"]);
     let expected = "755 .\n750 frozen\n750 private\n750 run\n644 frozen/b\n644 private/a\n";
@@ -168,12 +169,12 @@ async fn replaced_directory_is_reached_by_time() -> Result<()> {
 #[tokio::test]
 async fn directory_that_is_renamed_during_get_does_not_end_it() -> Result<()> {
     let (_fleet, ana, _) = launch_drive().await?;
-    // The output for the root's files fills the pipe, so `get` lists no subdirectory before the move.
+    // The output for the root's files fills the pipe, so `get` fetches from no subdirectory before the move.
     let script = "
         mkdir -p job/a job/m job/z; touch job/a/file job/m/file job/z/file $(seq -f job/%0200g 200); meshdrive put -r job
         meshdrive get -r --json --jobs 1 job copy 2> errors | { read line; meshdrive mv job/m job/n; cat; } > /dev/null
-        test -f copy/a/file; test -f copy/z/file; cat errors";
-    assert_contains(&ana.run_script(script).await?, &["cannot list /job/m"]);
+        test -f copy/a/file; test -f copy/m/file; test -f copy/z/file; cat errors";
+    assert_eq!(ana.run_script(script).await?, "saved 203 files\n");
     Ok(())
 }
 

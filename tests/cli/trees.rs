@@ -126,11 +126,95 @@ async fn change_of_case_keeps_the_base_and_is_not_undone_by_a_colleague() -> Res
     ben.run_script("meshdrive get -r --consistency latest site").await?;
     ana.run_script("mv site/plan site/PLAN; echo 2 > site/PLAN; meshdrive put -r site").await?;
     let list_drive = "meshdrive ls --consistency latest site";
-    assert_eq!(
-        ben.run_script(&format!("{list_drive}; meshdrive put -r site >&2; {list_drive}")).await?,
-        "PLAN\nPLAN\n"
-    );
+    assert_eq!(ben.run_script(list_drive).await?, "PLAN\n");
+    ben.run_failing_script("meshdrive put -r site", 3).await?;
+    assert_eq!(ben.run_script(list_drive).await?, "PLAN\n");
     ben.run_failing_script("mv site/plan site/Plan; echo stale > site/Plan; meshdrive put -r site", 3).await?;
     assert_eq!(ben.run_script("meshdrive cat --consistency latest site/plan").await?, "2\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn put_of_a_backup_is_refused_or_restores_it() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("echo good | meshdrive put - jobs/a; meshdrive get -r jobs backup").await?;
+    ben.run_script("echo garbage | meshdrive put --force - jobs/a").await?;
+    assert_contains(&ana.run_failing_script("meshdrive put -r backup jobs", 3).await?, &["saved version 2"]);
+    assert_eq!(ana.run_script("meshdrive put -r --force backup jobs >&2; meshdrive cat jobs/a").await?, "good\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn get_replaces_the_content_of_another_directory() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "
+        for month in january february; do echo $month | meshdrive put - $month/levels >&2; done
+        for month in january february january; do meshdrive get -r $month work >&2; cat work/levels; done";
+    assert_eq!(ana.run_script(script).await?, "january\nfebruary\njanuary\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn get_has_all_parts_of_a_file_set_that_is_saved_meanwhile() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let save_set = "for part in maps/*/part; do echo $number > $part; done; meshdrive put -r --atomic maps >/dev/null";
+    ben.run_script("for name in a b c d e f g h; do mkdir -p maps/$name; : > maps/$name/part; done").await?;
+    ben.run_script(&format!("number=0; {save_set}")).await?;
+    let save_sets = format!("number=0; until [ -e stop ]; do number=$((number + 1)); {save_set}; done");
+    let fetch_sets = async {
+        let script = "for run in $(seq 10); do
+            meshdrive get -r --jobs 1 --consistency latest maps $run >&2; sort -u $run/*/part | wc -l; done";
+        let result = ana.run_script(script).await;
+        std::fs::write(ben.get_path("stop"), "")?;
+        result
+    };
+    assert_eq!(tokio::try_join!(ben.run_script(&save_sets), fetch_sets)?.1, "1\n".repeat(10));
+    Ok(())
+}
+
+#[tokio::test]
+async fn rm_deletes_only_the_versions_that_existed_at_its_start() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("meshdrive mkdir inbox; meshdrive rm inbox; meshdrive mkdir inbox").await?;
+    ana.run_failing_script("meshdrive rm --base 1 inbox", 3).await?;
+
+    // `rm` blocks on its output, of which a pipe holds 64 KiB, until the test reads it.
+    ana.run_script("mkdir old; for index in $(seq 400); do : > old/$index; done; meshdrive put -r old").await?;
+    ana.run_script("echo 1 | meshdrive put - last/levels").await?;
+    let mut removal = ana.spawn_command("meshdrive --json rm -r old last")?;
+    removal.read_until("old/").await?;
+    ben.run_script("echo 2 | meshdrive put --force - last/levels").await?;
+    removal.read_until(r#""path":"old""#).await?;
+    assert_eq!(removal.wait_for_exit_code().await?, Some(3));
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest last/levels").await?, "2\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn put_with_delete_keeps_the_old_name_of_a_file_that_is_not_saved() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; echo ana > job/draft; meshdrive put -r job").await?;
+    ben.run_script("echo ben | meshdrive put - job/final").await?;
+    ana.run_failing_script("mv job/draft job/final; meshdrive put -r --delete job", 3).await?;
+    assert_eq!(ana.run_script("meshdrive cat job/draft").await?, "ana\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn put_saves_a_database_with_its_journal_and_a_shapefile_as_one() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let write_parts = "printf 'SQLite format 3\\0%s' $text > job/db; echo $text | tee job/roads.shp job/roads.dbf
+        { head -c 8 /dev/zero; echo $text; } > job/db-journal";
+    ana.run_script(&format!("mkdir job; text=1; {write_parts}; meshdrive put -r job")).await?;
+    ben.run_script("for name in db-journal roads.shp; do echo ben | meshdrive append job/$name; done").await?;
+    ana.run_failing_script(&format!("text=2; {write_parts}; meshdrive put -r job"), 3).await?;
+    let list_drive = "meshdrive ls --json --consistency latest job";
+    assert_eq!(ana.collect_field(list_drive, "version").await?, [1, 2, 1, 2]);
+
+    // A journal that the local database has consumed is deleted with the save, and one that it never had refuses it.
+    ana.run_script("rm job/db-journal job/roads.*").await?;
+    ana.run_failing_script("meshdrive put job/db job/db", 3).await?;
+    ana.run_script("meshdrive get job/db-journal job; rm job/db-journal; meshdrive put -r job").await?;
+    assert_eq!(ana.collect_field(list_drive, "name").await?, ["db", "roads.dbf", "roads.shp"]);
     Ok(())
 }

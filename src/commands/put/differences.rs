@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::interface::{Drive, FileKind, ReadOptions};
+use meshdrive_core::interface::{FileKind, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{escape_name, unescape_name};
 
@@ -84,7 +84,7 @@ impl Differences {
         for UploadItem { local_path, remote_path, .. } in roots.iter().flatten().filter(|root| root.local_path.is_dir())
         {
             let info =
-                allow_missing(session.drive.get_info(remote_path, options).await).context(remote_path.clone())?;
+                allow_missing(session.get_info_for_write(remote_path, options).await).context(remote_path.clone())?;
             if info.is_some_and(|info| info.kind == FileKind::Directory) {
                 let pair = DirectoryPair { remote_path: remote_path.clone(), locals: Vec::new(), is_blocking: false };
                 let local =

@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, bail};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result, anyhow, bail};
+use futures::{FutureExt, StreamExt, stream};
 use meshdrive_client::{advance_base, parse_etag_version, retry_write, write_on_same_content};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -17,6 +17,7 @@ use crate::session::allow_missing;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::directory_modes::upload_directory;
 use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
+use crate::transfer::upload::units::group_units;
 use crate::transfer::upload::{BasePolicy, Uploader};
 
 const MAX_CONCURRENT_DIRECTORIES: usize = 64;
@@ -48,15 +49,35 @@ impl TreeUpload<'_> {
         let (blocking_entries, other_entries): (Vec<_>, Vec<_>) =
             extra_entries.iter().partition(|entry| entry.is_blocking);
         self.delete_entries(&blocking_entries, &mut failures).await;
-        self.save_entries(roots, &mut failures).await;
-        self.delete_entries(&other_entries, &mut failures).await;
+        let is_saved = self.save_entries(roots, &mut failures).await;
+        if is_saved {
+            self.delete_entries(&other_entries, &mut failures).await;
+        } else if !other_entries.is_empty() {
+            failures
+                .report_error(&anyhow!("nothing is deleted, since a file that was not saved may have been renamed"));
+        }
         failures.into_result()
     }
 
-    async fn save_entries(&self, roots: Vec<Result<UploadItem>>, failures: &mut Failures) {
+    /// Returns whether every file is on the drive.
+    async fn save_entries(&self, roots: Vec<Result<UploadItem>>, failures: &mut Failures) -> bool {
         let Uploader { session, secrets, progress, .. } = self.uploader;
         let directories = RefCell::new(Vec::new());
-        let operations = stream::iter(LocalTree::new(roots, secrets)).map(async |entry| match entry? {
+        let (mut files, mut other_entries) = (Vec::new(), Vec::new());
+        for entry in LocalTree::new(roots, secrets) {
+            match entry {
+                Ok(LocalEntry::File(item)) if !self.is_dry_run => files.push(item),
+                entry => other_entries.push(entry),
+            }
+        }
+        let save_unit = async |items: Vec<UploadItem>| {
+            let result = match &items[..] {
+                [item] => self.save_file(item).await,
+                items => self.uploader.upload_unit_if_changed(items).await,
+            };
+            result.context(items[0].remote_path.clone())
+        };
+        let save_entry = async |entry: Result<LocalEntry>| match entry? {
             LocalEntry::File(item) => self.save_file(&item).await.context(item.remote_path),
             LocalEntry::Colliding(collision) => {
                 let path = &collision.item.remote_path;
@@ -72,13 +93,17 @@ impl TreeUpload<'_> {
                 Ok(Outcome::Directory)
             }
             LocalEntry::Excluded(path, reason) => Ok(Outcome::Excluded(path, reason)),
-        });
+        };
+        let operations = other_entries.into_iter().map(|entry| save_entry(entry).left_future());
+        let operations =
+            stream::iter(operations.chain(group_units(files).into_iter().map(|items| save_unit(items).right_future())));
         let verb = if self.is_dry_run { "would save" } else { "saved" };
-        failures.check_result(self.batch.run_batch(operations, verb, session.format, progress).await);
+        let result = failures.check_result(self.batch.run_batch(operations, verb, session.format, progress).await);
         // An implied directory exists only as the parent of what was saved in it, so it gets its time last.
         let (implied, explicit) = directories.into_inner().into_iter().partition(|(.., is_implied)| *is_implied);
         self.save_directories(explicit, failures).await;
         self.save_directories(implied, failures).await;
+        result.is_some()
     }
 
     async fn save_directories(
@@ -172,7 +197,7 @@ impl TreeUpload<'_> {
         let options = session.create_write_options(path, Some(current.etag));
         let tombstone =
             write_on_same_content(&session.drive, options, |options| session.drive.delete_file(path, options)).await?;
-        forget_bases(bases, path);
+        forget_bases(bases, path, tombstone.version - 1);
         bases.set_min_version(path, tombstone.version);
         Ok(Outcome::Changed(Box::new(tombstone)))
     }

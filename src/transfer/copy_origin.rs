@@ -1,0 +1,48 @@
+//! Recognizes a local file that is older than the last `get` to its path, and so lacks the version fetched then.
+//!
+//! An editor may replace a file by a new one at each save, so no identifier survives an edit. But every edit of the
+//! fetched copy is written after the fetch, and not in a directory that was elsewhere at that time.
+
+use std::path::Path;
+use std::{fs, io};
+
+use meshdrive_platform::{FileStatus, get_path_status};
+use serde::{Deserialize, Serialize};
+
+/// FAT rounds modification times to this.
+const COARSE_TIME_NS: i64 = 2_000_000_000;
+
+/// The file that the last `get` of a new version wrote at one local path. All times are those of its file system.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopyOrigin {
+    /// Identifies the drive and the path on it.
+    pub source_hash: [u8; 32],
+    pub etag: String,
+    created_ns: Option<i64>,
+    modified_ns: i64,
+    directory_created_ns: Option<i64>,
+}
+
+impl CopyOrigin {
+    /// Describes the download at `temporary_path`, which is about to be renamed within its directory.
+    pub fn describe_download(temporary_path: &Path, source_hash: [u8; 32], etag: String) -> io::Result<Self> {
+        let (FileStatus { created_ns, modified_ns, .. }, directory) = read_statuses(temporary_path)?;
+        Ok(Self { source_hash, etag, created_ns, modified_ns, directory_created_ns: directory.created_ns })
+    }
+
+    /// Returns whether the file at `path` was moved or restored there from before the download.
+    pub fn is_newer_than(&self, path: &Path, follows_link: bool) -> io::Result<bool> {
+        let (file, directory) = read_statuses(&if follows_link { fs::canonicalize(path)? } else { path.to_owned() })?;
+        let (Some(fetched_ns), Some(created_ns)) = (self.created_ns, file.created_ns) else { return Ok(false) };
+        let tolerance_ns = if file.modified_ns % COARSE_TIME_NS == 0 { COARSE_TIME_NS } else { 0 };
+        let is_restored = file.modified_ns != self.modified_ns && file.modified_ns < fetched_ns - tolerance_ns;
+        let is_in_older_directory = directory.created_ns != self.directory_created_ns
+            && directory.created_ns.is_some_and(|created_ns| created_ns < fetched_ns);
+        Ok(created_ns < fetched_ns || created_ns > fetched_ns && (is_restored || is_in_older_directory))
+    }
+}
+
+/// Returns the status of `path` and of its directory.
+fn read_statuses(path: &Path) -> io::Result<(FileStatus, FileStatus)> {
+    Ok((get_path_status(path)?, get_path_status(path.parent().unwrap_or(path))?))
+}
