@@ -8,6 +8,7 @@ use meshdrive_core::record::LogId;
 use meshdrive_metadata::gossip::Visibility;
 
 use crate::cluster::*;
+use crate::laptops::isolate_from_servers;
 use crate::transactions::prepare_pair;
 use crate::writer::{FilePair, WRITER, create_key, create_root_key};
 
@@ -278,4 +279,16 @@ fn event_is_prompt_whichever_two_servers_pause() {
         cluster.run_for(WAN_LATENCY * 4);
         assert_eq!(watcher.0.next().now_or_never().flatten().map(|(_, entry)| entry.version), Some(2));
     }
+}
+
+#[test]
+fn stream_ends_if_its_only_continuous_server_is_cut_off_from_the_others() {
+    let (mut cluster, laptop) = (Cluster::start(), get_laptop(2));
+    let mut watcher = Watcher::start(&cluster, laptop, DirectoryId::ROOT);
+    cluster.run_for(SECOND);
+    isolate_from_servers(&cluster, get_server(2, 0));
+    (1..SERVERS_PER_SITE).for_each(|index| cluster.restart_peer(get_server(2, index)));
+    cluster.run_for(VISIBILITY_LIMIT * 4);
+    cluster.write_file(create_root_key("file"));
+    assert!(!watcher.collect_events(&cluster).is_empty() || watcher.0.is_done());
 }

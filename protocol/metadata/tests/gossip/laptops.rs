@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use meshdrive_core::environment::Method;
 use meshdrive_core::ids::{DirectoryId, PeerId};
 use meshdrive_core::roster::PeerKind;
 use meshdrive_metadata::gossip::ReadError;
+use meshdrive_simenv::Verdict;
 
 use crate::cluster::*;
 use crate::writer::{create_key, create_root_key};
@@ -185,4 +187,43 @@ fn lookup_prefetches_content_only_without_a_reply_on_the_lan() {
         cluster.crash_peer(ONLY_SERVER);
     }
     assert_eq!(cluster.list_prefetched_files(), file_keys[1..]);
+}
+
+#[test]
+fn connected_laptop_waits_for_a_slow_page_and_never_lists_its_stored_heads() {
+    let (cluster, laptop) = (Cluster::start(), get_laptop(2));
+    let directory = cluster.create_directory(create_root_key("directory"));
+    assert_eq!(cluster.list_entries(laptop, directory, LOCAL), Ok(Vec::new()));
+    fill_directory(&cluster, directory);
+    let delay_pages = |delay| {
+        cluster.set_message_filter(move |message| match message.method == Method::QUERY_HEADS && message.is_reply {
+            true => Verdict::Delay(delay),
+            false => Verdict::Deliver,
+        })
+    };
+    delay_pages(LOCAL.timeout * 2);
+    assert!(matches!(cluster.list_entries(laptop, directory, LOCAL), Err(ReadError::Unavailable(_))));
+    delay_pages(LOCAL.timeout * 3 / 4);
+    assert_eq!(cluster.list_entries(laptop, directory, LOCAL).unwrap().len(), FILE_COUNT);
+}
+
+/// Cuts `server` off from the other servers, but not from the laptops.
+pub fn isolate_from_servers(cluster: &Cluster, server: PeerId) {
+    let is_other_server = |&peer: &PeerId| peer != server && peer != get_laptop(get_site(peer));
+    cluster.partition_network(&[server], &Vec::from_iter(iterate_peers().filter(is_other_server)));
+}
+
+#[test]
+fn laptop_ignores_a_server_that_is_cut_off_from_the_other_servers() {
+    for server_index in 0..SERVERS_PER_SITE {
+        let (cluster, laptop) = (Cluster::start(), get_laptop(2));
+        let directory = cluster.create_directory(create_root_key("directory"));
+        isolate_from_servers(&cluster, get_server(2, server_index));
+        cluster.run_for(VISIBILITY_LIMIT * 2);
+        fill_directory(&cluster, directory);
+        for index in 0..FILE_COUNT / 2 {
+            assert_eq!(cluster.read_version(laptop, create_key(directory, &index.to_string()), LOCAL), Ok(1));
+        }
+        assert_eq!(cluster.list_entries(laptop, directory, LOCAL).unwrap().len(), FILE_COUNT);
+    }
 }

@@ -40,6 +40,8 @@ struct Attachment {
     last_failure: Option<(MonotonicTime, Option<BootId>)>,
     cursor: Option<SessionCursor>,
     unsynced_shards: Vec<ShardId>,
+    /// Whether the server sees at most half of all servers as live, so that it may miss new records.
+    is_in_minority: bool,
     /// The [`Poll::sync_request`] that was drawn when this session had all trees and all shards synced.
     sync_request: Option<u64>,
     /// The watched changes that it has delivered without being continuous.
@@ -48,6 +50,11 @@ struct Attachment {
 }
 
 impl Attachment {
+    /// Returns whether the server has every record so far, and goes on receiving them.
+    fn is_synced(&self) -> bool {
+        self.is_connected && self.unsynced_shards.is_empty() && !self.is_in_minority
+    }
+
     fn has_tree(&self, tree: Option<DirectoryId>) -> bool {
         tree.is_none_or(|tree| self.watched_trees.contains(&tree))
     }
@@ -83,11 +90,17 @@ impl Attachments {
         self.servers.values().filter(|attachment| attachment.is_connected)
     }
 
+    /// Iterates over the servers, without those in a minority while another one is synced.
+    fn iterate_trusted(&self) -> impl Iterator<Item = (&PeerId, &Attachment)> {
+        let has_alternative = self.has_synced_server(None);
+        self.servers.iter().filter(move |(_, attachment)| !(attachment.is_in_minority && has_alternative))
+    }
+
     /// Returns the servers to ask, each with its session. Right after the start, those are the untried ones.
     pub fn list_sessions(&self) -> Vec<(PeerId, Option<SessionId>)> {
         let is_starting =
             self.connection_count == 0 && self.servers.values().all(|attachment| attachment.failure_count == 0);
-        let usable = self.servers.iter().filter(|(_, attachment)| attachment.is_connected || is_starting);
+        let usable = self.iterate_trusted().filter(|(_, attachment)| attachment.is_connected || is_starting);
         usable.map(|(&server, attachment)| (server, attachment.cursor.map(|cursor| cursor.session_id))).collect()
     }
 
@@ -103,7 +116,7 @@ impl Attachments {
     pub fn iterate_synced_servers(&self, shard: ShardId) -> impl Iterator<Item = (PeerId, ConnectionId)> {
         let is_synced =
             move |attachment: &Attachment| attachment.is_connected && !attachment.unsynced_shards.contains(&shard);
-        let servers = self.servers.iter().filter(move |(_, attachment)| is_synced(attachment));
+        let servers = self.iterate_trusted().filter(move |(_, attachment)| is_synced(attachment));
         servers.map(|(&server, attachment)| (server, attachment.connection_id))
     }
 
@@ -112,10 +125,10 @@ impl Attachments {
         self.iterate_connected().map(|attachment| &attachment.unsynced_shards[..])
     }
 
-    /// Returns whether a connected server other than `excluded` has all shards synced.
+    /// Returns whether a connected server other than `excluded` has all shards synced, and is in no minority.
     pub fn has_synced_server(&self, excluded: Option<PeerId>) -> bool {
         let mut others = self.servers.iter().filter(|(server, _)| Some(**server) != excluded);
-        others.any(|(_, attachment)| attachment.is_connected && attachment.unsynced_shards.is_empty())
+        others.any(|(_, attachment)| attachment.is_synced())
     }
 
     /// Returns whether this laptop has been without a synced server for too long.
@@ -228,8 +241,17 @@ impl Attachments {
     ///
     /// A new session lacks the versions that its server had before, and the other servers may not have those yet. So it
     /// is continuous only once a continuous one has delivered a quorum sync that began after the new one did.
-    pub fn record_reply(&mut self, server: PeerId, poll: Poll, reply: PollReply) -> Delivery {
+    ///
+    /// `is_in_minority` is `None` if the reply has no new view of the live servers.
+    pub fn record_reply(
+        &mut self,
+        server: PeerId,
+        poll: Poll,
+        reply: PollReply,
+        is_in_minority: Option<bool>,
+    ) -> Delivery {
         let attachment = self.servers.entry(server).or_default();
+        let is_in_minority = is_in_minority.unwrap_or(attachment.is_in_minority);
         let is_same_session = attachment.cursor.is_some_and(|cursor| cursor.session_id == reply.cursor.session_id);
         if !(is_same_session && attachment.is_connected) {
             self.connection_count += 1;
@@ -261,12 +283,13 @@ impl Attachments {
             last_failure: None,
             cursor: Some(reply.cursor),
             unsynced_shards: reply.unsynced_shards,
+            is_in_minority,
             sync_request,
             held_changes,
             watched_trees: poll.watched_trees,
         };
-        // A session that was lost a moment ago is still claimed, and may resume.
-        let has_gap = is_complete && !self.servers.values().any(|other| other.is_claimed && other.is_continuous);
+        // A session that was lost a moment ago is still claimed, and may resume. One in a minority completes no sync.
+        let has_gap = is_complete && !self.iterate_trusted().any(|(_, other)| other.is_claimed && other.is_continuous);
         let is_covered = |request| has_gap || (was_continuous && request <= reply.cursor.completed_sync_request);
         for other in self.servers.values_mut().filter(|other| other.is_connected) {
             other.is_continuous |= other.sync_request.is_some_and(is_covered);

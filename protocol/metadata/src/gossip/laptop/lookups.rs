@@ -225,19 +225,25 @@ impl LookupClient {
         }
     }
 
-    /// Stores the heads that the nearest connected server finds for `query`.
+    /// Returns whether a connected server answers a request that has no content.
+    pub async fn probe_servers(&self) -> bool {
+        let servers = self.list_nearest_servers();
+        let Some(&farthest_server) = servers.last() else { return false };
+        let timing =
+            HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout: self.compute_timeout(farthest_server) * 2 };
+        let request = LookUpFiles { boot_id: self.context.environment.boot_id, known_slots: Vec::new() };
+        self.context.hedger.call_any(servers, &request, timing, |_| true).await.is_some()
+    }
+
+    /// Stores the heads that the nearest connected server finds for `query`, within `timeout`.
     ///
-    /// With `sync_timeout`, the server first runs a quorum sync, for which this call waits at most that long.
-    pub async fn query_heads(&self, query: HeadQuery, sync_timeout: Option<Duration>) -> Option<CoveredPage> {
+    /// If `is_latest`, the server first runs a quorum sync.
+    pub async fn query_heads(&self, query: HeadQuery, is_latest: bool, timeout: Duration) -> Option<CoveredPage> {
         let Context { environment, hedger, .. } = &*self.context;
         let servers = self.list_nearest_servers();
-        let timing = match sync_timeout {
-            Some(timeout) => HedgeTiming { service_time: SYNC_SERVICE_TIME, timeout },
-            None => {
-                HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout: self.compute_timeout(*servers.last()?) * 2 }
-            }
-        };
-        let request = QueryHeads { boot_id: environment.boot_id, query, is_latest: sync_timeout.is_some() };
+        let timing =
+            HedgeTiming { service_time: if is_latest { SYNC_SERVICE_TIME } else { QUERY_SERVICE_TIME }, timeout };
+        let request = QueryHeads { boot_id: environment.boot_id, query, is_latest };
         let is_final = |reply: &QueryReply| reply.coverage == Coverage::Current || reply.is_fetching;
         // The read's deadline bounds this loop.
         let (server, reply) = loop {

@@ -8,12 +8,13 @@ mod lookups;
 mod polling;
 mod subscriptions;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use meshdrive_core::content::Availability;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
@@ -76,9 +77,27 @@ impl LaptopSource {
         }
     }
 
-    async fn query_heads(&self, query: HeadQuery, read: Read) -> Option<CoveredPage> {
-        let sync_timeout = read.is_latest().then(|| self.context.environment.get_remaining_time(read.deadline));
-        self.lookups.query_heads(query, sync_timeout).await.filter(|page| page.coverage.satisfies(read))
+    /// Waits for the reply for as long as a server answers probes, since a page may take long on a slow link.
+    ///
+    /// `is_reply_pending` stays set if the call is dropped, or times out, while a server answers them.
+    async fn query_heads(&self, query: HeadQuery, read: Read, is_reply_pending: &AtomicBool) -> Option<CoveredPage> {
+        let environment = &self.context.environment;
+        let reply = self.lookups.query_heads(query, read.is_latest(), environment.get_remaining_time(read.deadline));
+        let wait_for_disconnection = async {
+            loop {
+                environment.sleep(RETRY_INTERVAL).await;
+                let is_connected = read.is_latest() || self.lookups.probe_servers().await;
+                is_reply_pending.store(is_connected, Ordering::Relaxed);
+                if !is_connected {
+                    return None;
+                }
+            }
+        };
+        let page = select(pin!(reply), pin!(wait_for_disconnection)).await.factor_first().0;
+        if !environment.get_remaining_time(read.deadline).is_zero() {
+            is_reply_pending.store(false, Ordering::Relaxed);
+        }
+        page.filter(|page| page.coverage.satisfies(read))
     }
 
     fn describe_failure(&self) -> ReadError {
@@ -121,16 +140,21 @@ impl HeadSource for LaptopSource {
         limit: usize,
         read: Read,
     ) -> Result<CoveredPage, ReadError> {
-        let ask_servers = || self.query_heads(self.lookups.build_page_query(directory, after, limit), read);
+        let is_reply_pending = AtomicBool::new(false);
+        let build_query = || self.lookups.build_page_query(directory, after, limit);
+        let ask_servers = || self.query_heads(build_query(), read, &is_reply_pending);
         let read_mark = || {
             let coverage = self.marks.get_directory_coverage(directory);
-            (coverage.satisfies(read) && !read.is_latest()).then_some(CoveredPage { coverage, end: None })
+            // Only a laptop without servers may show an old listing.
+            let may_be_old = read.is_offline() || !(read.is_latest() || is_reply_pending.load(Ordering::Relaxed));
+            (coverage.satisfies(read) && may_be_old).then_some(CoveredPage { coverage, end: None })
         };
         self.retry_request(read, ask_servers, read_mark).await
     }
 
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {
-        let ask_servers = || self.query_heads(HeadQuery::DirectoryLogs(directory), read);
+        let is_reply_pending = AtomicBool::new(false);
+        let ask_servers = || self.query_heads(HeadQuery::DirectoryLogs(directory), read, &is_reply_pending);
         self.retry_request(read, ask_servers, || None).await.map(drop)
     }
 

@@ -147,6 +147,8 @@ impl Poller {
             liveness.suspicions.add_suspect(suspect, remaining_time, environment.get_time());
         }
         self.store_changes(server, &reply).await?;
+        let server_count = liveness.get_topology().monitor_ranking.len();
+        let is_in_minority = reply.live_servers.as_ref().map(|view| view.len() * 2 <= server_count);
         if let Some(view) = reply.live_servers.take()
             && let Some(&boot_id) = view.get(&server)
         {
@@ -156,7 +158,7 @@ impl Poller {
             |cursor: SessionCursor| (cursor.session_id, cursor.unsynced_shard_count, cursor.completed_sync_request);
         let is_session_unchanged = poll.may_hold && poll.cursor.map(get_state) == Some(get_state(reply.cursor));
         let mut attachments = self.attachments.lock();
-        let delivery = attachments.record_reply(server, poll, reply);
+        let delivery = attachments.record_reply(server, poll, reply, is_in_minority);
         let has_gap = matches!(delivery, Delivery::Gap);
         match delivery {
             Delivery::Changes(changes) => changes.iter().for_each(|change| self.feed.push_change(change)),
