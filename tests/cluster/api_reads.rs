@@ -173,3 +173,14 @@ async fn a_long_history_is_paged_oldest_first() -> Result<()> {
     assert!(get_history().collect_pages().await?.iter().map(|version| version.size).eq(1..=VERSION_COUNT));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_write_refuses_the_parameters_of_other_routes_and_changes_nothing() -> Result<()> {
+    let (_fleet, writer, _) = launch_small_fleet().await?;
+    let etag = writer.create("file", "text").await?.etag;
+    assert_problem(writer.delete("file", &etag).with_query("dry_run", true).await, 400, "invalid_request");
+    assert_problem(writer.overwrite("file", &etag, "X").with_query("offset", 1).await, 400, "invalid_request");
+    assert_eq!(read_latest(&writer, "file").await?, "text");
+    writer.delete("file", &etag).with_consistency(Consistency::Latest).await?;
+    Ok(())
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use axum::http::Method;
 use meshdrive_client::wire::{EditLayout, PROBLEM_MEDIA_TYPE, PartHeader, ProblemDetails, TimeoutQuery};
 use meshdrive_core::path::{MAX_NAME_BYTES, MAX_PATH_BYTES};
 use utoipa::openapi::path::{Operation, Parameter, ParameterIn};
@@ -34,7 +35,7 @@ pub fn generate_openapi() -> OpenApi {
         .description("An error, identified by its `code`")
         .content(PROBLEM_MEDIA_TYPE, Content::new(Some(Ref::from_schema_name(ProblemDetails::name()))))
         .build();
-    for operation in iterate_operations(&mut document) {
+    for (_, _, operation) in iterate_operations(&mut document) {
         operation
             .parameters
             .get_or_insert_default()
@@ -54,22 +55,30 @@ fn limit_path_length(parameter: &mut RefOr<Parameter>) {
     }
 }
 
-/// Returns the names of the query parameters of all routes.
-pub(crate) fn list_query_parameters() -> BTreeSet<String> {
-    iterate_operations(&mut generate_openapi())
-        .flat_map(|operation| operation.parameters.take().unwrap_or_default())
-        .filter_map(|parameter| match parameter {
+/// Returns the path template, the method and the names of the query parameters of each operation.
+pub(crate) fn list_query_parameters() -> Vec<(String, Method, BTreeSet<String>)> {
+    let list_names = |operation: &mut Operation| {
+        let names = operation.parameters.take().into_iter().flatten().filter_map(|parameter| match parameter {
             RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name),
             _ => None,
-        })
+        });
+        names.collect()
+    };
+    iterate_operations(&mut generate_openapi())
+        .map(|(template, method, operation)| (template.to_owned(), method, list_names(operation)))
         .collect()
 }
 
-fn iterate_operations(document: &mut OpenApi) -> impl Iterator<Item = &mut Operation> {
-    let items = document.paths.paths.values_mut();
-    items
-        .flat_map(|item| {
-            [&mut item.get, &mut item.head, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete]
-        })
-        .flatten()
+fn iterate_operations(document: &mut OpenApi) -> impl Iterator<Item = (&str, Method, &mut Operation)> {
+    document.paths.paths.iter_mut().flat_map(|(template, item)| {
+        let operations = [
+            (Method::GET, &mut item.get),
+            (Method::HEAD, &mut item.head),
+            (Method::PUT, &mut item.put),
+            (Method::POST, &mut item.post),
+            (Method::PATCH, &mut item.patch),
+            (Method::DELETE, &mut item.delete),
+        ];
+        operations.into_iter().filter_map(move |(method, operation)| Some((&**template, method, operation.as_mut()?)))
+    })
 }
