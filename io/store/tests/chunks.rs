@@ -248,3 +248,61 @@ fn loss_count_rises_only_with_a_loss_and_survives_restarts() {
     let loss_count = reopen_store().get_loss_count();
     assert!(loss_count > 0 && reopen_store().get_loss_count() >= loss_count);
 }
+
+/// Inverts every byte of every pack, in place. A second call restores them.
+fn invert_packs(directory: &Path) {
+    for path in list_packs(directory) {
+        let bytes: Vec<u8> = std::fs::read(&path).unwrap().iter().map(|byte| !byte).collect();
+        std::fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn retained_copy_counts_again_after_a_passing_read_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = retain_new_objects(&open_store(directory.path(), MIB), 0..2, KIB);
+    let store = open_store(directory.path(), MIB);
+    let pack = list_packs(directory.path()).into_iter().max().unwrap();
+    // Opening the pack now fails with `EISDIR`.
+    std::fs::rename(&pack, directory.path().join("moved")).unwrap();
+    std::fs::create_dir(&pack).unwrap();
+    assert!(ids.iter().all(|&id| block_on(store.get(id)).is_none() && !store.is_retained(Retention::Replica, id)));
+    drop(store);
+
+    std::fs::remove_dir(&pack).unwrap();
+    std::fs::rename(directory.path().join("moved"), &pack).unwrap();
+    let store = open_store(directory.path(), 0);
+    assert!(!store.contains(ids[0]) && store.get_loss_count() > 0);
+    block_on(store.reread_quarantined_copies());
+    assert!(ids.iter().all(|&id| store.is_retained(Retention::Replica, id)) && are_readable(&store, &ids));
+}
+
+#[test]
+fn compaction_keeps_the_pack_of_an_unreadable_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = SqliteDatabase::open(&directory.path().join("database"), 1 << 20).unwrap();
+    let options = ChunkStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
+    let store = ChunkStore::open_synchronous(&directory.path().join("packs"), database, options).unwrap();
+    let ids = retain_new_objects(&store, 0..8, KIB);
+    store.release(Retention::Replica, &ids[1..]);
+    invert_packs(directory.path());
+    block_on(store.reclaim_space());
+    assert!(!store.contains(ids[0]));
+    invert_packs(directory.path());
+    block_on(store.reread_quarantined_copies());
+    assert!(are_readable(&store, &ids[..1]));
+}
+
+#[test]
+fn quarantined_copy_ends_with_its_replacement_or_its_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = retain_new_objects(&open_store(directory.path(), MIB), 0..2, KIB);
+    invert_packs(directory.path());
+    let store = open_store(directory.path(), 0);
+    assert!(ids.iter().all(|&id| block_on(store.get(id)).is_none()));
+    put_objects(&store, 0..1, KIB);
+    assert!(store.is_retained(Retention::Replica, ids[0]));
+    store.release(Retention::Replica, &ids[1..]);
+    wait_until(|| count_pack_bytes(directory.path()) == KIB);
+    assert!(are_readable(&store, &ids[..1]));
+}

@@ -18,6 +18,7 @@ use crate::Node;
 const LAPTOP_CACHE_LIFETIME: Duration = Duration::from_secs(5);
 const METADATA_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const QUARANTINE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a check is this many times its duration, within [`MIN_CHECK_PAUSE`] and [`MAX_CHECK_PAUSE`].
 const CHECK_PAUSE_FACTOR: u32 = 1000;
 const MIN_CHECK_PAUSE: Duration = Duration::from_secs(10);
@@ -42,6 +43,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
     };
     tokio::spawn(repeat_check(store(), |store| async move { store.check_pack_files().await }));
     tokio::spawn(repeat_check(store(), |store| async move { scrub_objects(&store, Retention::Pin).await }));
+    tokio::spawn(reread_quarantined_copies(store()));
     tokio::spawn(scrub_database(Arc::downgrade(node)));
     if read_recovery_cause(&*node.database).is_some() {
         tokio::spawn(finish_recovery(node.clone()));
@@ -70,6 +72,14 @@ async fn maintain_disk(store: Weak<ChunkStore>) {
     }
 }
 
+async fn reread_quarantined_copies(store: Weak<ChunkStore>) {
+    while let Some(store) = store.upgrade() {
+        store.reread_quarantined_copies().await;
+        drop(store);
+        sleep(QUARANTINE_CHECK_INTERVAL).await;
+    }
+}
+
 /// Runs `check` now and after each pause, unless the store retains nothing.
 async fn repeat_check<F: Future<Output = ()>>(store: Weak<ChunkStore>, check: impl Fn(Arc<ChunkStore>) -> F) {
     while let Some(store) = store.upgrade() {
@@ -81,7 +91,7 @@ async fn repeat_check<F: Future<Output = ()>>(store: Weak<ChunkStore>, check: im
     }
 }
 
-/// Reads the objects with `retention`, which drops the corrupt ones. It begins at a random ID, so that a peer that never
+/// Reads the objects with `retention`, which quarantines the corrupt ones. It begins at a random ID, so that a peer that never
 /// runs long enough for all of them still reaches each.
 async fn scrub_objects(store: &ChunkStore, retention: Retention) {
     let start = ObjectId(rand::random());

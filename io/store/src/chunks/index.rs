@@ -15,6 +15,8 @@ use super::{Retention, Usage};
 pub(super) const LOCATIONS: Table = Table(50);
 /// The rows of [`LOCATIONS`] that are pinned, so that listing pins does not scan a server's replicas.
 pub(super) const PINNED_LOCATIONS: Table = Table(51);
+/// The rows of [`LOCATIONS`] that are quarantined.
+pub(super) const QUARANTINED_LOCATIONS: Table = Table(55);
 /// Pack and offset to object ID.
 const PACK_MEMBERS: Table = Table(52);
 /// Pack to its ID and [`PackStatistics`].
@@ -23,6 +25,9 @@ const PACKS: Table = Table(53);
 const LOSSES: Table = Table(54);
 /// Lists the packs with retained objects that were too short at the last start, and their lengths.
 const INCOMPLETE_PACKS_KEY: [u8; 1] = [0];
+
+/// The bit of [`Location::retention_mask`] that marks a quarantined copy.
+const QUARANTINE_BIT: u8 = 0x80;
 
 /// A pack takes no more objects at this length. It bounds the work of one sync or one compaction.
 const MAX_PACK_BYTES: u64 = 16 << 20;
@@ -36,7 +41,8 @@ const MIN_RESERVE_PACK_COUNT: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Location {
     pub extent: Extent,
-    /// The bits of each [`Retention`] in force. If any is set, `extent` was synced before this row was written.
+    /// The bits of each [`Retention`] in force. If any is set, `extent` was synced before this row was written, and
+    /// [`QUARANTINE_BIT`] may be set too.
     pub retention_mask: u8,
 }
 
@@ -47,6 +53,22 @@ impl Location {
 
     pub fn has_retention(self, retention: Retention) -> bool {
         self.retention_mask & retention as u8 != 0
+    }
+
+    /// Returns whether the last read of this retained copy has failed. It does not count as stored, but keeps its bytes.
+    pub fn is_quarantined(self) -> bool {
+        self.retention_mask & QUARANTINE_BIT != 0
+    }
+
+    pub fn with_quarantine(self, is_quarantined: bool) -> Self {
+        let bit = if is_quarantined { QUARANTINE_BIT } else { 0 };
+        Self { retention_mask: self.retention_mask & !QUARANTINE_BIT | bit, ..self }
+    }
+
+    /// Returns this location without `retention`, or `None` if that leaves nothing worth caching.
+    pub fn without_retention(self, retention: Retention) -> Option<Self> {
+        let retention_mask = self.retention_mask & !(retention as u8);
+        (retention_mask != QUARANTINE_BIT).then_some(Self { retention_mask, ..self })
     }
 }
 
@@ -78,6 +100,8 @@ pub(super) struct Pack {
     pub needs_verification: bool,
     /// Whether the members are leaving, so that none may be retained in place.
     pub is_being_reclaimed: bool,
+    /// The members that are quarantined. The pack is not reclaimed while it has any.
+    pub quarantined_count: u64,
     /// The value of [`Index::retention_change_count`] that must be durable before the file is deleted.
     pub last_relocation: u64,
     /// Each operation that will add objects to the pack holds a clone, which prevents the pack's reclamation.
@@ -107,7 +131,10 @@ impl Index {
             let last_relocation = statistics.was_retained.into();
             (id, Pack { statistics, recovered_length, needs_verification: true, last_relocation, ..Pack::default() })
         };
-        let packs: BTreeMap<_, _> = rows.into_iter().map(load_pack).collect();
+        let mut packs: BTreeMap<_, _> = rows.into_iter().map(load_pack).collect();
+        for (_, location) in database.iterate_prefix::<Location>(QUARANTINED_LOCATIONS, Vec::new()) {
+            packs.entry(location.extent.pack).or_default().quarantined_count += 1;
+        }
         Self {
             database,
             next_pack: packs.keys().chain(file_lengths.keys()).max().map_or(0, |last| last + 1),
@@ -186,6 +213,11 @@ impl Index {
         self.packs.get(&extent.pack).is_some_and(|pack| pack.recovered_length.is_none_or(|length| end <= length))
     }
 
+    /// Returns `false` if the bytes at `location` are known to be missing or damaged.
+    pub fn is_usable(&self, location: Location) -> bool {
+        !location.is_quarantined() && self.is_within_file(location.extent)
+    }
+
     pub fn list_members(database: &(dyn Database + 'static), pack: PackId) -> Vec<ObjectId> {
         let rows = database.scan_prefix(PACK_MEMBERS, &pack.to_be_bytes(), None, usize::MAX);
         rows.into_iter().map(|(_, id)| id).collect()
@@ -221,7 +253,7 @@ impl Index {
         self.retention_change_count += u64::from(new.is_some_and(Location::is_retained));
         let retention_change_count = self.retention_change_count;
         if let Some(old) = old {
-            if old.is_retained() && new.is_none() {
+            if old.is_retained() && !old.is_quarantined() && new.is_none_or(Location::is_quarantined) {
                 self.count_loss(&mut batch);
             }
             batch.delete(LOCATIONS, id.0);
@@ -230,6 +262,10 @@ impl Index {
                 batch.delete(PINNED_LOCATIONS, id.0);
             }
             let pack = self.get_pack(old.extent.pack);
+            if old.is_quarantined() {
+                batch.delete(QUARANTINED_LOCATIONS, id.0);
+                pack.quarantined_count -= 1;
+            }
             *pack.statistics.usage.get_counter(old) -= old.extent.length;
             if old.is_retained() && new.is_some_and(|new| new.extent != old.extent) {
                 pack.last_relocation = retention_change_count;
@@ -241,6 +277,10 @@ impl Index {
             batch.put(PACK_MEMBERS, build_member_key(new.extent), &id);
             if new.has_retention(Retention::Pin) {
                 batch.put(PINNED_LOCATIONS, id.0, &new);
+            }
+            if new.is_quarantined() {
+                batch.put(QUARANTINED_LOCATIONS, id.0, &new);
+                self.get_pack(new.extent.pack).quarantined_count += 1;
             }
             let statistics = &mut self.get_pack(new.extent.pack).statistics;
             *statistics.usage.get_counter(new) += new.extent.length;

@@ -170,6 +170,7 @@ impl ChunkStore {
             io_queue: JobQueue::new(io_mode, MAX_IO_THREADS),
             unwritten_bytes: 0.into(),
             corrupt_count: 0.into(),
+            quarantine_cursor: Mutex::default(),
             synced_change_count: 0.into(),
         });
         if io_mode == IoMode::CallingThread {
@@ -180,7 +181,8 @@ impl ChunkStore {
         Ok(Arc::new(Self { packs, cache_quota: options.cache_quota, overflow_count: 0.into() }))
     }
 
-    /// Stores `object`, whose hash the caller has verified to be `id`, as an evictable cache entry. It does not sync.
+    /// Stores `object`, whose hash the caller has verified to be `id`, as an evictable cache entry. It does not sync,
+    /// unless it replaces a damaged copy that is retained.
     pub async fn put(&self, id: ObjectId, object: Bytes) -> Result<(), StorageError> {
         let is_intact = |location: Location| {
             location.is_retained()
@@ -188,6 +190,8 @@ impl ChunkStore {
         };
         if self.packs.find_location(id).is_some_and(is_intact) {
             Ok(())
+        } else if self.packs.needs_replacement(id) {
+            self.packs.replace_copy(id, object).await
         } else if object.len() as u64 <= MAX_INLINE_WRITE_BYTES {
             add_cache_entry(&self.packs, WriteClass::Cache, id, object)
         } else {
@@ -224,7 +228,7 @@ impl ChunkStore {
         self.packs.unwritten_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns the object with the hash `id`. A copy that fails verification is dropped, even if it is retained.
+    /// Returns the object with the hash `id`. A copy that fails verification is dropped, or quarantined if it is retained.
     pub async fn get(&self, id: ObjectId) -> Option<Bytes> {
         if let Some(object) = self.packs.find_in_memory(id) {
             return Some(object);
@@ -259,6 +263,11 @@ impl ChunkStore {
         self.packs.find_location(id).is_some_and(|location| location.has_retention(retention))
     }
 
+    /// Returns whether `id` was retained with `retention` and has not been released, even if its copy is damaged.
+    pub fn has_retention(&self, retention: Retention, id: ObjectId) -> bool {
+        self.packs.index.lock().get_location(id).is_some_and(|location| location.has_retention(retention))
+    }
+
     /// Keeps `ids`, stored or not yet, from being evicted until the result is dropped.
     pub fn protect(&self, ids: impl IntoIterator<Item = ObjectId>) -> Protection {
         Protection::new(&self.packs.protection_counts, ids)
@@ -277,8 +286,7 @@ impl ChunkStore {
         for &id in ids {
             let mut index = self.packs.index.lock();
             if let Some(old) = index.get_location(id).filter(|location| location.has_retention(retention)) {
-                let retention_mask = old.retention_mask & !(retention as u8);
-                index.replace_location(id, Some(old), Some(Location { retention_mask, ..old }));
+                index.replace_location(id, Some(old), old.without_retention(retention));
                 has_released = true;
             }
         }
@@ -323,7 +331,7 @@ impl ChunkStore {
         })
     }
 
-    /// Returns the number of copies dropped as corrupt since the store was opened.
+    /// Returns the number of copies dropped or quarantined since the store was opened.
     pub fn get_corrupt_count(&self) -> u64 {
         self.packs.corrupt_count.load(Ordering::SeqCst)
     }
@@ -335,7 +343,7 @@ impl ChunkStore {
         Index::read_loss_count(&*self.packs.database)
     }
 
-    /// Returns a number that rises whenever a pinned object is dropped. It starts above 0 if a pack was incomplete.
+    /// Returns a number that rises whenever a pinned object is quarantined. It starts above 0 if a pack was incomplete.
     pub fn get_lost_pin_count(&self) -> u64 {
         self.packs.lost_pin_count.load(Ordering::SeqCst)
     }
@@ -371,7 +379,14 @@ impl ChunkStore {
         self.packs.reclaim_packs(&mut BTreeSet::new(), false, || false).await;
     }
 
-    /// Drops the objects of the pack files that were deleted or truncated.
+    /// Reads some quarantined copies again. Those that are intact count as stored again.
+    pub async fn reread_quarantined_copies(&self) {
+        if self.packs.index.lock().packs.values().any(|pack| pack.quarantined_count > 0) {
+            self.packs.run_blocking(|packs| packs.reread_quarantined_copies()).await;
+        }
+    }
+
+    /// Drops or quarantines the objects of the pack files that were deleted or truncated.
     pub async fn check_pack_files(&self) {
         self.packs.run_blocking(|packs| packs.check_pack_files()).await;
     }
@@ -413,7 +428,7 @@ fn add_cache_entry(packs: &Arc<Packs>, class: WriteClass, id: ObjectId, object: 
     let copy = packs.write_copy(class, id, &object)?;
     let (extent, mut index) = (copy.extent, packs.index.lock());
     let old = index.get_location(id);
-    if !old.is_some_and(|old| old.is_retained() && index.is_within_file(old.extent)) {
+    if !old.is_some_and(Location::is_retained) {
         index.replace_location(id, old, Some(Location { extent, retention_mask: 0 }));
     }
     packs.memory_cache.lock().insert(id, object, extent.length as usize);

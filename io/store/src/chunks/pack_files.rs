@@ -110,11 +110,16 @@ impl PackFiles {
         Ok(bytes)
     }
 
-    pub fn delete_pack(&self, pack: PackId) -> io::Result<()> {
-        let result = self.directory.remove_file(pack);
-        // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
+    /// Makes the next operation on `pack` open its file again.
+    pub fn close_pack(&self, pack: PackId) {
+        // Closing the last descriptor of a deleted file frees the blocks, which is too slow to do under the lock.
         let file = self.open_files.lock().remove(&pack);
         drop(file);
+    }
+
+    pub fn delete_pack(&self, pack: PackId) -> io::Result<()> {
+        let result = self.directory.remove_file(pack);
+        self.close_pack(pack);
         result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 }

@@ -1,5 +1,6 @@
 //! Operations that combine the index with the pack files.
 
+mod quarantine;
 pub(crate) mod reclamation;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use meshdrive_platform::is_transient_error;
 use parking_lot::Mutex;
 
 use self::reclamation::Reclaimer;
+use super::Usage;
 use super::buffer::ObjectBuffer;
 use super::disk::Disk;
 use super::index::{Index, LOCATIONS, Location, Pack, WriteClass};
@@ -24,7 +26,6 @@ use super::job_queue::{IoMode, JobQueue};
 use super::pack_directory::PackId;
 use super::pack_files::{Extent, PackFile, PackFiles};
 use super::protection::ProtectionCounts;
-use super::{Retention, Usage};
 use crate::blocking::run_disk_call;
 use crate::byte_cache::ByteCache;
 use crate::error::convert_io_error;
@@ -53,6 +54,8 @@ pub(super) struct Packs {
     /// The bytes of the objects that wait in `io_queue` or are being written.
     pub unwritten_bytes: AtomicU64,
     pub corrupt_count: AtomicU64,
+    /// The key of the last quarantined copy that was read again.
+    pub quarantine_cursor: Mutex<Option<Vec<u8>>>,
     pub lost_pin_count: AtomicU64,
     pub pin_lost: Event,
     /// The value of [`Index::retention_change_count`] that is known to be durable.
@@ -69,15 +72,15 @@ impl Packs {
         self.io_queue.run_job(move || operation(&packs)).await
     }
 
-    /// Returns the location of `id` unless its bytes are known to be missing.
+    /// Returns the location of `id` unless its bytes are known to be missing or damaged.
     pub fn find_location(&self, id: ObjectId) -> Option<Location> {
         let location: Location = self.database.get_value(LOCATIONS, &id.0)?;
-        if self.index.lock().is_within_file(location.extent) {
+        if self.index.lock().is_usable(location) {
             return Some(location);
         }
         // The object may have moved, and its pack been deleted, since the read without the lock.
         let index = self.index.lock();
-        index.get_location(id).filter(|location| index.is_within_file(location.extent))
+        index.get_location(id).filter(|&location| index.is_usable(location))
     }
 
     pub fn find_in_memory(&self, id: ObjectId) -> Option<Bytes> {
@@ -89,46 +92,33 @@ impl Packs {
         self.protection_counts.lock().contains_key(&id)
     }
 
-    /// Reads `id` from the disk and verifies it. A corrupt copy is dropped.
+    /// Reads `id` from the disk and verifies it. See [`Self::reject_copy`] for a copy that fails.
     pub fn read_object(&self, id: ObjectId) -> io::Result<Option<Bytes>> {
         self.buffer.lock().unreadable_ids.remove(&id);
-        while let Some(Location { extent, .. }) = self.database.get_value(LOCATIONS, &id.0) {
-            match self.files.read_extent(extent) {
-                Ok(bytes) if ObjectId::compute(&bytes) == id => return Ok(Some(bytes.into())),
+        while let Some(location) = self.database.get_value::<Location>(LOCATIONS, &id.0) {
+            match self.files.read_extent(location.extent) {
+                Ok(bytes) if ObjectId::compute(&bytes) == id => {
+                    self.accept_copy(id, location);
+                    return Ok(Some(bytes.into()));
+                }
                 Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
                     self.disk.record_error("read a pack", &error);
-                    // Any other error means that the stored bytes are lost.
-                    if is_transient_error(&error) {
+                    // Any other error means that the stored bytes may be lost.
+                    if is_transient_error(&error) && !location.is_quarantined() {
                         self.buffer.lock().unreadable_ids.insert(id, ());
                         return Err(error);
                     }
                 }
                 _ => {}
             }
-            self.drop_copy(id, extent);
+            if self.reject_copy(id, location.extent) {
+                break;
+            }
         }
         Ok(None)
     }
 
-    /// Removes the damaged copy of `id` at `extent` from the index, unless the object has moved.
-    fn drop_copy(&self, id: ObjectId, extent: Extent) {
-        let mut index = self.index.lock();
-        let Some(location) = index.get_location(id).filter(|location| location.extent == extent) else { return };
-        self.corrupt_count.fetch_add(1, Ordering::SeqCst);
-        self.memory_cache.lock().remove(&id);
-        index.replace_location(id, Some(location), None);
-        drop(index);
-        // Cache entries are not synced, so a power loss damages thousands of them.
-        if location.is_retained() {
-            tracing::warn!(%id, pack = extent.pack, offset = extent.offset, "dropped a corrupt object");
-        }
-        if location.has_retention(Retention::Pin) {
-            self.lost_pin_count.fetch_add(1, Ordering::SeqCst);
-            self.pin_lost.notify(usize::MAX);
-        }
-    }
-
-    /// Drops the objects that end after their pack's file. An open descriptor would go on reading a deleted file.
+    /// Rejects the copies that end after their pack's file. An open descriptor would go on reading a deleted file.
     pub fn check_pack_files(&self) {
         let get_length = |(&id, pack): (&PackId, &Pack)| (id, pack.statistics.length);
         let index = self.index.lock();
@@ -147,7 +137,7 @@ impl Packs {
             for (id, extent) in members {
                 if extent.pack == pack && extent.offset + extent.length > length {
                     self.index.lock().seal_pack(pack);
-                    self.drop_copy(id, extent);
+                    self.reject_copy(id, extent);
                 }
             }
         }

@@ -83,7 +83,11 @@ impl Packs {
     async fn store_buffered_objects(self: &Arc<Self>, ids: &[ObjectId]) -> Result<(), StorageError> {
         for &id in ids {
             let Some(object) = self.buffer.lock().get(id) else { continue };
-            self.run_blocking(move |packs| add_cache_entry(packs, WriteClass::Cache, id, object)).await?;
+            if self.needs_replacement(id) {
+                self.replace_copy(id, object).await?;
+            } else {
+                self.run_blocking(move |packs| add_cache_entry(packs, WriteClass::Cache, id, object)).await?;
+            }
             self.buffer.lock().remove(id);
         }
         Ok(())
@@ -106,7 +110,7 @@ impl Packs {
     /// Returns the location of `id`, and adds `retention` to it if it is durable already.
     fn extend_retention(&self, retention: Retention, id: ObjectId) -> Option<Location> {
         let mut index = self.index.lock();
-        let location = index.get_location(id).filter(|location| index.is_within_file(location.extent))?;
+        let location = index.get_location(id).filter(|&location| index.is_usable(location))?;
         if location.is_retained() && !location.has_retention(retention) {
             let retention_mask = location.retention_mask | retention as u8;
             index.replace_location(id, Some(location), Some(Location { retention_mask, ..location }));
@@ -137,7 +141,7 @@ impl Packs {
         for copy in &copies {
             let mut index = self.index.lock();
             let old = index.get_location(copy.id);
-            let retention_mask = old.map_or(0, |old| old.retention_mask) | retention as u8;
+            let retention_mask = old.map_or(0, |old| old.with_quarantine(false).retention_mask) | retention as u8;
             index.replace_location(copy.id, old, Some(Location { extent: copy.extent, retention_mask }));
         }
         Ok(())

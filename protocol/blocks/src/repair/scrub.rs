@@ -1,4 +1,5 @@
-//! Reads every replica from the disk now and then. The store drops a corrupt one, and the next pass fetches it again.
+//! Reads every replica from the disk now and then. The store quarantines a corrupt one, and the next pass fetches it
+//! again.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -44,7 +44,8 @@ impl Repair {
         let mut sweep = self.block_service.begin_sweep().await;
         for page in self.iterate_archived_pages().chain(self.iterate_reference_pages()) {
             for reference in &page {
-                if sweep.mark_reference(reference).await.is_err() {
+                if let Err(error) = sweep.mark_reference(reference).await {
+                    tracing::warn!(file_key = %reference.file_key, %error, "garbage collection waits for a repair");
                     return;
                 }
             }

@@ -76,7 +76,7 @@ impl Packs {
     /// Returns the bytes that evicting the whole cache would free.
     pub fn count_evictable_bytes(&self) -> u64 {
         let index = self.index.lock();
-        let packs = index.packs.values().map(|pack| pack.statistics);
+        let packs = index.packs.values().filter(|pack| pack.quarantined_count == 0).map(|pack| pack.statistics);
         let candidates = packs.filter(|pack| !is_dense(pack.usage.retained_bytes, pack.length));
         candidates.map(|pack| pack.length - pack.usage.retained_bytes).sum()
     }
@@ -153,7 +153,8 @@ impl Packs {
     fn select_pack(&self, deferred_packs: &BTreeSet<PackId>, is_disk_full: bool) -> Option<(PackId, CachePolicy)> {
         let is_disk_full = is_disk_full || self.disk.measure_space().needs_eviction();
         let index = self.index.lock();
-        let packs = index.packs.iter().map(|(&id, pack)| (id, pack.statistics));
+        let packs = index.packs.iter().filter(|(_, pack)| pack.quarantined_count == 0);
+        let packs = packs.map(|(&id, pack)| (id, pack.statistics));
         let candidates: Vec<_> = packs
             .filter(|(id, pack)| !is_dense(pack.usage.retained_bytes, pack.length) && !deferred_packs.contains(id))
             .collect();
@@ -167,7 +168,8 @@ impl Packs {
         candidates.first().filter(|_| is_over_quota || is_disk_full).map(|(id, _)| (*id, CachePolicy::Evict))
     }
 
-    /// Empties and deletes `pack`. Returns `false` if it is being written or is dense with protected objects.
+    /// Empties and deletes `pack`. Returns `false` if it is being written, is dense with protected objects, or has a
+    /// quarantined one.
     async fn reclaim_pack(self: &Arc<Self>, pack: PackId, cache_policy: CachePolicy) -> Result<bool, StorageError> {
         if !self.begin_reclamation(pack) {
             return Ok(false);
@@ -189,6 +191,9 @@ impl Packs {
         }
         self.relocate_objects(pack, WriteClass::Cache, &cached_ids).await?;
         self.relocate_objects(pack, WriteClass::BulkDurable, &retained_ids).await?;
+        if !Index::list_members(&*self.database, pack).is_empty() {
+            return Ok(false);
+        }
         let last_relocation = self.index.lock().get_pack(pack).last_relocation;
         self.sync_index(last_relocation).await?;
         self.files.delete_pack(pack).map_err(|error| self.handle_write_error(error))?;
@@ -227,7 +232,8 @@ impl Packs {
         for copy in &copies {
             let mut index = self.index.lock();
             if let Some(old) = index.get_location(copy.id).filter(|location| location.extent.pack == pack) {
-                index.replace_location(copy.id, Some(old), Some(Location { extent: copy.extent, ..old }));
+                let new = Location { extent: copy.extent, ..old.with_quarantine(false) };
+                index.replace_location(copy.id, Some(old), Some(new));
             }
         }
         Ok(())

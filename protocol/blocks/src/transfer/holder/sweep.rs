@@ -33,7 +33,8 @@ impl BlockService {
 impl Sweep<'_> {
     /// Marks the objects of `reference`. A subtree that several replica references share is read once.
     ///
-    /// It fails if an index page cannot be read. The sweep must then be dropped, because the children would look unused.
+    /// It fails if a retained index page cannot be read. The sweep must then be dropped, because the children would look
+    /// unused.
     pub async fn mark_reference(&mut self, reference: &ReplicaReference) -> Result<(), ContentError> {
         for id in self.block_service.get_delta(reference.file_key, reference.root).unwrap_or_default() {
             self.marked.entry(id).or_default();
@@ -41,15 +42,19 @@ impl Sweep<'_> {
         if reference.stripes.0 == 0 {
             return Ok(());
         }
-        // A replica reference without its root is no replica. Acquiring it retains all its objects again.
-        let mut stack = Vec::from_iter(self.block_service.store.contains(reference.root.id).then_some(reference.root));
+        let (store, mut stack) = (&self.block_service.store, vec![reference.root]);
         while let Some(object) = stack.pop() {
             if is_in_share(object, reference.stripes) {
                 let stripes = self.marked.entry(object.id).or_default();
                 let is_new = reference.stripes.0 & !stripes.0 != 0;
                 stripes.0 |= reference.stripes.0;
                 if is_new && object.height > 0 {
-                    stack.extend(read_children(&self.block_service.store, object).await?);
+                    match read_children(store, object).await {
+                        Ok(children) => stack.extend(children),
+                        Err(error) if store.has_retention(Retention::Replica, object.id) => return Err(error),
+                        // No acquisition has completed. The next one retains all objects below this page again.
+                        Err(_) => {}
+                    }
                 }
             }
         }
