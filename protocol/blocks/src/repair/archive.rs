@@ -150,6 +150,7 @@ impl Repair {
                 !has_loss
                     && !view.has_draining_holder(holders)
                     && !view.lacks_replicas(holders, ServerView::is_expected)
+                    && !view.lacks_sites(holders)
             });
             let expiry_start = self.retention_states.get_uptime().saturating_sub(self.get_retention());
             let is_due = |member: &Member| holders.is_none() || member.idle_since <= expiry_start;

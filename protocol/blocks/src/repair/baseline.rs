@@ -81,6 +81,7 @@ impl Baseline {
         // A drain ends for good, so it rests only on passes that ask about every replica reference.
         let is_comparable = !self.changed_files.has_overflowed
             && (view.draining.is_empty() && self.view.draining.is_empty() && !view.is_retired())
+            && (self.view.has_several_sites || !view.has_several_sites)
             && (view.target_replica_count, view.corrupt_count)
                 == (self.view.target_replica_count, self.view.corrupt_count);
         let (mut absent_count, mut deficit_count) = (0, 0);

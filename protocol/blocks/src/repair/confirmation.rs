@@ -99,6 +99,31 @@ impl Repair {
                 }
             }
         }
+        self.request_statements(references, indexes_by_server).await;
+    }
+
+    /// Asks all other live servers about the trees with a stripe that no known holder can supply. Repair may have
+    /// copied it while this server was down.
+    pub(crate) async fn search_unknown_holders(&self, references: &mut [EvaluatedReference], view: &ServerView) {
+        let mut indexes_by_server = BTreeMap::<PeerId, Vec<usize>>::new();
+        for (index, EvaluatedReference { state, .. }) in references.iter().enumerate() {
+            let is_known = |server: &PeerId| state.holders.iter().any(|holder| holder.peer == *server);
+            if view.find_source_stripes(&state.holders) != StripeSet::ALL {
+                for server in view.iterate_live_servers().filter(|server| !is_known(server)) {
+                    indexes_by_server.entry(server).or_default().push(index);
+                }
+            }
+        }
+        indexes_by_server.remove(&self.environment.peer_id);
+        self.request_statements(references, indexes_by_server).await;
+    }
+
+    /// Asks each server about the `references` at its indexes, and records the answers.
+    async fn request_statements(
+        &self,
+        references: &mut [EvaluatedReference],
+        indexes_by_server: BTreeMap<PeerId, Vec<usize>>,
+    ) {
         let replies = indexes_by_server.iter().map(|(&server, indexes)| {
             let trees = indexes.iter().map(|&index| &references[index]);
             let trees = trees

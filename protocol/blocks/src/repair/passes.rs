@@ -286,6 +286,7 @@ impl Repair {
         let is_audited =
             |evaluated: &EvaluatedReference| view.is_retired() || is_audited && !self.expires_soon(evaluated);
         self.confirm_holders(&mut retained, view, pass.checks_local_copies, is_audited).await;
+        self.search_unknown_holders(&mut retained, view).await;
         stream::iter(&mut retained)
             .for_each_concurrent(CONCURRENT_COPIES, |evaluated| {
                 self.restore_replicas(evaluated, view).map(|()| self.record_progress(1))
@@ -320,6 +321,7 @@ impl Repair {
             && self.is_local_copy_complete(evaluated)
             && !view.has_draining_holder(holders)
             && !view.lacks_replicas(holders, ServerView::is_confirmed)
+            && !view.lacks_sites(holders)
     }
 
     /// Returns whether other holders may have released the tree already, because they saw it superseded earlier.
@@ -377,9 +379,8 @@ impl Repair {
     fn count_deficits(&self, evaluated: &EvaluatedReference, view: &ServerView, report: &mut PassReport) {
         let holders = &evaluated.state.holders;
         let lacks_replicas = view.lacks_replicas(holders, ServerView::is_confirmed);
-        // Each holder counts retention on its own uptime, so the other stripes of a superseded tree may be gone for good.
-        let has_expired_elsewhere = evaluated.state.idle_since.is_some() && count_replicas(holders, |_| true) == 0;
-        report.under_replicated_count += u64::from(lacks_replicas && !has_expired_elsewhere);
+        let has_deficit = lacks_replicas || view.lacks_sites(holders);
+        report.under_replicated_count += u64::from(has_deficit && !evaluated.state.has_expired_elsewhere());
         // A tree that is lost already does not hold up a removal.
         let is_source = |holder: &Holder| view.is_expected(holder) || view.get_boot_id(holder.peer).is_some();
         let is_draining = view.has_draining_holder(holders) || view.is_retired() && evaluated.reference.stripes.0 == 0;

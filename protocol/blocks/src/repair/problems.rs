@@ -39,7 +39,8 @@ impl Repair {
 
     fn describe_deficit(&self, summary: &Summary) -> Option<Problem> {
         let (count, repair_delay) = (summary.under_replicated_count, self.roster.get_roster().repair_delay_seconds);
-        let detail = format!("at least {count} versions are on fewer than {REPLICA_COUNT} reachable hosts");
+        let detail =
+            format!("at least {count} versions are on fewer than {REPLICA_COUNT} reachable hosts, or at one site only");
         let remedy = format!(
             "Start the servers that are down. After {repair_delay} s of absence, their replicas are copied to other \
              servers that have free space."

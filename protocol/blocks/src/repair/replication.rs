@@ -42,34 +42,56 @@ impl Request for CopyRequest {
 }
 
 impl Repair {
-    /// Fetches what is missing of this server's own copy. Then it has copies made until each stripe is on enough hosts,
-    /// or no server is left to ask.
+    /// Fetches what is missing of this server's own copy. Then it has copies made until each stripe is on enough hosts
+    /// and sites, or no server is left to ask.
     pub(crate) async fn restore_replicas(&self, evaluated: &mut EvaluatedReference, view: &ServerView) {
         if !view.is_retired() && !self.is_local_copy_complete(evaluated) {
             let (peer, stripes) = (self.environment.peer_id, evaluated.reference.stripes);
             self.request_copies(evaluated, &[Assignment { peer, stripes }]).await;
         }
         self.complete_delta(evaluated, view).await;
+        if evaluated.state.has_expired_elsewhere() {
+            return;
+        }
+        let source_stripes = view.find_source_stripes(&evaluated.state.holders);
         let mut excluded: BTreeSet<PeerId> = view.unstable.keys().copied().collect();
-        // Failures at several targets point to the sources, so the remaining servers are not tried.
-        for _ in 0..view.target_replica_count {
-            let holders = &evaluated.state.holders;
-            // A drain ends for good, so it cannot rest on a holder that may not return.
-            let filter =
-                if view.has_draining_holder(holders) { ServerView::is_confirmed } else { ServerView::is_expected };
-            if !view.lacks_replicas(holders, filter) || !view.has_majority() {
-                return;
-            }
-            let confirmed = Placement::from_holders(holders.iter().filter(|holder| view.is_confirmed(holder)));
-            let mut additions =
-                self.block_service.plan_repair(evaluated.reference.file_key, confirmed.clone(), &excluded).assignments;
-            additions.retain(|assignment| confirmed.get_stripes(assignment.peer) != assignment.stripes);
+        loop {
+            let additions = self.plan_copies(evaluated, view, source_stripes, &excluded);
             let refusers = self.request_copies(evaluated, &additions).await;
             if refusers.is_empty() {
-                return;
+                break;
             }
             excluded.extend(refusers);
         }
+        // A target may have the other stripes in its cache. Each failure lasts a whole timeout, so there is one attempt.
+        if source_stripes != StripeSet::ALL && evaluated.state.idle_since.is_none() {
+            let additions = self.plan_copies(evaluated, view, StripeSet(!source_stripes.0), &excluded);
+            self.request_copies(evaluated, &additions).await;
+        }
+    }
+
+    /// Returns the servers outside `excluded` that must copy some of `stripes`, each with its whole new share.
+    fn plan_copies(
+        &self,
+        evaluated: &EvaluatedReference,
+        view: &ServerView,
+        stripes: StripeSet,
+        excluded: &BTreeSet<PeerId>,
+    ) -> Vec<Assignment> {
+        let holders = &evaluated.state.holders;
+        // A drain ends for good, so it cannot rest on a holder that may not return.
+        let filter = if view.has_draining_holder(holders) { ServerView::is_confirmed } else { ServerView::is_expected };
+        let has_enough_hosts = !view.lacks_replicas(holders, filter);
+        if has_enough_hosts && !view.lacks_sites(holders) || !view.has_majority() {
+            return Vec::new();
+        }
+        let confirmed = Placement::from_holders(holders.iter().filter(|holder| view.is_confirmed(holder)));
+        let planned = self.block_service.plan_repair(evaluated.reference.file_key, confirmed.clone(), excluded);
+        let select_addition = |Assignment { peer, stripes: planned_stripes }| {
+            let (old_stripes, share) = (confirmed.get_stripes(peer).0, planned_stripes.0 & stripes.0);
+            (share & !old_stripes != 0).then_some(Assignment { peer, stripes: StripeSet(share | old_stripes) })
+        };
+        planned.assignments.into_iter().filter_map(select_addition).collect()
     }
 
     /// Adds the servers that make their copies to the holders, and returns those that answer with a failure.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_core::codec::encode;
-use meshdrive_core::content::Holder;
+use meshdrive_core::content::{Holder, count_replicas};
 use meshdrive_core::environment::{Environment, MonotonicTime, Table};
 use meshdrive_core::ids::{BootId, Slot, Version};
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,12 @@ impl RetentionState {
             self.holders.iter_mut().for_each(|holder| holder.boot_id = UNCONFIRMED);
             holders.iter().for_each(|&holder| self.set_holder(holder));
         }
+    }
+
+    /// Returns whether the tree is superseded, and has a stripe without any holder. Each holder counts retention on its
+    /// own uptime, so that stripe may be gone for good.
+    pub fn has_expired_elsewhere(&self) -> bool {
+        self.idle_since.is_some() && count_replicas(&self.holders, |_| true) == 0
     }
 
     pub fn restart_retention(&mut self) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshdrive_consensus::membership::{BootHistories, Instability};
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::content::{Holder, REPLICA_COUNT, count_replicas};
+use meshdrive_core::content::{Holder, REPLICA_COUNT, StripeSet, count_replicas};
 use meshdrive_core::ids::{BootId, PeerId};
 
 use crate::repair::Repair;
@@ -29,11 +29,15 @@ pub(crate) struct ServerView {
     pub servers: BTreeMap<PeerId, Presence>,
     /// For each server, the first server of its host.
     pub host_ids: BTreeMap<PeerId, PeerId>,
+    /// For each server, the first server of its site.
+    pub site_ids: BTreeMap<PeerId, PeerId>,
     pub draining: BTreeSet<PeerId>,
     pub unstable: BTreeMap<PeerId, Instability>,
     /// Three, or the number of hosts that can hold replicas if that is lower.
     pub target_replica_count: usize,
-    /// Corrupt objects that the local store has dropped.
+    /// Whether live servers at two or more sites can hold replicas.
+    pub has_several_sites: bool,
+    /// Corrupt objects that the local store has dropped or quarantined.
     pub corrupt_count: u64,
     /// See [`crate::transfer::BlockService::get_final_acquisition_count`].
     pub final_acquisition_count: Option<u64>,
@@ -86,6 +90,19 @@ impl ServerView {
         count_replicas(&hosts, |_| true) < self.target_replica_count
     }
 
+    /// Returns whether the expected `holders` have some stripe at only one site, although another could take it.
+    pub fn lacks_sites(&self, holders: &[Holder]) -> bool {
+        let sites = holders.iter().filter(|holder| self.is_expected(holder));
+        let sites: Vec<_> = sites.map(|&holder| Holder { peer: self.site_ids[&holder.peer], ..holder }).collect();
+        self.has_several_sites && count_replicas(&sites, |_| true) < 2
+    }
+
+    /// Returns the stripes that the live ones of `holders` have confirmed, even if they are draining.
+    pub fn find_source_stripes(&self, holders: &[Holder]) -> StripeSet {
+        let sources = holders.iter().filter(|holder| self.get_boot_id(holder.peer) == Some(holder.boot_id));
+        StripeSet(sources.fold(0, |stripes, holder| stripes | holder.stripes.0))
+    }
+
     pub fn has_draining_holder(&self, holders: &[Holder]) -> bool {
         holders.iter().any(|holder| self.draining.contains(&holder.peer))
     }
@@ -102,6 +119,7 @@ impl Repair {
         let (roster, now) = (self.roster.get_roster(), self.environment.get_time());
         let repair_delay = Duration::from_secs(roster.repair_delay_seconds);
         let (mut view, mut host_ids, mut usable_hosts) = (ServerView::default(), BTreeMap::new(), BTreeSet::new());
+        let (mut site_ids, mut usable_sites) = (BTreeMap::new(), BTreeSet::new());
         for server in roster.iterate_servers().filter(|server| !self.roster.is_lost(server.id)) {
             let boot_id = self.liveness.get_boot_id(server.id);
             let instability = state.boot_histories.observe_peer(server.id, boot_id, now);
@@ -113,14 +131,17 @@ impl Repair {
             };
             view.servers.insert(server.id, presence);
             view.host_ids.insert(server.id, *host_ids.entry(&server.host).or_insert(server.id));
+            view.site_ids.insert(server.id, *site_ids.entry(server.site).or_insert(server.id));
             view.unstable.extend(instability.map(|(instability, _)| (server.id, instability)));
             if server.is_draining {
                 view.draining.insert(server.id);
             } else {
                 usable_hosts.insert(&server.host);
+                usable_sites.extend(view.get_boot_id(server.id).map(|_| server.site));
             }
         }
         view.target_replica_count = usable_hosts.len().clamp(1, REPLICA_COUNT);
+        view.has_several_sites = usable_sites.len() > 1;
         view.corrupt_count = self.store.get_corrupt_count();
         view.final_acquisition_count = self.block_service.get_final_acquisition_count();
         state.last_view = Arc::new(view);

@@ -24,19 +24,30 @@ impl Cluster {
     fn request_copy(
         &self,
         target: PeerId,
+        tree: (FileKey, &Content),
+        version: Version,
+        idle_duration: Option<Duration>,
+    ) -> Result<Holder, String> {
+        self.request_stripes(target, tree, StripeSet::ALL, version, idle_duration)
+    }
+
+    pub fn request_stripes(
+        &self,
+        target: PeerId,
         (file_key, content): (FileKey, &Content),
+        stripes: StripeSet,
         version: Version,
         idle_duration: Option<Duration>,
     ) -> Result<Holder, String> {
         let (root, holders) = (content.root, content.holders.clone());
-        let request = CopyRequest { file_key, root, stripes: StripeSet::ALL, version, holders, idle_duration };
+        let request = CopyRequest { file_key, root, stripes, version, holders, idle_duration };
         self.simulation
             .block_on(self.get_repair(PeerId(0)).environment.call(target, &request, 6 * STEP_TIMEOUT))
             .unwrap()
     }
 
     /// Collects receipts of `servers` for the existing tree of `content`, as a rename does.
-    fn prepare_existing_tree(&self, file_key: FileKey, content: &Content, servers: &[PeerId]) -> PreparedContent {
+    pub fn prepare_existing_tree(&self, file_key: FileKey, content: &Content, servers: &[PeerId]) -> PreparedContent {
         let collect_receipt = |&server: &PeerId| {
             let (repair, sources) = (self.get_repair(server), Placement::from_holders(&content.holders));
             let acquisition =

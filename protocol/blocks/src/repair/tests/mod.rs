@@ -4,6 +4,8 @@ mod accounting;
 mod archive;
 mod baseline;
 mod cluster;
+mod copies;
+mod damage;
 mod deltas;
 mod maintenance;
 mod purges;

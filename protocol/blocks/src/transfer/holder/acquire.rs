@@ -9,6 +9,7 @@ use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, FULL_PAGE_BYTES};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
+use meshdrive_core::topology::Health;
 use meshdrive_store::Retention;
 
 use super::references::Acquisition;
@@ -44,8 +45,12 @@ impl BlockService {
     /// until each stripe has 3 valid holders or no server is left.
     pub fn plan_repair(&self, file_key: FileKey, mut placement: Placement, excluded: &BTreeSet<PeerId>) -> Placement {
         let topology = self.get_topology();
-        let planner =
-            Planner::new(&topology, file_key, None, &|server| self.get_holder_health(server, Tolerance::High));
+        // A site whose servers have all refused must not prevent a third copy at another.
+        let get_health = |server| match excluded.contains(&server) {
+            true => Health::Down,
+            false => self.get_holder_health(server, Tolerance::High),
+        };
+        let planner = Planner::new(&topology, file_key, None, &get_health);
         let is_striped = placement.is_striped();
         planner.remove_ineligible(&mut placement);
         planner.fill_placement(&mut placement, REPLICA_COUNT, is_striped, excluded);

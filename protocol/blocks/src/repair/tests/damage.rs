@@ -1,0 +1,65 @@
+//! Sweeps on a server whose copy of a tree is damaged or incomplete.
+
+use meshdrive_core::content::{StripeSet, TreeRoot};
+use meshdrive_core::content_tree::list_children;
+use meshdrive_core::ids::ObjectId;
+use meshdrive_store::Retention;
+
+use super::cluster::Cluster;
+use crate::repair::STEP_TIMEOUT;
+use crate::transfer::Placement;
+
+#[test]
+fn sweep_spares_the_chunks_below_a_corrupt_root_page() {
+    let cluster = Cluster::start();
+    let (_, content) = cluster.save_file("file");
+    let server = content.holders[0].peer;
+    let (repair, simulation) = (cluster.get_repair(server), &cluster.simulation);
+    let page = simulation.block_on(repair.store.get(content.root.id)).unwrap();
+    for entry in std::fs::read_dir(cluster.directory.path().join(server.to_string())).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(offset) = bytes.windows(page.len()).position(|window| window == page) {
+            bytes[offset] ^= 1;
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+    simulation.isolate_peer(server);
+    for _ in 0..2 {
+        repair.request_sweep();
+        simulation.block_on(repair.sweep_objects());
+    }
+    assert!(!repair.store.contains(content.root.id));
+    let chunks = list_children(&page).unwrap();
+    assert!(chunks.iter().all(|chunk| repair.store.is_retained(Retention::Replica, chunk.id)));
+
+    simulation.heal_network();
+    cluster.wait_for_clean_status();
+    simulation.run_for(STEP_TIMEOUT);
+    assert!(cluster.list_retaining_servers(content.root).contains(&server));
+}
+
+#[test]
+fn failed_copy_with_a_cached_root_does_not_stop_sweeps() {
+    let cluster = Cluster::start();
+    let (file_key, content) = cluster.save_file("file");
+    let server = content.holders[0].peer;
+    let (repair, simulation) = (cluster.get_repair(server), &cluster.simulation);
+    // The second byte of a page is the height of its children, so this one lists two pages that nobody has.
+    let mut page = simulation.block_on(repair.store.get(content.root.id)).unwrap().to_vec();
+    let chunks = list_children(&page).unwrap();
+    page[1] = 1;
+    chunks.iter().for_each(|chunk| {
+        let offset = page.windows(32).position(|window| window == chunk.id.0).unwrap();
+        page[offset] ^= 1;
+    });
+    let root = TreeRoot { id: ObjectId::compute(&page), height: 2 };
+    assert!(list_children(&page).unwrap().iter().all(|child| child.height == 1));
+    simulation.block_on(repair.store.put(root.id, page.into())).unwrap();
+    let copy =
+        repair.block_service.acquire_reference(file_key, root, StripeSet::ALL, Placement::default(), STEP_TIMEOUT);
+    assert!(simulation.block_on(copy).is_err());
+
+    cluster.drop_replica(server, file_key, content.root);
+    assert_eq!(repair.store.get_usage().retained_bytes, 0);
+}
