@@ -49,6 +49,7 @@ use self::policy::placement::Planner;
 use self::progress::OpenRequests;
 use self::push::{PushBudget, PushSubscriptions, RecentTrees};
 pub use self::tree_walk::TreeWalk;
+use self::upload::RecentReceipts;
 pub use self::upload::{Upload, UploadAttempt, UploadOptions};
 
 /// Stores, serves and fetches encrypted content. Every peer runs one.
@@ -67,6 +68,7 @@ pub struct BlockService {
     pub(crate) eager_save_budget: Mutex<TokenBucket>,
     pub(crate) push_budget: Mutex<PushBudget>,
     pub(crate) recent_trees: RecentTrees,
+    recent_receipts: RecentReceipts,
     roster: Arc<RosterStore>,
     sent_bytes: TrafficCounter,
     received_bytes: TrafficCounter,
@@ -95,6 +97,7 @@ impl BlockService {
             eager_save_budget: Mutex::default(),
             push_budget: Mutex::default(),
             recent_trees: RecentTrees::default(),
+            recent_receipts: RecentReceipts::default(),
             sent_bytes: TrafficCounter::default(),
             received_bytes: TrafficCounter::default(),
         });

@@ -60,8 +60,11 @@ impl FileSaver {
         let (mut open_slot, mut known_slot) = (0, 0);
         let attempts = async {
             let head = write.predict_head().await;
-            if !self.is_hot(write.get_file_key(), &head) {
-                match self.append_directly(write, head, &body, true, get_remaining_time()?).await? {
+            // A batcher declines the first save after a key rotation.
+            let key_version = self.roster.get_roster().key_version;
+            let may_forward = head.file.as_ref().is_none_or(|file| file.entry.manifest.key_version >= key_version);
+            if !may_forward || !self.is_hot(write.get_file_key(), &head) {
+                match self.append_directly(write, head, &body, may_forward, get_remaining_time()?).await? {
                     DirectCommit::Saved(info) => return Ok(*info),
                     DirectCommit::Abandoned(slot) => open_slot = slot,
                 }
@@ -147,7 +150,8 @@ impl FileSaver {
         request: &ForwardedAppend,
         timeout: Duration,
     ) -> Forwarding {
-        let deadline = self.environment.get_time().saturating_add(timeout);
+        let (file_key, start_time) = (write.get_file_key(), self.environment.get_time());
+        let deadline = start_time.saturating_add(timeout);
         let mut reply = pin!(self.environment.call_while_live(&*self.liveness, batcher, request, timeout));
         loop {
             match self.environment.run_with_timeout(SLOW_REPLY_TIME, &mut reply).await {
@@ -155,6 +159,13 @@ impl FileSaver {
                     // Otherwise one direct commit, as the head, would send this peer back to the log's queue too.
                     if head.list_new_entries().len() > 1 {
                         self.mark_congested(write.get_file_key());
+                    }
+                    // The batcher has collected the receipts since the request, unless this is a retry.
+                    if let Some(content) = entry.content.as_ref().filter(|_| head.list_new_entries().contains(&&entry))
+                    {
+                        for holder in &content.holders {
+                            self.uploader.block_service.record_receipt(file_key, content.root, holder, start_time);
+                        }
                     }
                     let info = write.acknowledge_batch(entry, head, batcher).await;
                     return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));

@@ -87,7 +87,7 @@ impl StagedContent {
     pub fn start_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
         let mut state = self.state.lock();
         let base = state.select_base(base);
-        state.get_build(base, key_version, head_slot);
+        state.predict_build(base, key_version, head_slot);
         let is_key_current = base.is_none_or(|base| base.entry.manifest.key_version == key_version);
         let size =
             base.map_or(0, |base| base.manifest.size).max(state.body.chunks.iter().map(|chunk| chunk.size).sum());
@@ -110,7 +110,7 @@ impl StagedContent {
                     return;
                 }
                 head_slot = slot;
-                state.get_build(base.as_ref(), key_version, head_slot);
+                state.predict_build(base.as_ref(), key_version, head_slot);
             }
         }));
     }
@@ -181,6 +181,14 @@ impl BuildState {
         let reference_root = self.body.reference.as_ref().map(|(reference, _)| reference.content.root);
         let is_kept = |content: &Content| reuses_base(&self.mode) || Some(content.root) == reference_root;
         base.filter(|base| base.entry.content.as_ref().is_some_and(is_kept))
+    }
+
+    /// Starts a build before a commit asks for it, unless it encrypts all of `base` again. Only the first save of those
+    /// that wait for the log needs to do that, and the uploads of the others would starve it.
+    fn predict_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) {
+        if self.select_base(base).is_none_or(|base| base.entry.manifest.key_version >= key_version) {
+            self.get_build(base, key_version, head_slot);
+        }
     }
 
     fn get_build(&mut self, base: Option<&FileVersion>, key_version: KeyVersion, head_slot: Slot) -> &Build {

@@ -1,5 +1,7 @@
 //! Encrypts bodies, hands their objects to the block service and collects the receipts.
 
+mod recent_copies;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,21 +14,26 @@ use meshdrive_core::content_tree::{ContentError, Edit, ObjectSource, Tree, apply
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, KeyVersion, PeerId};
-use meshdrive_core::interface::{Body, DriveResult, WriteMode};
+use meshdrive_core::interface::{Body, DriveError, DriveResult, WriteMode};
 use meshdrive_metadata::namespace::{ContentCopier, FileVersion, PreparedContent};
 use meshdrive_store::ChunkStore;
 
+use self::recent_copies::RecentCopies;
 use crate::reading::{OpenContent, SequentialSource, convert_content_error, stream_plaintext};
 use crate::saving::chunker::Chunker;
 use crate::saving::encoder::Encoder;
 use crate::saving::references::{DeltaReference, LocalObjects, OpenReference};
 use crate::saving::resumption::Resumption;
 
+/// How often the receipts of a decided version are collected before its outcome is reported as unknown.
+const MAX_CONFIRMATION_ATTEMPTS: usize = 3;
+
 #[derive(Clone)]
 pub(crate) struct Uploader {
     pub block_service: Arc<BlockService>,
     pub store: Arc<ChunkStore>,
     encoder: Arc<Encoder>,
+    recent_copies: Arc<RecentCopies>,
     chunk_size: usize,
 }
 
@@ -73,7 +80,7 @@ impl ObjectSource for BodyObjects {
 impl Uploader {
     pub fn new(block_service: Arc<BlockService>, store: Arc<ChunkStore>, chunk_size: u32) -> Self {
         let encoder = Arc::new(Encoder::new(block_service.get_environment().runtime.clone()));
-        Self { block_service, store, encoder, chunk_size: chunk_size as usize }
+        Self { block_service, store, encoder, recent_copies: Arc::default(), chunk_size: chunk_size as usize }
     }
 
     pub async fn open_body(&self, body: Body, mode: &WriteMode, timeout: Duration) -> DriveResult<Chunker> {
@@ -180,7 +187,20 @@ impl ContentCopier for Uploader {
 
     async fn confirm_content(&self, version: &FileVersion, timeout: Duration) -> DriveResult<PreparedContent> {
         let Entry { author, ref manifest, .. } = version.entry;
-        self.replicate_content(version, version.file_key, manifest.key_version, Some(author), timeout).await
+        for _ in 0..MAX_CONFIRMATION_ATTEMPTS {
+            let prepared =
+                self.replicate_content(version, version.file_key, manifest.key_version, Some(author), timeout).await?;
+            // A new holder may have fetched the tree for long.
+            let verification = prepared.content.as_ref().map(|content| self.verify_receipts(version.file_key, content));
+            if OptionFuture::from(verification).await != Some(false) {
+                return Ok(prepared);
+            }
+        }
+        Err(DriveError::Unavailable(format!("a holder failed in each of {MAX_CONFIRMATION_ATTEMPTS} attempts")))
+    }
+
+    async fn verify_receipts(&self, file_key: FileKey, content: &Content) -> bool {
+        self.block_service.verify_receipts(file_key, content).await
     }
 }
 
@@ -210,8 +230,17 @@ impl Uploader {
             timeout,
         };
         if source.entry.manifest.key_version < key_version {
-            let source = self.open_sequential_source(&content, content.tree.size).await?;
-            return self.encrypt_again(content.tree, source, options).await?.collect_receipts().await;
+            let key = (destination, content.tree.root, key_version);
+            let tree = match self.recent_copies.take_tree(&key) {
+                Some(tree) => tree,
+                None => {
+                    let source = self.open_sequential_source(&content, content.tree.size).await?;
+                    self.encrypt_again(content.tree, source, options).await?
+                }
+            };
+            let prepared = tree.collect_receipts().await?;
+            self.recent_copies.store_tree(self.block_service.get_environment(), key, tree);
+            return Ok(prepared);
         }
         collect_receipts(&self.block_service.begin_upload(options), Some(content.tree), base.as_ref()).await
     }

@@ -60,14 +60,20 @@ impl PendingWrite<'_> {
     pub(crate) async fn acknowledge_version(&self, version: &FileVersion) -> DriveResult<VersionInfo> {
         let version = self.collect_replicas(version).await?;
         self.retain_version(&version).await?;
+        // A pin's download may have taken long.
+        let version = self.collect_replicas(&version).await?;
         Ok(self.make_version_visible(&version))
     }
 
-    /// Returns `version` with holders that have given receipts. Voters alone may be too few, or share a host.
+    /// Returns `version` with holders whose receipts are true now. Voters alone may be too few or share a host, and a
+    /// holder may have failed since it signed.
     pub(crate) async fn collect_replicas(&self, version: &FileVersion) -> DriveResult<FileVersion> {
         let mut version = version.clone();
-        if version.entry.content.as_ref().is_some_and(Content::is_held_by_voters) {
-            let copy = self.namespace.copier.confirm_content(&version, self.get_timeout()).await;
+        let copier = &self.namespace.copier;
+        if let Some(content) = &version.entry.content
+            && (content.is_held_by_voters() || !copier.verify_receipts(version.file_key, content).await)
+        {
+            let copy = copier.confirm_content(&version, self.get_timeout()).await;
             version.entry.content = copy.or(Err(DriveError::OutcomeUnknown))?.content;
         }
         Ok(version)

@@ -64,4 +64,9 @@ pub trait ContentCopier: Send + Sync {
     async fn confirm_content(&self, version: &FileVersion, timeout: Duration) -> DriveResult<PreparedContent> {
         self.copy_content(version, version.file_key, version.entry.manifest.key_version, timeout).await
     }
+
+    /// Returns whether the holders that `content` of `file_key` names still retain it.
+    async fn verify_receipts(&self, _file_key: FileKey, _content: &Content) -> bool {
+        true
+    }
 }

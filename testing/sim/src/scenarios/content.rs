@@ -1,14 +1,18 @@
 //! Content on too few servers, or missing from a pin.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
-use futures::future::{Either, select};
+use futures::future::{Either, join, select};
 use meshdrive_consensus::paxos::QueueWait;
+use meshdrive_consensus::paxos::messages::FastAccept;
 use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::ids::{BootId, FileKey, KeyVersion, ObjectId, Slot};
-use meshdrive_core::interface::RemovalRequest;
+use meshdrive_core::interface::{Attributes, RemovalRequest};
 use meshdrive_core::signing::Signer;
 use meshdrive_metadata::namespace::{ContentBuilder, FileVersion, PreparedContent, WriteStep};
 use meshdrive_simenv::FakeSigner;
+use parking_lot::Mutex;
 
 use super::*;
 use crate::checker::{Rule, Violation};
@@ -271,4 +275,97 @@ fn append_after_a_rotation_finishes_although_no_ops_are_decided_faster_than_its_
     let (file, _) = simulation.block_on(writer.namespace.find_version(&path, None, policy)).unwrap();
     assert_eq!(file.manifest.size, RANDOM_BODY_LENGTH as u64 + 1);
     assert_eq!(cluster.checker.take_results().0, None);
+}
+
+/// Delays each request that brings a whole body by `delay`, and returns a function that counts their trees.
+fn count_uploaded_trees(simulation: &Simulation, delay: Duration) -> impl Fn() -> usize + use<> {
+    // A request for a receipt begins with the file key and the root.
+    const TREE_PREFIX_LENGTH: usize = 64;
+    let trees = Arc::new(Mutex::new(BTreeSet::new()));
+    let recorded_trees = trees.clone();
+    simulation.set_message_filter(move |message| {
+        if !is_receipt_request_with_body(message) {
+            return Verdict::Deliver;
+        }
+        recorded_trees.lock().insert(message.payload[..TREE_PREFIX_LENGTH].to_vec());
+        Verdict::Delay(delay)
+    });
+    move || trees.lock().len()
+}
+
+#[test]
+fn concurrent_appends_after_a_rotation_encrypt_the_file_once() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (writer, path) = (cluster.get_services(LAPTOP).unwrap(), parse_path("a"));
+    let append = |body: Bytes| writer.saver.save_file(&path, WriteMode::Append, body.into(), WriteOptions::default());
+    simulation.block_on(append(generate_random_body(&simulation))).unwrap();
+    super::roster_lease::rotate_key(&simulation, &cluster);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let count_trees = count_uploaded_trees(&simulation, Duration::from_secs(1));
+    let results = simulation.block_on(join_all((0..4).map(|_| append(Bytes::from("x")))));
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    assert_eq!((count_trees(), cluster.checker.take_results().0), (1, None));
+}
+
+#[test]
+fn attribute_change_after_a_rotation_encrypts_the_file_once_although_its_slot_is_taken() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let ([collector, writer], path) =
+        ([SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap()), parse_path("a"));
+    let body = generate_random_body(&simulation).into();
+    let saved = simulation.block_on(writer.saver.save_file(&path, WriteMode::Append, body, WriteOptions::default()));
+    super::roster_lease::rotate_key(&simulation, &cluster);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    // The upload outlasts the longest exclusive period, which is 5 s.
+    let count_trees = count_uploaded_trees(&simulation, Duration::from_secs(8));
+    let log = LogId::File(cluster.checker.lock_model().list_file_keys()[0]);
+    let fill_slot = async {
+        simulation.sleep(Duration::from_secs(1)).await;
+        collector.consensus.proposer.fill_slot(log, collector.heads.get_slot(log) + 1, DEFAULT_TIMEOUT).await
+    };
+    let change_mode = async {
+        let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
+        let options = WriteOptions { base_etag: Some(saved?.etag), attributes, ..WriteOptions::default() };
+        writer.namespace.begin_write(&path, BaseRule::Required, options).await?.commit_attributes().await
+    };
+    let (no_op, changed) = simulation.block_on(join(fill_slot, change_mode));
+    assert_eq!((no_op.is_ok(), changed.unwrap().version, count_trees()), (true, 2, 1));
+}
+
+#[test]
+fn save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum() {
+    let simulation = Simulation::new(1);
+    let cluster = start_sized_cluster(&simulation, 6, 2);
+    let (writer, path) = (cluster.get_services(PeerId(6)).unwrap(), parse_path("a"));
+    let mut body = vec![0; 20 * CHUNK_SIZE as usize];
+    simulation.fill_random(&mut body);
+    let saved = simulation.block_on(writer.saver.save_file(
+        &path,
+        WriteMode::Append,
+        Bytes::from(body).into(),
+        WriteOptions::default(),
+    ));
+    let saved = saved.unwrap();
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let mut servers = cluster.plan.topology.list_servers().into_iter();
+    let victim = servers.find(|&server| saved.replicas.contains(&get_peer_name(server))).unwrap();
+    // An attribute change collects its receipts, and then waits for its Accept. A holder crashes meanwhile.
+    let delay = Duration::from_secs(3);
+    simulation.set_message_filter(move |message| {
+        let is_proposal = message.is_request::<Envelope<Accept>>() || message.is_request::<Envelope<FastAccept>>();
+        if is_proposal { Verdict::Delay(delay) } else { Verdict::Deliver }
+    });
+    let crash_holder = async {
+        simulation.sleep(delay / 2).await;
+        cluster.stop_peer(victim, World::crash_peer);
+    };
+    let change_mode = async {
+        let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
+        let options = WriteOptions { base_etag: Some(saved.etag.clone()), attributes, ..WriteOptions::default() };
+        writer.namespace.begin_write(&path, BaseRule::Required, options).await?.commit_attributes().await
+    };
+    let replicas = simulation.block_on(join(crash_holder, change_mode)).1.unwrap().replicas;
+    assert!(replicas.len() >= 3 && !replicas.contains(&get_peer_name(victim)), "{victim}: {replicas:?}");
 }

@@ -10,6 +10,7 @@ mod delta;
 mod export;
 mod receipts;
 mod stream;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 use self::delivery::DeliveryLog;
 use self::receipts::ReceiptCollector;
 use self::stream::UploadStream;
+pub use self::verification::RecentReceipts;
 use crate::transfer::BlockService;
 use crate::transfer::memory_budget::MemoryReservation;
 use crate::transfer::messages::MAX_REQUEST_ITEMS;

@@ -322,6 +322,8 @@ impl<'a> ReceiptCollector<'a> {
 
     /// Keeps one receipt for each server: the one with the most stripes.
     fn add_receipt(&mut self, holder: Holder, signature: Signature) {
+        let now = self.block_service.environment.get_time();
+        self.block_service.record_receipt(self.upload.options.file_key, self.root, &holder, now);
         let is_covered = |other: &Holder| other.peer == holder.peer && holder.stripes.0 & !other.stripes.0 == 0;
         if !self.receipts.iter().any(|other| is_covered(&other.holder)) {
             self.receipts.retain(|other| other.holder.peer != holder.peer);

@@ -1,0 +1,17 @@
+# A save named a holder that had lost its disk
+
+Found by model-run independent testing.
+
+**Symptom.** A holder signed, and lost its disk while the save waited for a slower one. The save succeeded with 2 copies, and one more crash lost it.
+
+**Cause.** The collector of receipts noticed only a restart, and only while it ran. A holder that stayed down, or failed during the commit or
+before a retry, still counted. Moves and attribute changes checked no age.
+
+**Fix.** Every acknowledgement passes one check. A receipt counts if it is at most 2 s old and from the holder's current boot. Other holders
+are asked again, and if one fails, new receipts are collected. Requiring all receipts to be fresh at once was rejected by reasoning: with
+one slow holder it never ends.
+
+**Cost.** One more round trip for a write whose oldest receipt is over 2 s old, and for a retry. A write whose holder fails and cannot be
+replaced is `outcome_unknown`. So is the retry of a write whose content has expired.
+
+**Test.** `save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum`.
