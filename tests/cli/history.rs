@@ -39,7 +39,10 @@ async fn restore_undoes_every_kind_of_change_and_can_be_repeated() -> Result<()>
     lock.read_until("locked").await?;
     assert_contains(&ana.run_failing_script(RESTORE_TREE, 3).await?, &["job/b", "user-1"]);
     lock.wait_for_exit_code().await?;
-    assert_eq!(ana.collect_field(&format!("{RESTORE_TREE} --json"), "path").await?, ["job/b"]);
+    // Any of the new files may be the failed one under another name, so the first run has deleted none of them.
+    let mut paths = ana.collect_field(&format!("{RESTORE_TREE} --json"), "path").await?;
+    paths.sort_by_key(ToString::to_string);
+    assert_eq!(paths, ["job/a.locked", "job/b", "job/moved/day/d"]);
     ana.run_script(COMPARE_TREE).await?;
     assert_eq!(list_content_ids().await?, content_ids);
     assert_eq!(ana.run_script(&format!("{RESTORE_TREE} --json")).await?, "");
@@ -104,5 +107,21 @@ async fn check_compares_by_content() -> Result<()> {
     assert_eq!(ana.collect_field(script, "path").await?, ["job/b", "job/c", "job/new"]);
     assert_eq!(ana.collect_field(script, "difference").await?, ["differs", "only_on_drive", "only_local"]);
     assert_eq!(ana.run_script("meshdrive check job/a job/a").await?, "1 equal file, 0 differences\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleted_tree_is_never_restored_from_another_directory_of_its_path() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let save_files = "for path in job/plan job/raw/old draft/plan draft/scratch next/raw/new; do
+        echo $path | meshdrive put - $path; done";
+    ana.run_script(&format!("{save_files}; meshdrive rm draft/scratch; meshdrive mv job archive")).await?;
+    ana.run_script("meshdrive mv draft job; meshdrive rm -r job; meshdrive restore -r job").await?;
+    assert_eq!(list_lines(&ana, "meshdrive ls -r job; meshdrive cat job/plan").await?, ["plan", "draft/plan"]);
+
+    ana.run_script("meshdrive rm -r next/raw; meshdrive mv archive old; meshdrive mv next archive").await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore -r archive/raw", 3).await?, &["move it back"]);
+    ana.run_script("meshdrive mv archive next; meshdrive restore -r next/raw").await?;
+    assert_eq!(list_lines(&ana, "meshdrive ls -r next/raw").await?, ["new"]);
     Ok(())
 }

@@ -1,11 +1,15 @@
 //! The writes that turn one tree into another, and their order.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use futures::stream::{self, Stream, StreamExt};
 use meshdrive_core::interface::{
     Attributes, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, MoveRequest, VersionInfo, WriteOptions,
     parse_file_id,
 };
 use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -26,7 +30,7 @@ enum Stage {
     Unblock(DeletionStage),
     RestoreDirectory(usize),
     RestoreFile,
-    /// It is last, so that an interruption leaves a moved file under both names and not under neither.
+    /// It is last and needs every restore, so that a failure leaves a moved file under both names and not under neither.
     Delete(DeletionStage),
 }
 
@@ -52,6 +56,9 @@ pub struct TreeChange {
     base_etag: Option<String>,
     #[serde(skip)]
     stage: Stage,
+    /// The paths that the plan has not restored yet.
+    #[serde(skip)]
+    unrestored_paths: Arc<Mutex<BTreeSet<DrivePath>>>,
 }
 
 impl TreeChange {
@@ -60,7 +67,8 @@ impl TreeChange {
             FileKind::Directory => Stage::RestoreDirectory(path.iterate_names().count()),
             FileKind::File => Stage::RestoreFile,
         };
-        Self { path, action: TreeAction::Restore, kind: past.kind, past: Some(Box::new(past)), base_etag, stage }
+        let (action, unrestored_paths) = (TreeAction::Restore, Arc::default());
+        Self { path, action, kind: past.kind, past: Some(Box::new(past)), base_etag, stage, unrestored_paths }
     }
 
     pub(crate) fn build_deletion(path: DrivePath, current: DirectoryEntry, is_blocking: bool) -> Self {
@@ -69,11 +77,23 @@ impl TreeChange {
             FileKind::File => DeletionStage::File,
         };
         let stage = if is_blocking { Stage::Unblock(stage) } else { Stage::Delete(stage) };
-        Self { path, action: TreeAction::Delete, kind: current.kind, past: None, base_etag: current.etag, stage }
+        let (action, unrestored_paths) = (TreeAction::Delete, Arc::default());
+        Self { path, action, kind: current.kind, past: None, base_etag: current.etag, stage, unrestored_paths }
     }
 
     /// Performs the write. `options` gives its idempotency key, lease and timeout.
     pub async fn apply_to(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<VersionInfo> {
+        if let (Stage::Delete(_), Some(path)) = (self.stage, self.unrestored_paths.lock().first()) {
+            return Err(DriveError::PathConflict(format!("it is not deleted, because {path} could not be restored")));
+        }
+        let saved = self.write_change(drive, options).await?;
+        if self.action == TreeAction::Restore {
+            self.unrestored_paths.lock().remove(&self.path);
+        }
+        Ok(saved)
+    }
+
+    async fn write_change(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<VersionInfo> {
         let (path, options) = (&self.path, WriteOptions { base_etag: self.base_etag.clone(), ..options });
         match (&self.past, self.kind) {
             (None, FileKind::File) => drive.delete_file(path, options).await,
@@ -119,6 +139,9 @@ pub struct TreePlan {
 impl TreePlan {
     pub(crate) fn new(mut changes: Vec<TreeChange>, unchanged_count: u64) -> Self {
         changes.sort_unstable_by(|left, right| (left.stage, &left.path).cmp(&(right.stage, &right.path)));
+        let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
+        let unrestored_paths = Arc::new(Mutex::new(restores.map(|change| change.path.clone()).collect()));
+        changes.iter_mut().for_each(|change| change.unrestored_paths = Arc::clone(&unrestored_paths));
         Self { changes, unchanged_count }
     }
 

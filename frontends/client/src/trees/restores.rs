@@ -1,17 +1,18 @@
 //! Compares a tree with its past, and plans the writes that undo the difference.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo,
+    Consistency, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{ChangeFilter, StartTime, TreeChange, TreePlan, list_changes, list_tree};
+use crate::trees::{ChangeFilter, StartTime, TreeChange, TreePlan, list_changes, list_tree, stream_history};
 
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
 /// Deletions by one member with shorter pauses than this belong to one deletion of a tree.
@@ -80,7 +81,8 @@ pub async fn find_time_before_deletion(drive: &dyn Drive, root: &DrivePath, time
         return Err(DriveError::InvalidRequest(format!("/{root} is not deleted, so its restore needs a time")));
     }
     let mut start_ns = tombstone.saved_ns;
-    let filter = ChangeFilter { member: None, since_ns: Some(start_ns.saturating_sub(MAX_DELETION_DURATION_NS)) };
+    let earliest_ns = find_last_move(drive, root, start_ns.saturating_sub(MAX_DELETION_DURATION_NS)..start_ns, options);
+    let filter = ChangeFilter { member: None, since_ns: Some(earliest_ns.await?) };
     for change in list_changes(drive, root, &filter, usize::MAX, options).await? {
         let is_deletion = change.deleted && change.moved_to.is_none() && change.member == tombstone.member;
         if !is_deletion || start_ns.saturating_sub(change.saved_ns) > MAX_DELETION_PAUSE_NS {
@@ -88,7 +90,35 @@ pub async fn find_time_before_deletion(drive: &dyn Drive, root: &DrivePath, time
         }
         start_ns = start_ns.min(change.saved_ns);
     }
-    Ok(start_ns.saturating_sub(1))
+    let time_ns = start_ns.saturating_sub(1);
+    match drive.get_info(root, ReadOptions { at: Some(time_ns), ..options }).await {
+        Ok(past) if past.file_id == tombstone.file_id => Ok(time_ns),
+        Ok(_) | Err(DriveError::NotFound { .. }) => Err(DriveError::PathConflict(format!(
+            "a directory above /{root} was moved after the deletion; move it back, and restore the earlier path"
+        ))),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the time in `period_ns` of the last move to `path` or to a directory above it, or else the period's start.
+async fn find_last_move(
+    drive: &dyn Drive,
+    path: &DrivePath,
+    period_ns: Range<i64>,
+    options: ReadOptions,
+) -> DriveResult<i64> {
+    let options = ReadOptions { moves: MoveTracing::Link, newest_first: true, ..options };
+    let (mut last_move_ns, mut ancestor) = (period_ns.start, DrivePath::ROOT);
+    for name in path.iterate_names() {
+        ancestor = ancestor.join(name)?;
+        let mut versions = stream_history(drive, ancestor.clone(), options);
+        while let Some(version) = versions.try_next().await?.filter(|version| version.saved_ns > last_move_ns) {
+            if version.moved_from.is_some() && period_ns.contains(&version.saved_ns) {
+                last_move_ns = version.saved_ns;
+            }
+        }
+    }
+    Ok(last_move_ns)
 }
 
 pub(super) fn convert_version(info: VersionInfo) -> DirectoryEntry {
