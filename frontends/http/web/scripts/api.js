@@ -80,6 +80,7 @@ export function buildUrl(prefix, path, query = {}) {
  * @property {Blob | string} [body]
  * @property {(sentBytes: number) => void} [onProgress]
  * @property {AbortSignal} [signal]
+ * @property {number} [timeoutMs] After it, the request counts as unanswered.
  */
 
 /**
@@ -90,12 +91,13 @@ export function buildUrl(prefix, path, query = {}) {
  * @param {CallOptions} options
  * @returns {Promise<XMLHttpRequest>}
  */
-export function sendRequest(method, url, { headers = {}, body, onProgress, signal } = {}) {
+export function sendRequest(method, url, { headers = {}, body, onProgress, signal, timeoutMs = 0 } = {}) {
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
     const request = new XMLHttpRequest();
     request.open(method, url);
     request.responseType = "json";
+    request.timeout = timeoutMs;
     for (const [name, value] of Object.entries({ ...headers, Authorization: `Bearer ${getToken()}` })) {
       request.setRequestHeader(name, value);
     }
@@ -109,7 +111,8 @@ export function sendRequest(method, url, { headers = {}, body, onProgress, signa
       } else if (request.status > 0 && request.status < 400) {
         resolve(request);
       } else if (request.response === null) {
-        reject(new NoReplyError("The peer did not answer. Check that it is running."));
+        const outcome = method === "GET" ? "" : ", so this may or may not have been saved";
+        reject(new NoReplyError(`The peer did not answer${outcome}. Check that it is running.`));
       } else {
         reject(new ApiError(request.response));
       }

@@ -4,6 +4,9 @@
 import { callApi } from "#scripts/api.js";
 import { getElement, setText } from "#scripts/dom.js";
 
+/** A peer that is paused keeps its connections open, and must not stay "Ready". */
+const STATUS_TIMEOUT_MS = 20_000;
+
 /** @type {Status | null} */
 export let status = null;
 /** @type {MemberList["members"]} */
@@ -22,7 +25,7 @@ export function canWrite() {
 /** @param {AbortSignal} [signal] */
 export async function refreshIdentity(signal) {
   /** @type {Status} */
-  const newStatus = await callApi("GET", "/v1/status", { signal });
+  const newStatus = await callApi("GET", "/v1/status", { signal, timeoutMs: STATUS_TIMEOUT_MS });
   if (newStatus.roster_version !== status?.roster_version) {
     members = /** @type {MemberList} */ (await callApi("GET", "/v1/members", { signal })).members;
   }

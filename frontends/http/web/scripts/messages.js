@@ -39,8 +39,9 @@ export async function reportErrors(action) {
  * @param {() => unknown} action
  */
 export function connectButton(button, action) {
-  button.onclick = async () => {
-    if (button.ariaDisabled !== "true") {
+  button.onclick = async (event) => {
+    // The second click of a double click can hit a button that the first has put under the pointer.
+    if (button.ariaDisabled !== "true" && event.detail <= 1) {
       button.ariaDisabled = "true";
       await reportErrors(action);
       button.ariaDisabled = null;

@@ -43,6 +43,20 @@ async function findCopyPath(path, label) {
   }
 }
 
+/**
+ * A request reports a file that was changed or deleted since its selection as a network error.
+ *
+ * @param {File} file
+ */
+async function checkUnchanged(file) {
+  await file
+    .slice(0, 1)
+    .arrayBuffer()
+    .catch((cause) => {
+      throw new Error("The file was changed or deleted after you chose it. Choose it again.", { cause });
+    });
+}
+
 export class Upload {
   /** @type {UploadState} */
   state = "queued";
@@ -175,14 +189,16 @@ export class Upload {
     const isOwnVersion = (info) =>
       info.peer === status?.peer && info.size === file.size && info.modified_ns === Number(modifiedNs);
     this.#enqueueStep(async (signal) => {
-      // The request would report a file that was changed or deleted since its selection as a network error.
-      await file.slice(0, 1).arrayBuffer();
+      await checkUnchanged(file);
+      // A browser checks the modification time whenever it opens a part. So a file that changes meanwhile saves nothing.
+      const body = new Blob([file.slice(0, -1), file.slice(-1)]);
       /** @type {VersionInfo} */
       let saved;
       try {
-        saved = await callApi("PUT", buildUrl("/v1/files", path), { headers, body: file, onProgress, signal });
+        saved = await callApi("PUT", buildUrl("/v1/files", path), { headers, body, onProgress, signal });
       } catch (error) {
         if (!signal.aborted) {
+          await checkUnchanged(file);
           throw error;
         }
         this.#setState("running", "Cancelling");

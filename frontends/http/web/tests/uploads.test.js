@@ -1,6 +1,6 @@
 /** Uploads, and the rule of base versions. */
 
-import { mkdirSync, utimesSync } from "node:fs";
+import { mkdirSync, utimesSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
@@ -90,6 +90,50 @@ test("an upload replaces only the version that the user confirmed", async () => 
   await clickButton("Replace");
   await waitForText("Saved as version 3");
   assert.equal(readLatest("plan.dwg"), "mine");
+});
+
+test("the second click of a double click does not answer the next question", async () => {
+  createFiles("double/plan.dwg");
+  await openDirectory("double");
+  await chooseUpload("plan.dwg", "mine");
+  await waitForText("ben saved version 1");
+  runAsColleague(["append", "double/plan.dwg"], "!");
+  await clickButton("Replace");
+  await waitForText("ben saved version 2");
+  await page.getByRole("button", { name: "Replace", exact: true }).dispatchEvent("click", { detail: 2 });
+  await clickButton("Keep both");
+  await waitForText("1 saved");
+  assert.equal(readLatest("double/plan.dwg"), "double/plan.dwg!");
+});
+
+test(
+  "a file that is overwritten during its upload saves nothing",
+  { todo: isFirefox && "known issue: Firefox does not check the file" },
+  async (context) => {
+    const proxy = await openThroughProxy(context);
+    await openDirectory("torn");
+    const path = writeLocalFile("scan.las", Buffer.alloc(64 << 20, "a"));
+    utimesSync(path, 1e9, 1e9);
+    proxy.intercept = ({ method }) =>
+      method === "PUT" && writeFileSync(path, Buffer.alloc(64 << 20, "b"), { flag: "r+" });
+    await page.locator("#file-input").setInputFiles(path);
+    await waitForText(/Choose it again|Saved as/);
+    assert.deepEqual(listLatest("torn"), []);
+  },
+);
+
+test("an upload without a reply is reported as perhaps saved", async (context) => {
+  const proxy = await openThroughProxy(context);
+  proxy.intercept = (request) => request.method === "PUT" && request.destroy();
+  await chooseUpload("unanswered.csv", "x");
+  await waitForText("may or may not have been saved");
+});
+
+test("the page stops showing a peer as ready that does not answer", async (context) => {
+  const proxy = await openThroughProxy(context);
+  await page.locator("#readiness").waitFor();
+  proxy.intercept = () => true;
+  await page.locator("#readiness").waitFor({ state: "hidden" });
 });
 
 test("one undecided upload among 21 stays in view", async () => {
