@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Administration, Drive, ReadOptions, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Administration, Drive, ReadOptions, Status, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{ShutdownSignals, open_directory_lock, terminate_child};
 use serde_json::json;
@@ -64,8 +64,12 @@ async fn supervise_peers(processes: &mut Vec<PeerProcess>, directory: &Path, for
         print_json(&json!({"ready": true, "peers": Vec::from_iter(peers)}))?;
     } else {
         print_peers(processes, directory)?;
-        demonstrate_save_and_read(&processes[0], &processes[1]).await?;
-        print_usage(directory, processes[1].peer.name)?;
+        let (writer, reader) = (&processes[0], &processes[1 % processes.len()]);
+        // The user may have locked or replaced the file, or removed too many servers for a save.
+        if let Err(error) = demonstrate_save_and_read(writer, reader).await {
+            print_diagnostic(format!("cannot append to {DEMONSTRATION_FILE}: {error:#}"));
+        }
+        print_usage(directory, reader.peer.name)?;
     }
     // A peer that the user kills stays down, so that they can watch the drive go on without it.
     while !processes.is_empty() {
@@ -75,17 +79,36 @@ async fn supervise_peers(processes: &mut Vec<PeerProcess>, directory: &Path, for
     bail!("every peer has stopped")
 }
 
-async fn wait_until_ready(processes: &mut [PeerProcess]) -> Result<()> {
+/// Waits until every peer is ready. It stops the removed ones, and takes them out of `processes`.
+async fn wait_until_ready(processes: &mut Vec<PeerProcess>) -> Result<()> {
     loop {
         if let Some(exit) = processes.iter_mut().find_map(PeerProcess::describe_exit) {
             bail!(exit);
         }
         let statuses = join_all(processes.iter().map(|process| process.client.get_status())).await;
-        if statuses.into_iter().all(|status| status.is_ok_and(|status| status.ready)) {
+        let statuses = Vec::from_iter(statuses.into_iter().map(Result::ok));
+        if let Some(index) =
+            statuses.iter().position(|status| status.as_ref().is_some_and(|status| has_problem(status, "removed")))
+        {
+            terminate_child(&mut processes.remove(index).child).await?;
+            ensure!(!processes.is_empty(), "every peer of the local drive was removed");
+        } else if statuses.iter().all(|status| status.as_ref().is_some_and(is_started)) {
             return Ok(());
         }
         sleep(READINESS_POLL_INTERVAL).await;
     }
+}
+
+fn has_problem(status: &Status, code: &str) -> bool {
+    status.problems.iter().any(|problem| problem.code == code)
+}
+
+/// Returns whether the peer is ready, or as ready as it gets in a drive with too few servers for a save.
+fn is_started(status: &Status) -> bool {
+    let server_count: usize = status.sites.iter().map(|site| site.server_count).sum();
+    let live_count: usize = status.sites.iter().map(|site| site.live_server_count).sum();
+    status.ready
+        || (live_count == server_count && has_problem(status, "too_few_servers") && !has_problem(status, "catching_up"))
 }
 
 fn print_peers(processes: &[PeerProcess], directory: &Path) -> Result<()> {

@@ -33,3 +33,22 @@ async fn local_drive_keeps_its_data_and_leaves_no_peer_running() -> Result<()> {
     user.retry_script(&assert_stopped).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn local_drive_starts_without_a_removed_peer_and_with_an_unwritable_demonstration_file() -> Result<()> {
+    let user = User::create(None)?;
+    let command = "meshdrive --cluster-dir cluster --timeout 120s";
+    let mut first_run = user.spawn_command(&format!("{command} cluster up"))?;
+    first_run.read_until("Ctrl-C").await?;
+    user.run_script(&format!("{command} peer remove kiruna-1")).await?;
+    user.run_script(&format!("{command} rm welcome.txt && {command} mkdir welcome.txt")).await?;
+    user.run_script(&format!("kill -INT {}", first_run.child.id().context("it has exited")?)).await?;
+    assert_eq!(first_run.wait_for_exit_code().await?, Some(0));
+
+    let mut second_run = user.spawn_command(&format!("{command} cluster up"))?;
+    assert_contains(&second_run.read_until("Ctrl-C").await?, &["A drive of 5 servers"]);
+    user.run_script(&format!("echo saved | {command} put - file")).await?;
+    user.run_script(&format!("kill -INT {}", second_run.child.id().context("it has exited")?)).await?;
+    assert_eq!(second_run.wait_for_exit_code().await?, Some(0));
+    Ok(())
+}

@@ -1,10 +1,12 @@
 //! `init`, `invite` and `join`.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use meshdrive_testbed::{Fleet, LaunchOptions};
+use meshdrive_node::provision::DataDirectory;
+use meshdrive_testbed::{Fleet, LaunchOptions, retry_until_ok};
 
 use crate::load::Load;
 use crate::support::{
@@ -75,4 +77,27 @@ async fn interrupted_join_spends_one_use_and_no_join_overwrites_another_drive() 
     let other_fleet = Fleet::provision(BINARY, create_spec(1, 0), LaunchOptions::default())?;
     assert_error_contains(run_meshdrive(&other_fleet.peers[0].data_directory, &join_command).await, "another drive");
     Ok(())
+}
+
+#[tokio::test]
+async fn join_in_an_open_directory_can_be_repeated_and_a_server_replaces_its_roster_file() -> Result<()> {
+    let mut spec = create_spec(4, 1);
+    let laptop = spec.peers.remove(4);
+    let fleet = Fleet::launch(BINARY, spec).await?;
+    let server_directory = &fleet.peers[0].data_directory;
+    let join_command = format!("join {}", run_meshdrive(server_directory, "invite ana").await?);
+    let directory = fleet.get_data_directory(&laptop.name);
+    fs::create_dir(&directory)?;
+    fs::set_permissions(&directory, Permissions::from_mode(0o755))?;
+    run_meshdrive(&directory, &format!("{join_command} --site {} --name {}", laptop.site, laptop.name)).await?;
+    assert_eq!(fs::metadata(&directory)?.permissions().mode() & 0o777, 0o700);
+    // A join that is killed before its last write leaves this state.
+    fs::remove_file(directory.join("roster"))?;
+    add_peer(&fleet, &join_command, &laptop).await?.terminate()?;
+
+    retry_until_ok(TIMEOUT, || async {
+        fs::copy(server_directory.join("roster"), directory.join("roster"))?;
+        DataDirectory::open(&directory).map(drop)
+    })
+    .await
 }

@@ -31,6 +31,7 @@ const ROSTER_HEADER: &[u8] = b"meshdrive-roster-1\n";
 const MIN_TOKEN_LENGTH: usize = 16;
 /// An operator may share a secret with a group, but not with everyone.
 const OTHER_USERS_MODE: u32 = 0o007;
+const DIRECTORY_MODE: u32 = 0o700;
 const PUBLIC_MODE: u32 = 0o644;
 
 /// A data directory that no other process uses until this value is dropped.
@@ -136,9 +137,24 @@ fn restrict_access(path: &Path) {
     }
 }
 
-/// Checks that provisioning `path` would overwrite nothing and adopt no other drive's state.
+/// Makes `directory` private if it is open to all users, as one that existed before the provisioning may be.
+pub(crate) fn restrict_directory(directory: &Path) {
+    let mode = fs::metadata(directory).ok().as_ref().and_then(get_mode).unwrap_or(DIRECTORY_MODE);
+    if mode & OTHER_USERS_MODE != 0
+        && let Err(error) = set_mode(directory, DIRECTORY_MODE)
+    {
+        tracing::warn!(
+            "cannot change the mode of {} from {mode:o} to {DIRECTORY_MODE:o}: {error}",
+            directory.display()
+        );
+    }
+}
+
+/// Checks that provisioning `path` would adopt no other drive's state, and overwrite only what an interrupted
+/// provisioning has written: a configuration beside an identity.
 pub(crate) fn check_unused(path: &Path) -> Result<()> {
-    for entry in [ROSTER_FILE, CONFIG_FILE, STATE_DIRECTORY].map(|name| path.join(name)) {
+    let config_file = (!path.join(IDENTITY_FILE).try_exists()?).then_some(CONFIG_FILE);
+    for entry in [ROSTER_FILE, STATE_DIRECTORY].into_iter().chain(config_file).map(|name| path.join(name)) {
         ensure!(!entry.try_exists()?, "{} already exists; choose another data directory", entry.display());
     }
     Ok(())
@@ -146,6 +162,7 @@ pub(crate) fn check_unused(path: &Path) -> Result<()> {
 
 /// Adds the remaining files to a directory that holds an identity.
 pub(crate) fn complete_directory(path: &Path, config: &Config, genesis: &Genesis) -> Result<()> {
+    restrict_directory(path);
     read_or_create_token(path)?;
     write_config(path, config)?;
     write_genesis(path, genesis)

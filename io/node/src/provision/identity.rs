@@ -11,6 +11,7 @@ use meshdrive_core::signing::{Identity, Signer};
 use meshdrive_roster::derive_grant_key;
 use serde::Deserialize;
 
+use crate::provision::directory::restrict_directory;
 use crate::provision::files::{SECRET_MODE, create_private_directory, lock_directory, write_file};
 
 pub(crate) const IDENTITY_FILE: &str = "identity";
@@ -69,6 +70,7 @@ impl TryFrom<String> for PublicIdentity {
 /// fleet file.
 pub fn generate_identity(data_directory: &Path) -> Result<String> {
     create_private_directory(data_directory)?;
+    restrict_directory(data_directory);
     let _lock = lock_directory(data_directory)?;
     Ok(PublicIdentity::from(&read_or_create_identity(data_directory)?).to_string())
 }

@@ -21,12 +21,21 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 struct Contacts {
     servers: BTreeSet<(PeerId, String)>,
     roster_generation: Generation,
+    /// Any peer may copy a server's file, which must therefore list it.
+    peer_count: usize,
+    /// Whether the drive has left its first roster, in which a cold start may omit an acceptor.
+    has_later_records: bool,
 }
 
 impl Contacts {
     fn new(roster: &Roster) -> Self {
         let servers = roster.iterate_servers().map(|server| (server.id, server.address.clone())).collect();
-        Self { servers, roster_generation: roster.roster_shard.get_generation() }
+        Self {
+            servers,
+            roster_generation: roster.roster_shard.get_generation(),
+            peer_count: roster.peers.len(),
+            has_later_records: roster.version > 1,
+        }
     }
 
     /// A laptop needs only some live server, so a large fleet does not rewrite every file for each change.
@@ -39,7 +48,7 @@ impl Contacts {
 }
 
 impl DataDirectory {
-    /// Returns a task that rewrites the roster file as the servers or the roster's acceptors change in `store`.
+    /// Returns a task that rewrites the roster file as the peers or the roster's acceptors change in `store`.
     ///
     /// Without it, a peer that lost `state/` would know only servers that may all have been replaced, and the founder
     /// of a drive would take itself for the only acceptor.
