@@ -9,6 +9,7 @@ mod recovery;
 mod removal;
 mod replacement;
 mod restored_founder;
+mod restored_servers;
 mod secrecy;
 mod stored_data;
 mod support;

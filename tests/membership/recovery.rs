@@ -193,3 +193,23 @@ async fn single_survivor_lists_the_lost_files_and_a_backup_restores_them() -> Re
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn two_survivors_of_four_servers_have_every_save_after_a_removal_as_lost() -> Result<()> {
+    let mut spec = create_spec(6, 1);
+    let replacements: Vec<_> = spec.peers.drain(4..6).collect();
+    let fleet = Fleet::launch(BINARY, spec).await?;
+    let (survivors, lost, laptop) = (&fleet.peers[..2], Vec::from_iter(&fleet.peers[2..4]), &fleet.peers[4]);
+    run_meshdrive(&survivors[0].data_directory, "member set-role user-0 admin").await?;
+    let load = Load::start(laptop, lost[0]).await?.stop().await?;
+    let base = laptop.client.create("plan", "first").with_timeout(TIMEOUT).await?;
+    laptop.client.overwrite("plan", &base.etag, "second").with_timeout(TIMEOUT).await?;
+    lost.iter().try_for_each(|server| server.kill())?;
+
+    run_meshdrive(&laptop.data_directory, &format!("peer remove --lost {}", join_names(&lost))).await?;
+    load.verify_on(&survivors[1]).await?;
+    let servers = add_servers(&fleet, laptop, &replacements).await?;
+    assert_eq!(servers[0].client.read("plan").with_version(1).with_timeout(TIMEOUT).await?.bytes, "first");
+    assert_eq!(laptop.client.append("plan", "!").with_timeout(TIMEOUT).await?.version, 3);
+    Ok(())
+}

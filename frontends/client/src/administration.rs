@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest, KeyRotation,
     MemberInfo, PageRequest, PeerInfo, RecoveryRequest, RemovalRequest, Role, SettingsChange, SiteConnectivity, Status,
-    SyncStatus, TicketInfo,
+    SyncStatus, TicketInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -66,8 +66,18 @@ impl Administration for HttpDrive {
         call.with_json(&RoleChange { role }).with_timeout(timeout).receive_json().await
     }
 
-    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation> {
-        Call::new(self, Method::POST, "/v1/removals").with_json(&request).with_timeout(timeout).receive_json().await
+    async fn remove_access_with_key(
+        &self,
+        request: RemovalRequest,
+        idempotency_key: Option<String>,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation> {
+        let options = WriteOptions { idempotency_key, timeout, ..WriteOptions::default() };
+        Call::new(self, Method::POST, "/v1/removals")
+            .with_json(&request)
+            .with_write_options(options)?
+            .receive_json()
+            .await
     }
 
     async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation> {

@@ -47,13 +47,14 @@ impl Administration for Node {
         let roster = self.roster.get_roster();
         let recovery_version = match self.directory.config.kind {
             PeerKind::Laptop => self.directory.genesis.get_last_recovery_version(),
-            PeerKind::Server => roster.recovery_versions.last().copied(),
+            PeerKind::Server => roster.lossy_recovery_versions.last().copied(),
         };
         let suffix = recovery_version.map(|version| format!("-{version}")).unwrap_or_default();
         Ok(format!("{}{suffix}", roster.drive_id))
     }
 
     async fn render_metrics(&self) -> DriveResult<String> {
+        self.membership.poll_restarted_acceptors().await;
         Ok(self.encode_metrics())
     }
 
@@ -95,8 +96,14 @@ impl Administration for Node {
         self.explain_result(self.membership.set_role(member, role, timeout).await, REQUEST_OUTCOME)
     }
 
-    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation> {
-        self.explain_result(self.membership.remove_access(request, timeout).await, REQUEST_OUTCOME)
+    async fn remove_access_with_key(
+        &self,
+        request: RemovalRequest,
+        idempotency_key: Option<String>,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation> {
+        let result = self.membership.remove_access_with_key(request, idempotency_key.as_deref(), timeout).await;
+        self.explain_result(result, REQUEST_OUTCOME)
     }
 
     async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use meshdrive_consensus::membership::DivergenceDetector;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult, DriveStream, FileReader, NOT_SAVED, VersionInfo};
 use meshdrive_core::liveness::Liveness;
@@ -14,6 +15,7 @@ use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::RosterStore;
 
 use crate::Node;
+use crate::divergence::DIVERGENCE_CAUSE;
 
 /// A read may be a step of a client's write, so only the client can name the outcome.
 pub(crate) const READ_OUTCOME: Option<&str> = None;
@@ -30,6 +32,7 @@ pub(crate) struct ErrorExplainer {
     peer_id: PeerId,
     roster: Arc<RosterStore>,
     liveness: Arc<dyn Liveness>,
+    divergence_detector: Option<Arc<DivergenceDetector>>,
 }
 
 impl ErrorExplainer {
@@ -41,7 +44,9 @@ impl ErrorExplainer {
         let roster = self.roster.get_roster();
         let is_laptop = roster.get_peer(self.peer_id).is_some_and(|peer| peer.kind == PeerKind::Laptop);
         let is_offline = is_laptop && !roster.iterate_servers().any(|server| self.liveness.is_live(server.id));
-        let explanation = if is_offline {
+        let explanation = if self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged()) {
+            DIVERGENCE_CAUSE
+        } else if is_offline {
             "you are offline. Reconnect, and try again"
         } else if !is_protocol_cause(cause) {
             cause.as_str()
@@ -66,7 +71,12 @@ fn is_protocol_cause(cause: &str) -> bool {
 impl Node {
     fn build_explainer(&self) -> ErrorExplainer {
         let (peer_id, roster) = (self.environment.peer_id, self.roster.clone());
-        ErrorExplainer { peer_id, roster, liveness: self.liveness.clone() }
+        ErrorExplainer {
+            peer_id,
+            roster,
+            liveness: self.liveness.clone(),
+            divergence_detector: self.divergence_detector.clone(),
+        }
     }
 
     pub(crate) fn explain_result<T>(&self, result: DriveResult<T>, outcome: Option<&str>) -> DriveResult<T> {

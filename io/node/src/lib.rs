@@ -5,6 +5,7 @@
 
 mod administration;
 mod connectivity;
+mod divergence;
 mod drive;
 mod explanations;
 mod limits;
@@ -21,6 +22,7 @@ mod usage;
 
 use std::sync::Arc;
 
+use meshdrive_consensus::membership::DivergenceDetector;
 use meshdrive_core::environment::{Database, Environment};
 use meshdrive_core::ids::BootId;
 use meshdrive_core::roster::PeerKind;
@@ -48,6 +50,7 @@ pub struct Node {
     limit_reloader: LimitReloader,
     usage: Arc<Usage>,
     sync_reports: syncs::SyncReports,
+    divergence_detector: Option<Arc<DivergenceDetector>>,
 }
 
 impl std::ops::Deref for Node {
@@ -78,6 +81,7 @@ impl Node {
         network::follow_roster(network.clone(), roster.clone());
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
+        let divergence_detector = divergence::start_detector(&directory, &services, network.clone());
         network::admit_guests(&network, &roster, &services.membership);
         let (membership, identity) = (services.membership.clone(), directory.identity.clone());
         environment.spawn(network::correct_sites(network.clone(), roster.clone(), membership.clone()));
@@ -103,6 +107,7 @@ impl Node {
             limit_reloader,
             usage,
             sync_reports: Default::default(),
+            divergence_detector,
         });
         storage::start_maintenance(&node);
         Ok(node)
@@ -116,6 +121,7 @@ impl Node {
     /// Closes the connections, so that other peers route around this one at once.
     pub async fn stop(&self) {
         self.usage.store_traffic();
+        self.divergence_detector.iter().for_each(|detector| detector.store_state());
         self.network.close().await;
         // Everything confirmed is durable already. This keeps the cached metadata for offline reads too.
         if let Err(error) = self.database.sync().await {

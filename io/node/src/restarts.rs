@@ -30,11 +30,11 @@ impl Node {
     }
 
     async fn export_changed_log(&self) -> Result<Genesis, RosterError> {
-        let recovery_count = self.directory.genesis.get_roster().recovery_versions.len();
+        let recovery_count = self.directory.genesis.get_roster().lossy_recovery_versions.len();
         let (mut roster, is_laptop) = (self.roster.get_roster(), self.directory.config.kind == PeerKind::Laptop);
         let first_site = roster.get_peer(self.directory.peer_id).map(|peer| peer.site);
         while roster.get_peer(self.directory.peer_id).map(|peer| peer.site) == first_site
-            && !(is_laptop && roster.recovery_versions.len() > recovery_count)
+            && !(is_laptop && roster.lossy_recovery_versions.len() > recovery_count)
         {
             roster = self.roster.wait_for_version(roster.version + 1).await;
         }

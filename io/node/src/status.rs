@@ -71,7 +71,9 @@ impl Node {
         // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
         let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
         // These wait for other servers, so they precede the local checks.
-        let (replica_problems, totals) = tokio::join!(self.repair.list_problems(), totals);
+        let (replica_problems, totals, ()) =
+            tokio::join!(self.repair.list_problems(), totals, self.membership.poll_restarted_acceptors());
+        let divergence = self.check_divergence().await;
         let roster = self.roster.get_roster();
         let own_peer = roster.get_peer(self.directory.peer_id);
         let (ready, mut problems) = self.check_readiness(&roster);
@@ -86,6 +88,8 @@ impl Node {
         if self.membership.is_removed() {
             // Every other problem is a consequence of the removal.
             problems = self.membership.list_problems();
+        } else if let Some(problem) = divergence {
+            problems = vec![problem];
         }
         let usage = self.store.get_usage();
         Status {
@@ -110,7 +114,18 @@ impl Node {
         let mut ready = problems.is_empty()
             && roster.get_peer(self.directory.peer_id).is_some()
             && !self.membership.is_removed()
+            && !self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged())
             && self.membership.list_shards_without_quorum().is_empty();
+        let waiting_count = self.membership.list_waiting_shards().len();
+        if problems.is_empty() && waiting_count > 0 {
+            let detail = format!("saves wait until the servers have caught up on {waiting_count} shards");
+            problems.push(create_problem(
+                "catching_up",
+                detail,
+                "Wait. If this lasts, start the servers that are down.",
+            ));
+            ready = false;
+        }
         if ready && self.membership.is_awaiting_fast_commits() {
             let detail = "this peer is waiting until saves take one round trip".to_owned();
             problems.push(create_problem("catching_up", detail, "Wait a few seconds."));
@@ -144,12 +159,15 @@ impl Node {
         let is_other = |server: &&Peer| server.id != self.directory.peer_id;
         let live_servers =
             || roster.iterate_servers().filter(|server| !is_other(server) || self.liveness.is_live(server.id));
+        let started_servers = roster
+            .iterate_servers()
+            .filter(|server| self.liveness.is_live(server.id) || roster.has_hosted_roster(server.site));
         let missing_count = REPLICA_COUNT.saturating_sub(count_hosts(live_servers().filter(is_other)));
         let detail = if missing_count > 0 {
             format!(
                 "a save needs {REPLICA_COUNT} live servers besides this peer, on different hosts and not draining; {missing_count} are missing"
             )
-        } else if count_sites(live_servers()) < count_sites(roster.iterate_servers().filter(is_other)).min(2) {
+        } else if count_sites(live_servers()) < count_sites(started_servers.filter(is_other)).min(2) {
             "a save needs live servers at 2 sites, and only one site has any that are not draining".to_owned()
         } else {
             return None;

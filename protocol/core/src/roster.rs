@@ -245,6 +245,9 @@ pub struct Roster {
     /// The version of each recovery from the loss of a quorum, oldest first.
     #[serde(skip)]
     pub recovery_versions: Vec<RosterVersion>,
+    /// Those of `recovery_versions` that may have undone records, because the lost servers were a quorum by themselves.
+    #[serde(skip)]
+    pub lossy_recovery_versions: Vec<RosterVersion>,
     /// The generations in which the survivors of those recoveries merge their states.
     #[serde(skip)]
     pub merge_generations: BTreeSet<(ShardId, Generation)>,
@@ -322,6 +325,14 @@ impl Roster {
     /// Returns the acceptors of `shard` in `generation`.
     pub fn get_acceptor_set(&self, shard: ShardId, generation: Generation) -> Option<&AcceptorSet> {
         self.get_shard(shard)?.generations.get(generation as usize)
+    }
+
+    /// Returns whether a server at `site` is or was an acceptor of the roster log.
+    ///
+    /// The first server to run at a drive's second site becomes one at once, and one that never starts does not.
+    pub fn has_hosted_roster(&self, site: SiteId) -> bool {
+        let mut acceptors = self.roster_shard.generations.iter().flat_map(|set| &set.acceptors);
+        acceptors.any(|&acceptor| self.get_peer(acceptor).is_some_and(|server| server.site == site))
     }
 
     /// Returns whether the acceptors of `generation` need the state of the previous one.

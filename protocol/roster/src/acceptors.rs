@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{PeerId, ShardId, compute_rendezvous_weight};
-use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster};
+use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster, Shard};
 
 use crate::error::{RosterError, require};
 use crate::roles::get_current_peer;
@@ -77,4 +78,11 @@ pub fn list_served_shards(roster: &Roster, server: PeerId) -> Vec<ShardId> {
         .iterate_shards()
         .filter(|(_, shard)| shard.get_active_sets().iter().any(|set| set.acceptors.contains(&server)));
     served_shards.map(|(id, _)| id).collect()
+}
+
+/// Returns whether each active set of `shard` has the [`REPLICA_COUNT`] acceptors that a save needs.
+///
+/// Only acceptors store a shard's history, so two crashes could destroy that of a smaller set.
+pub fn has_enough_acceptors(shard: &Shard) -> bool {
+    shard.get_active_sets().iter().all(|set| set.acceptors.len() >= REPLICA_COUNT)
 }

@@ -67,9 +67,9 @@ impl Genesis {
         Roster::clone(&self.state.roster)
     }
 
-    /// Returns the roster version of the newest recovery in this log.
+    /// Returns the roster version of the newest recovery in this log that may have undone records.
     pub fn get_last_recovery_version(&self) -> Option<RosterVersion> {
-        self.state.roster.recovery_versions.last().copied()
+        self.state.roster.lossy_recovery_versions.last().copied()
     }
 
     /// Returns the slot of the last record.
@@ -171,6 +171,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         feature_level: 0,
         reclassified_sites: BTreeSet::new(),
         recovery_versions: Vec::new(),
+        lossy_recovery_versions: Vec::new(),
         purged_versions: Default::default(),
         merge_generations: BTreeSet::new(),
     };

@@ -20,7 +20,7 @@ mod store;
 pub mod testing;
 mod ticket;
 
-pub use acceptors::{ACCEPTOR_COUNT, list_served_shards, select_acceptors};
+pub use acceptors::{ACCEPTOR_COUNT, has_enough_acceptors, list_served_shards, select_acceptors};
 pub use change::recovery::{Recovery, keeps_quorum};
 pub use change::{Enrolment, RosterChange};
 pub use error::RosterError;

@@ -36,6 +36,12 @@ impl Removal {
         Self { members: compute_union(&self.members, &other.members), peers: compute_union(&self.peers, &other.peers) }
     }
 
+    /// Returns whether `part` names only members and peers that this removal names.
+    pub fn contains(&self, part: &Self) -> bool {
+        part.members.iter().all(|member| self.members.contains(member))
+            && part.peers.iter().all(|peer| self.peers.contains(peer))
+    }
+
     /// Drops the members and peers that `roster` does not have or has removed.
     pub fn retain_current(&mut self, roster: &Roster) {
         self.members.retain(|&member| get_current_role(roster, member).is_some());

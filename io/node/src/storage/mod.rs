@@ -2,6 +2,7 @@
 
 mod extra_disks;
 mod maintenance;
+mod owner;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use anyhow::ensure;
 use meshdrive_core::environment::{Database, Table};
 use meshdrive_core::interface::Problem;
 use meshdrive_core::roster::PeerKind;
+use meshdrive_roster::RosterStore;
 use meshdrive_store::{ChunkStore, ChunkStoreOptions, OpenError, SqliteDatabase};
 
 pub(crate) use self::maintenance::start_maintenance;
@@ -18,7 +20,7 @@ use crate::provision::DataDirectory;
 const MEBIBYTE: usize = 1 << 20;
 /// Its row with the empty key has the cause of the corruption, from a salvage until the kept objects are verified.
 const RECOVERY: Table = Table(109);
-/// The key in [`RECOVERY`] of the number of the drive's recoveries that preceded this database.
+/// The key in [`RECOVERY`] of the number of the drive's lossy recoveries that preceded this database.
 const RECOVERY_COUNT_KEY: [u8; 1] = [1];
 const DATABASE_FILE: &str = "metadata.sqlite";
 const PINS: Table = Table(100);
@@ -69,9 +71,12 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
         }
         result => result?,
     };
+    owner::claim_database(directory, &*database)?;
     let roster = directory.genesis.get_roster();
-    let recovery_count = roster.recovery_versions.len();
-    if read_recovery_count(&*database) < recovery_count {
+    let recovery_count = roster.lossy_recovery_versions.len();
+    if read_recovery_count(&*database) < recovery_count
+        || RosterStore::is_stored_log_forked(&*database, &directory.genesis)
+    {
         // The servers that remain have merged their records. Any other peer may have some that the drive has replaced.
         if !is_new && !roster.iterate_servers().any(|server| server.id == directory.peer_id) {
             tracing::warn!("the drive was recovered. Moving this peer's records to state/damaged, and catching up");

@@ -39,14 +39,28 @@ impl Health {
 /// Remembers since when each server has had its current boot ID, or has been unreachable.
 pub(crate) struct HealthTracker {
     observations: BTreeMap<PeerId, (Option<BootId>, MonotonicTime)>,
+    /// The last boot ID that each server had while it was reachable.
+    last_boot_ids: BTreeMap<PeerId, BootId>,
     boot_histories: BootHistories,
     renewal_limiter: RenewalLimiter,
 }
 
 impl HealthTracker {
     pub fn new(environment: Environment) -> Self {
-        let (observations, boot_histories) = Default::default();
-        Self { observations, boot_histories, renewal_limiter: RenewalLimiter::new(environment) }
+        let (observations, last_boot_ids, boot_histories) = Default::default();
+        Self { observations, last_boot_ids, boot_histories, renewal_limiter: RenewalLimiter::new(environment) }
+    }
+
+    /// Names the last known boot ID of each acceptor of `set`, the next one of `shard`, that has reported none.
+    ///
+    /// One that is only cut off then needs no catch-up, which two crashes could block. One that has restarted makes its
+    /// catch-up as if it were not named.
+    pub fn add_last_boot_ids(&self, shard: &Shard, set: &mut AcceptorSet) {
+        let find_boot_id = |server: PeerId| {
+            let last_boot_id = self.last_boot_ids.get(&server).copied();
+            set.get_boot_id(server).or(last_boot_id).or_else(|| shard.get_acceptor_set().get_boot_id(server))
+        };
+        set.boot_ids = set.acceptors.iter().filter_map(|&server| Some((server, find_boot_id(server)?))).collect();
     }
 
     /// Returns the health of each server, or `None` if this peer reaches no majority of the drive's acceptors.
@@ -62,6 +76,7 @@ impl HealthTracker {
         let (mut stable_servers, mut renewable_servers) = (BTreeSet::new(), BTreeSet::new());
         let classify_server = |server: PeerId| {
             let boot_id = get_boot_id(server);
+            self.last_boot_ids.extend(boot_id.map(|boot_id| (server, boot_id)));
             let observation = self.observations.entry(server).or_insert((boot_id, now));
             if observation.0 != boot_id {
                 *observation = (boot_id, now);
@@ -137,7 +152,8 @@ impl ServerHealth {
                 None => renewals.extend(self.plan_renewal(roster, shard.get_acceptor_set()).map(|set| (id, set))),
             }
         }
-        plan.sort_by_key(|&(is_optional, id, _)| (is_optional, id));
+        // The roster log goes first, because no other shard can move once that has lost its quorum.
+        plan.sort_by_key(|&(is_optional, id, _)| (is_optional, id != ShardId::ROSTER, id));
         // A renewal moves no data either.
         let moves_data = |shard: &Shard| shard.get_active_sets()[0].acceptors != shard.get_acceptor_set().acceptors;
         let moving_count = moving_shards.iter().filter(|(_, shard)| moves_data(shard)).count();

@@ -143,6 +143,11 @@ impl GenerationsBuilder<'_> {
         if let Some(suspension) = suspension.filter(|_| lacks_boot_id(&plan)) {
             self.unfinalized_slot = Some((context.head.as_ref().map_or(0, |head| head.slot) + 1, suspension));
         }
+        for (shard, set) in &mut plan {
+            if let Some(row) = context.roster.get_shard(*shard) {
+                self.tracker.add_last_boot_ids(row, set);
+            }
+        }
         self.membership.build_draft(context, &RosterChange::BeginGenerations(plan))
     }
 }

@@ -15,10 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::reporting::format_peer_names;
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_roster_error};
-use crate::membership::wall_clock::WallTimeRequest;
 
-/// How long each survivor waits for a reply of the lost servers: a handshake and a round trip on the slowest path.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A recovery is planned again if the roster changes meanwhile.
 const MAX_ATTEMPTS: usize = 10;
 
@@ -46,12 +43,16 @@ impl Membership {
     ) -> DriveResult<KeyRotation> {
         let request = RemovalRequest { peers: request.lost_servers, ..RemovalRequest::default() };
         Self::check_name_count(&request)?;
+        let roster = self.commit_recovery(&request).await?;
+        self.wait_for_cutover(&roster, timeout).await
+    }
+
+    /// Returns a roster in which a recovery has removed the servers of `request`.
+    pub(crate) async fn commit_recovery(&self, request: &RemovalRequest) -> DriveResult<Arc<Roster>> {
         for _ in 0..MAX_ATTEMPTS {
             let roster = self.roster.get_roster();
-            let Some(recovery) = self.plan_recovery(&roster, &request)? else {
-                return self.wait_for_cutover(&roster, timeout).await;
-            };
-            match self.decide_recovery(&roster, recovery, &request).await {
+            let Some(recovery) = self.plan_recovery(&roster, request)? else { return Ok(roster) };
+            match self.decide_recovery(&roster, recovery, request).await {
                 Err(error) if self.roster.get_roster().version == roster.version => return Err(error),
                 _ => {}
             }
@@ -139,10 +140,7 @@ impl Membership {
             self.roster.add_record(record, acceptor).await.map_err(convert_roster_error)?;
             return self.environment.database.sync().await.map(|()| None).or(Err(DriveError::OutcomeUnknown));
         }
-        let probe = async |&server: &PeerId| {
-            self.environment.call(server, &WallTimeRequest, PROBE_TIMEOUT).await.map(|_| server)
-        };
-        if let Some(server) = join_all(recovery.removal.peers.iter().map(probe)).await.into_iter().flatten().next() {
+        if let Some(server) = self.find_responding_server(&recovery.removal.peers).await {
             let name = format_peer_names(&roster, [server]);
             return Err(DriveError::InvalidRequest(format!(
                 "nothing was changed: {name} is reachable, so it is not lost"

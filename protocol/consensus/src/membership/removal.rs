@@ -3,22 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::ids::MemberId;
+use meshdrive_core::ids::{MemberId, RequestId};
 use meshdrive_core::interface::{DriveError, DriveResult, KeyRotation, RemovalRequest};
-use meshdrive_core::roster::{Role, Roster};
-use meshdrive_roster::{
-    Removal, RosterChange, Rotation, find_member, get_current_role, is_same_name, keeps_quorum, list_served_shards,
-    revokes_writing,
-};
+use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
+use meshdrive_roster::{Removal, RosterChange, Rotation, find_member, get_current_role, is_same_name, revokes_writing};
 
-use crate::membership::reporting::RECOVERY_ADVICE;
-use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_roster_error, describe_unknown_name};
+use crate::membership::service::{Membership, convert_roster_error, describe_unknown_name};
+use crate::paxos::CommitRequest;
 
-/// How often a waiting removal looks at liveness and at the replicas of its servers.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// How often, on average, each acceptor of the roster tries to finish a pending removal in place of the admin's peer.
-const TAKEOVER_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the work of resolving one request.
 const MAX_NAME_COUNT: usize = 5_000;
 
@@ -49,28 +43,86 @@ impl Membership {
         request: RemovalRequest,
         timeout: Duration,
     ) -> DriveResult<KeyRotation> {
+        self.remove_access_with_key(request, None, timeout).await
+    }
+
+    /// Like [`Self::remove_access`]. A repetition with the same `idempotency_key` waits for the members and peers that
+    /// the first call resolved, also if others have taken their names since.
+    pub async fn remove_access_with_key(
+        self: &Arc<Self>,
+        request: RemovalRequest,
+        idempotency_key: Option<&str>,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation> {
         Self::check_name_count(&request)?;
-        if request.lost {
-            self.declare_lost(&request, timeout).await?;
+        let request_id = self.derive_request_id(&request, idempotency_key);
+        if self.find_recorded_removal(request_id).is_none() {
+            if request.lost {
+                self.declare_lost(&request, timeout).await?;
+            }
+            self.record_removal(&request, request_id, timeout).await.map_err(|error| match error {
+                // The statement that the servers are lost is already in effect.
+                DriveError::Unavailable(_) if request.lost => DriveError::OutcomeUnknown,
+                error => error,
+            })?;
         }
-        let mut removal = Removal::default();
+        let removal = self.find_recorded_removal(request_id).unwrap_or_default();
+        let roster = self.wait_until_removed(removal, timeout).await?;
+        self.wait_for_cutover(&roster, timeout).await
+    }
+
+    fn derive_request_id(&self, request: &RemovalRequest, idempotency_key: Option<&str>) -> RequestId {
+        let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
+        let derive_id = |key| truncate_hash(hash_value("removal", &(member, key, request)));
+        RequestId(idempotency_key.map_or_else(|| self.environment.generate_bytes(), derive_id))
+    }
+
+    fn find_recorded_removal(&self, request_id: RequestId) -> Option<Removal> {
+        match RosterChange::from_record(&*self.roster.find_request(request_id)?).ok()?? {
+            RosterChange::BeginRemoval(removal)
+            | RosterChange::LockOut(removal, _)
+            | RosterChange::Remove(removal, _) => Some(removal),
+            _ => None,
+        }
+    }
+
+    /// Commits the first record of the removal under `request_id`, unless everyone in `request` is removed already.
+    async fn record_removal(
+        &self,
+        request: &RemovalRequest,
+        request_id: RequestId,
+        timeout: Duration,
+    ) -> DriveResult<()> {
+        if !request.members.is_empty() {
+            self.commit_change(timeout, |roster| self.plan_ticket_revocation(roster, request)).await?;
+        }
         let build_change = |roster: &Roster| {
-            removal = self.resolve_removal(roster, &request)?;
+            let removal = self.resolve_removal(roster, request)?;
+            if !request.lost {
+                check_inbound_server(roster, &removal, &self.roster.get_pending_removal())?;
+            }
             let lockout = removal.select_lockout(roster);
             Ok(match (removal.is_empty(), removal.list_servers(roster).is_empty()) {
                 (true, _) => None,
                 (false, true) => Some(RosterChange::Remove(removal.clone(), self.create_rotation(roster, &removal)?)),
-                (false, false) if lockout.is_empty() => Some(RosterChange::BeginRemoval(removal.clone())),
-                (false, false) => Some(RosterChange::LockOut(removal.clone(), self.create_rotation(roster, &lockout)?)),
+                (false, false) if lockout.is_empty() => Some(RosterChange::BeginRemoval(removal)),
+                (false, false) => Some(RosterChange::LockOut(removal, self.create_rotation(roster, &lockout)?)),
             })
         };
-        self.commit_change(timeout, build_change).await.map_err(|error| match error {
-            // The statement that the servers are lost is already in effect.
-            DriveError::Unavailable(_) if request.lost => DriveError::OutcomeUnknown,
-            error => error,
-        })?;
-        let roster = self.wait_until_removed(removal, timeout).await?;
-        self.wait_for_cutover(&roster, timeout).await
+        self.commit_request(CommitRequest { request_id, ..self.build_request(timeout) }, build_change).await.map(drop)
+    }
+
+    /// Revokes the tickets for those members of `request` that were removed earlier and invited again. The rotation
+    /// revokes the tickets for the others.
+    fn plan_ticket_revocation(&self, roster: &Roster, request: &RemovalRequest) -> DriveResult<Option<RosterChange>> {
+        self.resolve_removal(roster, request)?;
+        let mut tickets = self.roster.list_open_tickets();
+        tickets.retain(|(terms, _)| {
+            find_member(roster, &terms.member).is_none()
+                && request.members.iter().any(|name| is_same_name(name, &terms.member))
+        });
+        let revoked = Vec::from_iter(tickets.into_iter().map(|(terms, _)| terms.ticket_key));
+        Ok((!revoked.is_empty()).then_some(RosterChange::ChangeTickets { issued: None, revoked }))
     }
 
     pub(crate) fn check_name_count(request: &RemovalRequest) -> DriveResult<()> {
@@ -95,108 +147,29 @@ impl Membership {
         Ok(Removal::default().merge(&removal))
     }
 
-    /// Signs that the servers of `request` are lost. It refuses a reachable acceptor, whose votes would be ignored.
-    async fn declare_lost(&self, request: &RemovalRequest, timeout: Duration) -> DriveResult<()> {
-        let roster = self.roster.get_roster();
-        let removal = self.resolve_removal(&roster, request)?;
-        let servers = removal.list_servers(&roster);
-        if servers.is_empty() {
-            return Ok(());
-        }
-        self.roster.validate_change(&RosterChange::BeginRemoval(removal)).map_err(convert_roster_error)?;
-        let start_time = self.environment.get_time();
-        let is_live_acceptor =
-            |server| self.liveness.is_live(server) && !list_served_shards(&roster, server).is_empty();
-        while let Some(server) =
-            roster.iterate_servers().find(|server| servers.contains(&server.id) && is_live_acceptor(server.id))
-        {
-            if self.environment.get_time() - start_time >= timeout {
-                return Err(DriveError::InvalidRequest(format!(
-                    "server {:?} is reachable, so it is not lost; remove it without that option",
-                    server.name
-                )));
-            }
-            self.environment.sleep(POLL_INTERVAL).await;
-        }
-        if !roster
-            .iterate_servers()
-            .any(|server| server.id != self.environment.peer_id && self.liveness.is_live(server.id))
-        {
-            return Err(DriveError::Unavailable(
-                "this peer reaches no other server, so it cannot tell which are lost".to_owned(),
-            ));
-        }
-        let is_lost = |server| servers.contains(&server) || self.roster.is_lost(server);
-        if !roster.iterate_shards().all(|(_, shard)| keeps_quorum(shard, is_lost)) {
-            return Err(DriveError::InvalidRequest(format!(
-                "nothing was removed: too few servers would remain to take over. {RECOVERY_ADVICE}"
-            )));
-        }
-        self.roster.declare_lost(&servers).map_err(convert_roster_error)
-    }
-
-    async fn wait_until_removed(&self, mut removal: Removal, timeout: Duration) -> DriveResult<Arc<Roster>> {
-        let (mut progress, mut progress_time) = (None, self.environment.get_time());
-        loop {
-            let roster = self.roster.get_roster();
-            removal.retain_current(&roster);
-            if removal.is_empty() {
-                return Ok(roster);
-            }
-            if self.environment.get_time() - progress_time >= timeout {
-                return Err(DriveError::OutcomeUnknown);
-            }
-            let replica_count = self.finish_removal_if_drained(timeout).await;
-            let new_progress = Some((self.roster.get_roster().version, replica_count));
-            if new_progress != progress {
-                (progress, progress_time) = (new_progress, self.environment.get_time());
-            }
-            _ = self
-                .environment
-                .run_with_timeout(POLL_INTERVAL, self.roster.wait_for_version(roster.version + 1))
-                .await;
-        }
-    }
-
-    pub(crate) async fn finish_removals_continuously(self: Arc<Self>) {
-        loop {
-            let version = self.roster.get_roster().version;
-            if self.is_roster_acceptor() && !self.roster.get_pending_removal().is_empty() {
-                self.environment.sleep(self.environment.generate_jitter(TAKEOVER_INTERVAL)).await;
-                self.finish_removal_if_drained(BACKGROUND_TIMEOUT).await;
-            } else {
-                self.roster.wait_for_version(version + 1).await;
-            }
-        }
-    }
-
-    /// Commits the pending removal if its servers have no shards and replicas left. Returns the number of replicas left.
-    async fn finish_removal_if_drained(&self, timeout: Duration) -> Option<u64> {
-        let (removal, roster) = (self.roster.get_pending_removal(), self.roster.get_roster());
-        let mut servers = removal.list_servers(&roster);
-        let has_shards = servers.iter().any(|&server| !list_served_shards(&roster, server).is_empty());
-        servers.retain(|&server| !self.roster.is_lost(server));
-        let replica_count = if servers.is_empty() {
-            0
-        } else {
-            self.replica_reporter.count_remaining_replicas(&servers, timeout).await?
-        };
-        if !removal.is_empty() && !has_shards && replica_count == 0 {
-            let build_change = |roster: &Roster| {
-                let is_unchanged = self.roster.get_pending_removal() == removal;
-                is_unchanged
-                    .then(|| Ok(RosterChange::Remove(removal.clone(), self.create_rotation(roster, &removal)?)))
-                    .transpose()
-            };
-            if let Err(error) = self.commit_change(timeout, build_change).await {
-                tracing::warn!(%error, "cannot commit the pending removal");
-            }
-        }
-        Some(replica_count)
-    }
-
     pub(crate) fn create_rotation(&self, roster: &Roster, removal: &Removal) -> DriveResult<Rotation> {
         let new_key = SecretKey::from_bytes(self.environment.generate_bytes());
         Rotation::create(roster, removal, &self.get_current_key(roster)?, &new_key).map_err(convert_roster_error)
     }
+}
+
+/// Refuses to retire the last server that accepts inbound connections, if peers remain at several sites.
+///
+/// A removal with members is exempt, because it must lock them out whatever that costs.
+fn check_inbound_server(roster: &Roster, removal: &Removal, pending_removal: &Removal) -> DriveResult<()> {
+    let is_inbound_server = |peer: &Peer| peer.kind == PeerKind::Server && roster.get_site(peer).inbound;
+    let total = removal.merge(pending_removal);
+    let remaining_peers = Vec::from_iter(total.iterate_remaining_peers(roster));
+    let disconnects_sites = pending_removal.iterate_remaining_peers(roster).any(is_inbound_server)
+        && remaining_peers.iter().any(|peer| peer.kind == PeerKind::Server)
+        && remaining_peers.iter().all(|peer| !is_inbound_server(peer))
+        && remaining_peers.iter().any(|peer| peer.site != remaining_peers[0].site);
+    if disconnects_sites && removal.members.is_empty() {
+        return Err(DriveError::InvalidRequest(
+            "nothing was removed: no remaining server accepts inbound connections, so the sites could not reach each \
+             other. Join a server with a public address first"
+                .to_owned(),
+        ));
+    }
+    Ok(())
 }

@@ -8,10 +8,12 @@ use meshdrive_core::interface::{MemberInfo, PeerInfo, Problem};
 use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
 use meshdrive_roster::{keeps_quorum, list_served_shards};
 
+use crate::membership::lost_servers::is_loss_recoverable;
 use crate::membership::service::Membership;
 
 /// The most names or numbers that one problem lists.
 const MAX_LISTED_COUNT: usize = 8;
+const REMOVAL_ADVICE: &str = "If they are gone for good, an admin must run `meshdrive peer remove --lost NAME...`.";
 pub(crate) const RECOVERY_ADVICE: &str =
     "If they are gone for good, an admin must run `meshdrive recover --lost NAME...`.";
 
@@ -59,15 +61,6 @@ impl Membership {
         self.roster.get_roster().get_peer(self.environment.peer_id).is_some_and(|peer| peer.removed_at.is_some())
     }
 
-    /// Returns the shards for which this peer reaches no quorum of the acceptors, or of their predecessors during a
-    /// handover.
-    pub fn list_shards_without_quorum(&self) -> Vec<ShardId> {
-        let roster = self.roster.get_roster();
-        let shards =
-            roster.iterate_shards().filter(|(_, shard)| !keeps_quorum(shard, |server| !self.liveness.is_live(server)));
-        shards.map(|(id, _)| id).collect()
-    }
-
     /// Returns the conditions of the membership and of the shard table that need attention.
     pub fn list_problems(&self) -> Vec<Problem> {
         if self.is_removed() {
@@ -92,6 +85,9 @@ impl Membership {
             shards.iter().filter_map(|&id| roster.get_shard(id)).flat_map(|shard| shard.get_active_sets());
         let mut servers: BTreeSet<PeerId> = acceptor_sets.flat_map(|set| &set.acceptors).copied().collect();
         servers.retain(|&server| !self.liveness.is_live(server));
+        let servers = Vec::from_iter(servers);
+        let is_removable = is_loss_recoverable(roster, &servers)
+            || roster.iterate_shards().all(|(_, shard)| keeps_quorum(shard, |server| servers.contains(&server)));
         let detail = format!(
             "Saves fail in {} of the drive's {} shards, because these servers are unreachable: {}.",
             shards.len(),
@@ -101,7 +97,7 @@ impl Membership {
         let mut remedy = "Start these servers, or restore the connection to them.".to_owned();
         // A laptop that reaches no server is probably offline.
         if roster.iterate_servers().any(|server| self.liveness.is_live(server.id)) {
-            remedy = format!("{remedy} {RECOVERY_ADVICE}");
+            remedy = format!("{remedy} {}", if is_removable { REMOVAL_ADVICE } else { RECOVERY_ADVICE });
         }
         Some(create_problem("no_quorum", detail, &remedy))
     }

@@ -45,6 +45,8 @@ pub struct Membership {
     pub(crate) rotation_times: Mutex<BTreeMap<KeyVersion, MonotonicTime>>,
     /// Until when this peer may delay its first report of readiness.
     pub(crate) readiness_deadline: Mutex<Option<MonotonicTime>>,
+    /// The shards on which restarted acceptors were catching up at the last [`Self::poll_restarted_acceptors`].
+    pub(crate) catching_up_acceptors: Mutex<BTreeSet<(ShardId, PeerId)>>,
 }
 
 impl Membership {
@@ -66,10 +68,13 @@ impl Membership {
             cutover_progress: Event::new(),
             rotation_times: Mutex::default(),
             readiness_deadline: Mutex::default(),
+            catching_up_acceptors: Mutex::default(),
         });
         membership.serve_boot_id();
         membership.serve_wall_time();
         membership.serve_recovery();
+        membership.serve_record_lookups();
+        membership.serve_catch_up_state();
         membership.environment.spawn(membership.clone().time_rotations());
         membership.environment.spawn(membership.clone().rebalance_continuously());
         membership.environment.spawn(membership.clone().finish_removals_continuously());
@@ -80,11 +85,20 @@ impl Membership {
     pub(crate) async fn commit_change(
         &self,
         timeout: Duration,
+        build_change: impl FnMut(&Roster) -> DriveResult<Option<RosterChange>> + Send,
+    ) -> DriveResult<Arc<Roster>> {
+        self.commit_request(self.build_request(timeout), build_change).await
+    }
+
+    /// Like [`Self::commit_change`], but changes nothing if the log has the ID of `request`.
+    pub(crate) async fn commit_request(
+        &self,
+        request: CommitRequest,
         mut build_change: impl FnMut(&Roster) -> DriveResult<Option<RosterChange>> + Send,
     ) -> DriveResult<Arc<Roster>> {
         let build_draft =
             |context: &BuildContext| self.build_draft(context, &build_change(&context.roster)?.ok_or(None)?);
-        self.convert_outcome(self.consensus.proposer.commit_with(self.build_request(timeout), build_draft).await)
+        self.convert_outcome(self.consensus.proposer.commit_with(request, build_draft).await)
     }
 
     pub(crate) fn build_request(&self, timeout: Duration) -> CommitRequest {

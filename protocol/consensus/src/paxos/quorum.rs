@@ -97,6 +97,8 @@ pub struct Round<'a, T> {
     excluded: Vec<PeerId>,
     /// The acceptors that are asked only when the request is sent again.
     deferred: Vec<PeerId>,
+    /// The index of an acceptor that counts toward a fallback without answering.
+    optional_index: Option<usize>,
     /// Each resend is delayed to the next multiple of this time, unless it is zero.
     resend_period: Duration,
     /// Whether an acceptor is asked again while an earlier call to it is pending.
@@ -126,6 +128,7 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             begin_call,
             excluded,
             deferred,
+            optional_index: None,
             resend_period,
             repeats_pending_calls: true,
             pending_indexes,
@@ -141,6 +144,11 @@ impl<'a, T: Send + 'a> Round<'a, T> {
 
     pub fn defer_acceptors(self, deferred: Vec<PeerId>) -> Self {
         Self { deferred, ..self }
+    }
+
+    /// Lets [`Self::collect_answers`] fall back without the answer of the acceptor at `optional_index`.
+    pub fn with_optional_acceptor(self, optional_index: Option<usize>) -> Self {
+        Self { optional_index, ..self }
     }
 
     /// Makes all rounds with the same `resend_period` resend together, so that their requests share batches.
@@ -180,6 +188,8 @@ impl<'a, T: Send + 'a> Round<'a, T> {
             }
             let is_final = |rejection: &&Rejection| rejection.requires_new_round() || rejection.is_permanent();
             let open_count = asked_count - answer_count - self.rejections.values().filter(is_final).count();
+            let lacks_optional_answer = self.optional_index.is_some_and(|index| self.tally.answers[index].is_none());
+            let fallback_count = fallback_count - usize::from(lacks_optional_answer);
             let has_fallback = answer_count >= fallback_count;
             let is_quorum_impossible = preferred_count + open_count < self.group.quorum_size;
             if has_fallback && (is_quorum_impossible || now >= deadline) {

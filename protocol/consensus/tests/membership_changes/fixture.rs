@@ -131,6 +131,11 @@ impl Drive {
         self.connectivity.lock().boot_ids.insert(PeerId(id), boot_id);
     }
 
+    /// Makes liveness show the running peer `id` as down.
+    pub fn hide_boot_id(&self, id: u32) {
+        self.connectivity.lock().boot_ids.remove(&PeerId(id));
+    }
+
     pub fn isolate_peer(&self, id: u32) {
         self.connectivity.lock().isolated_peers.insert(PeerId(id));
         self.simulation.isolate_peer(PeerId(id));
@@ -176,6 +181,14 @@ impl Drive {
     /// Has the peer `caller` remove `members`, and returns the key version.
     pub fn remove_members(&self, caller: u32, members: &[u32], lost: bool) -> DriveResult<u32> {
         let removal = self.get_membership(caller).remove_access(create_request(members, lost), TIMEOUT);
+        Ok(self.simulation.block_on(removal)?.key_version)
+    }
+
+    /// Has the admin remove `peers`, and returns the key version.
+    pub fn remove_peers(&self, peers: &[u32], lost: bool) -> DriveResult<u32> {
+        let peers = peers.iter().map(|id| format!("peer-{id}")).collect();
+        let removal =
+            self.get_membership(ADMIN).remove_access(RemovalRequest { members: Vec::new(), peers, lost }, TIMEOUT);
         Ok(self.simulation.block_on(removal)?.key_version)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshdrive_consensus::membership::Ticket;
 use meshdrive_core::ids::PeerId;
-use meshdrive_core::interface::{DriveError, DriveResult, InvitationRequest};
+use meshdrive_core::interface::{DriveError, DriveResult, InvitationRequest, RemovalRequest};
 use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_core::signing::Signer;
 use meshdrive_roster::PeerSpec;
@@ -105,4 +105,29 @@ fn ticket_text_survives_wrapping_and_detects_damage() {
         let replacement = if text[index..].starts_with('a') { 'b' } else { 'a' };
         assert!(format!("{}{replacement}{}", &text[..index], &text[index + 1..]).parse::<Ticket>().is_err());
     }
+}
+
+#[test]
+fn removal_of_a_name_that_was_invited_again_revokes_its_ticket() {
+    let drive = Drive::start(5);
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    let ticket = invite_servers(&drive, ADMIN, "Member-1", None).unwrap();
+    let other_ticket = invite_servers(&drive, ADMIN, "ops", None).unwrap();
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    assert!(enrol_server(&drive, &ticket, 7).unwrap_err().to_string().contains("revoked"));
+    enrol_server(&drive, &other_ticket, 7).unwrap();
+}
+
+#[test]
+fn removal_that_is_repeated_with_its_key_spares_a_new_bearer_of_the_name() {
+    let drive = Drive::start(5);
+    let remove_writer = |key| {
+        let request = RemovalRequest { members: vec!["member-1".to_owned()], ..RemovalRequest::default() };
+        let removal = drive.get_membership(ADMIN).remove_access_with_key(request, Some(key), TIMEOUT);
+        drive.simulation.block_on(removal).unwrap().key_version
+    };
+    assert_eq!(remove_writer("first"), 2);
+    enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-1", None).unwrap(), 7).unwrap();
+    assert_eq!(remove_writer("first"), 2);
+    assert!(remove_writer("second") > 2);
 }

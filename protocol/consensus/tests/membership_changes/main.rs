@@ -3,6 +3,8 @@
 
 mod fixture;
 mod joining;
+mod lost_servers;
+mod readiness;
 mod rebalancing;
 mod removal;
 mod renewals;

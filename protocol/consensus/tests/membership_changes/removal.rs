@@ -3,6 +3,7 @@
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::DriveError;
 use meshdrive_core::roster::Role;
+use meshdrive_roster::SiteSettings;
 
 use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER, create_request};
 
@@ -125,4 +126,19 @@ fn removal_reports_the_shards_that_its_cutover_waits_for() {
     drive.heal_network();
     drive.simulation.run_for(TIMEOUT * 3);
     assert_eq!(drive.list_problem_codes(ADMIN), ["single_admin_peer"]);
+}
+
+#[test]
+fn last_server_that_accepts_inbound_connections_cannot_be_retired() {
+    let drive = Drive::start(6);
+    let roster = drive.get_roster(ADMIN);
+    for server in roster.iterate_servers().skip(2) {
+        let settings = SiteSettings { link: None, inbound: Some(false) };
+        drive
+            .simulation
+            .block_on(drive.get_membership(ADMIN).change_site(&roster.get_site(server).name, settings))
+            .unwrap();
+    }
+    assert_eq!(drive.remove_peers(&[2], false), Ok(2));
+    assert!(drive.remove_peers(&[3], false).unwrap_err().to_string().contains("inbound"));
 }

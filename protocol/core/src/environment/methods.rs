@@ -131,6 +131,8 @@ declare_methods! {
     801 FETCH_ENROLMENT_RECORDS: Guests,
     802 GET_BOOT_ID: Members,
     803 GET_WALL_TIME: Members,
+    804 LIST_CATCHING_UP_SHARDS: Members,
+    805 LOOK_UP_RECORDS: Members,
     810 PROPOSE_RECOVERY: Writers,
 
     // blocks::repair

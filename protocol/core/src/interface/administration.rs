@@ -41,7 +41,16 @@ pub trait Administration: Send + Sync {
     /// Changes the role of `member`. Revoking write permission rotates the drive key.
     async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation>;
     /// Removes members and peers in one key rotation, and returns when the cutover is complete.
-    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation>;
+    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation> {
+        self.remove_access_with_key(request, None, timeout).await
+    }
+    /// Like [`Self::remove_access`]. A repetition with the same `idempotency_key` spares later bearers of the names.
+    async fn remove_access_with_key(
+        &self,
+        request: RemovalRequest,
+        idempotency_key: Option<String>,
+        timeout: Duration,
+    ) -> DriveResult<KeyRotation>;
     /// Continues the drive without servers that were a quorum of some shards. Saves that only they had are lost.
     async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation>;
     /// Lists the directory at `path`. A file is available only if the live servers have a replica of its newest version.

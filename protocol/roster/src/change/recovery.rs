@@ -101,6 +101,11 @@ impl Recovery {
 
     pub(crate) fn apply_to(&self, roster: &mut Roster) {
         let survivors = self.list_survivors(roster);
+        // Otherwise a survivor has a vote for each decided record, which the merge keeps.
+        let is_lost_quorum = |set: &AcceptorSet| set.has_quorum(|server| self.is_lost(server));
+        if roster.iterate_shards().flat_map(|(_, shard)| shard.get_active_sets()).any(is_lost_quorum) {
+            roster.lossy_recovery_versions.push(roster.version);
+        }
         for (id, acceptor_set) in &self.acceptor_sets {
             let shard = get_shard_mut(roster, *id);
             let mut acceptors = survivors.clone();

@@ -78,7 +78,7 @@ pub(crate) fn check_change(
             Ok(())
         }
         RosterChange::Remove(removal, rotation) => {
-            if *removal != state.pending_removal || !is_server(roster, writer) {
+            if !state.pending_removal.contains(removal) || !is_server(roster, writer) {
                 check_remaining_admin(state, writer)?;
             }
             check_removal(state, writer, removal)?;

@@ -11,7 +11,7 @@ use meshdrive_client::wire::{
 };
 use meshdrive_core::interface::{
     DirectoryPage, DriveSpace, Invitation, InvitationRequest, KeyRotation, PageRequest, RecoveryRequest,
-    RemovalRequest, Status,
+    RemovalRequest, Status, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use utoipa::openapi::OpenApi;
@@ -84,29 +84,31 @@ pub async fn list_members(State(backend): State<Backend>) -> ApiResult<Json<Memb
 
 /// Remove a member and rotate the drive key (admin only)
 #[utoipa::path(
-    delete, path = "/v1/members/{name}", tag = "membership", params(("name" = String, Path)),
+    delete, path = "/v1/members/{name}", tag = "membership",
+    params(("name" = String, Path), ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1)),
     responses((status = OK, description = "The key cutover is complete", body = KeyRotation))
 )]
 pub async fn remove_member(
     State(backend): State<Backend>,
     Name(member): Name,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(WriteOptions { idempotency_key, timeout, .. }): Parsed<WriteOptions>,
 ) -> ApiResult<Json<KeyRotation>> {
     let request = RemovalRequest { members: vec![member], ..RemovalRequest::default() };
-    Ok(Json(backend.administration.remove_access(request, timeout).await?))
+    Ok(Json(backend.administration.remove_access_with_key(request, idempotency_key, timeout).await?))
 }
 
 /// Remove several members and peers in one key rotation (admin only)
 #[utoipa::path(
     post, path = "/v1/removals", tag = "membership", request_body = RemovalRequest,
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1)),
     responses((status = OK, description = "The key cutover is complete", body = KeyRotation))
 )]
 pub async fn remove_access(
     State(backend): State<Backend>,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(WriteOptions { idempotency_key, timeout, .. }): Parsed<WriteOptions>,
     JsonBody(request): JsonBody<RemovalRequest>,
 ) -> ApiResult<Json<KeyRotation>> {
-    Ok(Json(backend.administration.remove_access(request, timeout).await?))
+    Ok(Json(backend.administration.remove_access_with_key(request, idempotency_key, timeout).await?))
 }
 
 /// Recover the drive after the loss of too many servers (admin only)

@@ -127,7 +127,9 @@ impl<'a> Planner<'a> {
             let ranked = site_servers.iter().enumerate();
             candidates.extend(ranked.map(|(rank, &(peer, health))| Candidate { peer, health, site_weight, rank }));
             // Repair prefers a third host at a site that has a holder to waiting for a site that is down.
-            site_count += usize::from(writer.is_some() || site_servers[0].1 != Health::Down);
+            // A save waits for it, unless the site was just added and its servers have not started.
+            let has_started = || topology.roster.has_hosted_roster(site_servers[0].0.site);
+            site_count += usize::from(site_servers[0].1 != Health::Down || (writer.is_some() && has_started()));
         }
         let writer = writer.and_then(|writer| topology.roster.get_peer(writer));
         let reachable = candidates.iter().filter(|candidate| candidate.health != Health::Down);

@@ -65,6 +65,23 @@ fn placement_is_valid_whenever_the_roster_allows_it() {
 }
 
 #[test]
+fn second_site_is_required_only_once_a_server_there_has_started() {
+    let new_server = PeerId(6);
+    for (has_started, expected_missing_count) in [(false, 0), (true, 1)] {
+        let mut roster = create_roster(2, 6);
+        roster.peers.truncate(7);
+        roster.roster_shard.generations[0].acceptors = vec![if has_started { new_server } else { WRITER }];
+        let topology = Topology::new(Arc::new(roster), WRITER);
+        let get_health = |server| if server == new_server { Health::Down } else { Health::Responsive };
+        let planner = Planner::new(&topology, FileKey::from_bytes([0; 32]), Some(WRITER), &get_health);
+        let mut placement = Placement::default();
+        planner.fill_placement(&mut placement, REPLICA_COUNT, false, &BTreeSet::new());
+        planner.remove_ineligible(&mut placement);
+        assert_eq!(planner.count_missing_servers(&placement), expected_missing_count);
+    }
+}
+
+#[test]
 fn stripes_are_spread_evenly_over_the_writers_site_and_two_well_connected_sites() {
     let mut roster = create_roster(6, 5);
     roster.sites[..4].iter_mut().for_each(|site| site.link = LinkClass::Starlink);

@@ -163,6 +163,11 @@ impl Acceptor {
         state.generations.iterate_states().any(|generation| !generation.is_stopped && !generation.is_ready())
     }
 
+    /// Returns whether this peer has a catch-up ahead of it in a generation of `shard`, also in a stopped one.
+    pub fn needs_catch_up(&self, shard: ShardId) -> bool {
+        self.lock_shard(shard).0.generations.iterate_states().any(|generation| !generation.is_caught_up)
+    }
+
     /// Calls `update` on this acceptor's state in a generation, unless the generation is retired.
     pub fn update_generation<T>(
         &self,

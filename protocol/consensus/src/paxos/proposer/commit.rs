@@ -414,6 +414,7 @@ impl<'a> Commit<'a> {
     async fn build_context(&self, view: &QuorumView) -> Result<BuildContext, Failure> {
         view.check_claim(self.request.claim, self.proposer.environment.peer_id)?;
         self.proposer.check_server_count(view.log)?;
+        self.proposer.check_acceptor_count(view.log)?;
         let context = self.proposer.build_context(&self.request, view, self.retry.get_remaining_time()).await?;
         Ok(BuildContext { attempt: self.build_count, sent_key_version: self.sent_key_version, ..context })
     }

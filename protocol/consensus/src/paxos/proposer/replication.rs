@@ -13,10 +13,11 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::record::LogId;
+use meshdrive_roster::has_enough_acceptors;
 
 use super::Proposer;
 use crate::paxos::ConsensusError;
-use crate::paxos::messages::SyncHead;
+use crate::paxos::messages::{Rejection, SyncHead};
 use crate::paxos::quorum::receive_next;
 
 /// How long the remaining votes may take before other servers are asked. Each further request waits twice as long.
@@ -39,6 +40,17 @@ impl Proposer {
                 "saving needs {required_count} servers besides this peer: add {missing_count} more to the drive"
             ))),
         }
+    }
+
+    /// Fails while the shard of the file log `log`, or the roster log, is on too few acceptors, as just after growth.
+    pub(super) fn check_acceptor_count(&self, log: LogId) -> Result<(), Rejection> {
+        let roster = self.roster.get_roster();
+        let mut shards = roster.get_shard(roster.get_log_shard(log)).into_iter().chain([&roster.roster_shard]);
+        if matches!(log, LogId::File(_)) && !shards.all(has_enough_acceptors) {
+            let cause = format!("saving waits until the drive's records have moved to {REPLICA_COUNT} servers");
+            return Err(Rejection::Unavailable(cause));
+        }
+        Ok(())
     }
 
     /// Adds peers that have synced `head` to `replicas`, until there are enough or `timeout` has passed.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
+use meshdrive_roster::ACCEPTOR_COUNT;
 
 use super::Recovery;
 use super::transfer::{Source, have_same_incarnations};
@@ -67,7 +68,7 @@ impl Recovery {
         let changes = self.acceptor.get_shard(group.shard).generation_changes.listen();
         let is_ready = |report: &ShardReport| report.is_caught_up && report.has_previous_state;
         let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Any, None);
-        let answers = run_until_change(self.call_other_acceptors(group, read_source, is_ready), changes).await?;
+        let answers = run_until_change(self.call_other_acceptors(group, None, read_source, is_ready), changes).await?;
         let source = answers.into_iter().find(|answer| is_ready(&answer.value)).ok_or(Rejection::CatchingUp)?;
         self.merge_sources(group, &[source]).await?;
         self.finish_handover(group.shard, group.generation)
@@ -86,20 +87,58 @@ impl Recovery {
             .update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
     }
 
-    /// Returns a quorum of other acceptors that are caught up or, in a cold start, all others that are not lost.
+    /// Returns a quorum of other acceptors that are caught up or, in a cold start, all others that may have voted.
     async fn find_sources(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
         let has_quorum =
             |sources: &[Source]| sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size;
         self.reserve_incarnation(group, incarnation).await?;
-        let first_round = self.run_catch_up_round(group, incarnation).await?;
+        let omitted = self.find_unstarted_acceptor(group)?;
+        let first_round = self.run_catch_up_round(group, incarnation, omitted).await?;
         if has_quorum(&first_round) {
             return Ok(first_round);
         }
         // During one round, state may move from an acceptor that has not answered yet to one that has, and the former
         // may then lose its disk. A second round with the same incarnations rules that out.
-        let second_round = self.run_catch_up_round(group, incarnation).await?;
-        let is_complete = has_quorum(&second_round) || have_same_incarnations(&first_round, &second_round);
-        is_complete.then_some(second_round).ok_or(Rejection::Outdated)
+        let second_round = self.run_catch_up_round(group, incarnation, omitted).await?;
+        if has_quorum(&second_round) {
+            return Ok(second_round);
+        }
+        self.check_omission(group, omitted, &second_round)?;
+        have_same_incarnations(&first_round, &second_round).then_some(second_round).ok_or(Rejection::Outdated)
+    }
+
+    /// Returns the index of an acceptor that a cold start need not wait for, because it seems never to have started.
+    ///
+    /// An acceptor whose boot ID the generation does not name votes only after it has announced an incarnation to 3 of
+    /// the other 4, of which at most 2 lose their disks. So if those 4 know none, it has never voted. That holds for
+    /// only one acceptor of a full set.
+    fn find_unstarted_acceptor(&self, group: &Group) -> Result<Option<usize>, Rejection> {
+        let (roster, Group { shard, generation, .. }) = (self.roster.get_roster(), group);
+        let set = roster.get_acceptor_set(*shard, *generation).ok_or(Rejection::Outdated)?;
+        if set.acceptors.len() < ACCEPTOR_COUNT
+            || roster.merge_generations.contains(&(*shard, *generation))
+            || set.acceptors.iter().any(|&acceptor| self.roster.is_lost(acceptor))
+        {
+            return Ok(None);
+        }
+        let vector = self.acceptor.update_generation(*shard, *generation, |state| state.get_incarnations().to_vec())?;
+        let is_unknown =
+            |&index: &usize| vector[index] == Incarnation::default() && set.get_boot_id(set.acceptors[index]).is_none();
+        let mut indexes = (0..vector.len()).filter(is_unknown);
+        Ok(indexes.next().filter(|_| indexes.next().is_none()))
+    }
+
+    /// Fails if `sources` lack the acceptor at index `omitted` and know an incarnation of it. It stores that
+    /// incarnation, so the next attempt waits for the acceptor.
+    fn check_omission(&self, group: &Group, omitted: Option<usize>, sources: &[Source]) -> Result<(), Rejection> {
+        let is_missing = |&index: &usize| sources.iter().all(|source| source.acceptor != group.acceptors[index]);
+        let Some(index) = omitted.filter(is_missing) else { return Ok(()) };
+        let known = sources.iter().filter_map(|source| source.incarnations.get(index)).copied().max();
+        self.acceptor.update_generation(group.shard, group.generation, |state| {
+            state.raise_incarnation(index, known.unwrap_or_default(), &*self.environment.database);
+            let is_unknown = known.max(Some(state.get_incarnations()[index])) == Some(Incarnation::default());
+            is_unknown.then_some(()).ok_or(Rejection::Outdated)
+        })?
     }
 
     /// Stores `incarnation` on a quorum of other acceptors before any of them uses it to supersede an answer.
@@ -116,31 +155,39 @@ impl Recovery {
             let source = self.send_query(group, acceptor, query).await?;
             self.check_own_incarnation(group, incarnation, &source.value.reservations).map(|()| source)
         };
-        self.call_other_acceptors(group, send_reservation, |_| true).await?;
+        self.call_other_acceptors(group, None, send_reservation, |_| true).await?;
         self.acceptor.update_generation(group.shard, group.generation, |state| {
             state.is_reserved = state.get_incarnation() == incarnation;
         })
     }
 
-    async fn run_catch_up_round(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+    async fn run_catch_up_round(
+        &self,
+        group: &Group,
+        incarnation: Incarnation,
+        omitted: Option<usize>,
+    ) -> Result<Vec<Source>, Rejection> {
         let read_source = move |acceptor| async move {
             let source = self.read_votes(group, acceptor, RequiredState::Any, Some(incarnation)).await?;
             self.check_own_incarnation(group, incarnation, &source.incarnations).map(|()| source)
         };
-        self.call_other_acceptors(group, read_source, |report| report.is_caught_up).await
+        self.call_other_acceptors(group, omitted, read_source, |report| report.is_caught_up).await
     }
 
     /// Returns a quorum of other acceptors' answers that pass `is_preferred`, or else those of all that are not lost.
+    /// The acceptor at index `omitted` need not be among those.
     async fn call_other_acceptors<F: Future<Output = Result<Source, Rejection>> + Send>(
         &self,
         group: &Group,
+        omitted: Option<usize>,
         call: impl Fn(PeerId) -> F + Send + Sync,
         is_preferred: fn(&ShardReport) -> bool,
     ) -> Result<Vec<Source>, Rejection> {
         let is_excluded = |&acceptor: &PeerId| acceptor == self.environment.peer_id || self.roster.is_lost(acceptor);
         let (excluded, others): (Vec<PeerId>, Vec<PeerId>) = group.acceptors.iter().copied().partition(is_excluded);
         let resend_period = compute_resend_period(self.roster.get_roster().iterate_servers().count());
-        let round = Round::new(&self.environment, group, call).exclude_acceptors(excluded);
+        let round =
+            Round::new(&self.environment, group, call).exclude_acceptors(excluded).with_optional_acceptor(omitted);
         let mut round = round.align_resends(resend_period).await_pending_calls();
         let answers = round.collect_answers(is_preferred, others.len(), BATCH_TIMEOUT);
         run_until_change(answers, self.roster.wait_for_lost_peer(&others)).await

@@ -11,7 +11,7 @@ use meshdrive_simenv::{FakeSigner, Verdict};
 use super::cluster::{ADMIN, Cluster, ROUND_TRIP, SHARD, TIMEOUT, is_accept};
 use super::writes::{FILE, StaleVersion, create_entry, create_request, create_write};
 use crate::paxos::messages::{Decided, EnvelopeBatch, ShardQuery};
-use crate::paxos::{BuildContext, CommitError, Draft, QueueWait, Step};
+use crate::paxos::{BuildContext, CommitError, ConsensusError, Draft, QueueWait, Step};
 
 fn list_other_servers(cluster: &Cluster) -> Vec<PeerId> {
     cluster.servers.iter().copied().filter(|server| !cluster.list_acceptors().contains(server)).collect()
@@ -49,10 +49,15 @@ fn drive_grows_from_one_acceptor_to_five_and_shrinks_again() {
         cluster.start_all_peers();
     }
     for acceptor_count in (1..5).rev() {
-        cluster.append_version(ADMIN, acceptor_count as u128);
+        // The set has `acceptor_count + 1` acceptors, and a save needs 3.
+        assert_eq!(cluster.run_append(ADMIN, create_request(acceptor_count as u128)).is_ok(), acceptor_count >= 2);
         cluster.begin_handover(&cluster.servers[5 - acceptor_count..]);
         cluster.wait_for_handover();
     }
+    assert_eq!(cluster.read_history(ADMIN), [4, 3, 2]);
+    cluster.begin_handover(&cluster.servers[..3]);
+    cluster.wait_for_handover();
+    cluster.append_version(ADMIN, 1);
     assert_eq!(cluster.read_history(ADMIN), [4, 3, 2, 1]);
 }
 
@@ -287,4 +292,18 @@ fn acceptors_that_missed_the_handover_inherit_nothing_from_each_other_or_from_an
     cluster.start_peers(&new_acceptors[3..]);
     cluster.wait_for_catch_up();
     assert_eq!(cluster.append_version(writer, 2), 2);
+}
+
+#[test]
+fn save_waits_until_its_shard_and_the_roster_have_three_acceptors() {
+    let cluster = Cluster::launch(5, 1);
+    for acceptor_count in [1, 2] {
+        cluster.begin_handover(&cluster.servers[..acceptor_count]);
+        cluster.wait_for_handover();
+        let error = cluster.run_append(cluster.laptops[0], create_request(1)).unwrap_err();
+        assert!(matches!(error, CommitError::Consensus(ConsensusError::Unavailable(_))), "{error:?}");
+    }
+    let commit = cluster.spawn_append(cluster.laptops[0], create_request(1));
+    cluster.begin_handover(&cluster.servers[..3]);
+    assert_eq!(cluster.wait_for_result(commit).unwrap().record.get_version(), 1);
 }

@@ -14,6 +14,8 @@ use crate::paxos::{CommitError, CommitRequest, ConsensusError};
 fn cold_start_of_256_shards_waits_for_the_last_server_and_then_takes_few_messages() {
     let mut cluster = Cluster::new(1, 5, 0, 256);
     let servers = cluster.servers.clone();
+    cluster.start_all_peers();
+    servers.iter().for_each(|&server| cluster.crash_peer(server));
     cluster.start_peers(&servers[1..]);
     cluster.run_for(Duration::from_millis(12_345));
     assert!(!servers[1..].iter().any(|&server| cluster.is_caught_up(server)));
@@ -25,6 +27,41 @@ fn cold_start_of_256_shards_waits_for_the_last_server_and_then_takes_few_message
     eprintln!("{message_count} messages in {duration:?} of virtual time");
     assert!(duration < ROUND_TRIP * 6 && message_count < 256);
     assert_eq!(cluster.append_version(servers[0], 1), 1);
+}
+
+#[test]
+fn cold_start_omits_one_server_that_has_never_started() {
+    let mut cluster = Cluster::new(1, 5, 1, 1);
+    let (servers, laptop) = (cluster.servers.clone(), cluster.laptops[0]);
+    cluster.start_peers(&[&servers[2..], &[laptop]].concat());
+    cluster.run_for(TIMEOUT * 3);
+    assert!(!servers[2..].iter().any(|&server| cluster.is_caught_up(server)));
+    for version in 1..=2 {
+        cluster.start_peers(&servers[1..]);
+        cluster.wait_for_catch_up();
+        assert_eq!(cluster.append_version(laptop, version.into()), version);
+    }
+    cluster.start_peers(&servers[..1]);
+    cluster.wait_for_catch_up();
+    assert_eq!(cluster.read_history(servers[0]), [1, 2]);
+}
+
+#[test]
+fn cold_start_waits_for_a_server_that_only_one_acceptor_remembers() {
+    let mut cluster = Cluster::new(1, 5, 2, 1);
+    let (servers, [writer, reader]) = (cluster.servers.clone(), [cluster.laptops[0], cluster.laptops[1]]);
+    cluster.start_peers(&[&servers[..4], &[writer]].concat());
+    cluster.wait_for_catch_up();
+    cluster.crash_peer(servers[3]);
+    cluster.append_version(writer, 1);
+    servers[..3].iter().for_each(|&server| cluster.crash_peer(server));
+    servers[1..3].iter().for_each(|&server| cluster.wipe_disk(server));
+    cluster.start_peers(&[&servers[1..], &[reader]].concat());
+    cluster.run_for(TIMEOUT * 6);
+    assert!(!servers[1..].iter().any(|&server| cluster.is_caught_up(server)));
+    cluster.start_peers(&servers[..1]);
+    cluster.wait_for_catch_up();
+    assert_eq!(cluster.read_history(reader), [1]);
 }
 
 #[test]

@@ -1,0 +1,114 @@
+//! An admin's statement that servers are gone for good: when it is accepted, and when it needs a recovery.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join_all, select_ok};
+use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::ids::PeerId;
+use meshdrive_core::interface::{DriveError, DriveResult, RemovalRequest};
+use meshdrive_core::roster::Roster;
+use meshdrive_roster::{RosterChange, keeps_quorum, list_served_shards};
+
+use crate::membership::pending_removals::POLL_INTERVAL;
+use crate::membership::reporting::{RECOVERY_ADVICE, format_peer_names};
+use crate::membership::service::{Membership, convert_roster_error};
+use crate::membership::wall_clock::WallTimeRequest;
+
+/// The timeout for a reply of a server that is said to be lost: a handshake and a round trip on the slowest path.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Returns whether the servers other than `lost_servers` have every confirmed save and roster record between them.
+///
+/// A save is on [`REPLICA_COUNT`] servers, and a roster record on a quorum of the roster's acceptors.
+pub(crate) fn is_loss_recoverable(roster: &Roster, lost_servers: &[PeerId]) -> bool {
+    let lost_acceptors = lost_servers.iter().filter(|&&server| is_acceptor(roster, server));
+    let mut roster_sets = roster.roster_shard.get_active_sets().iter();
+    lost_acceptors.count() < REPLICA_COUNT
+        && !roster_sets.any(|set| set.has_quorum(|server| lost_servers.contains(&server)))
+}
+
+fn is_acceptor(roster: &Roster, server: PeerId) -> bool {
+    !list_served_shards(roster, server).is_empty()
+}
+
+impl Membership {
+    /// Signs that the servers of `request` are lost. It refuses a reachable acceptor, whose votes would be ignored.
+    ///
+    /// If the others are no quorum but have every confirmed record, as 2 of 4 do, it recovers the drive from them.
+    pub(crate) async fn declare_lost(self: &Arc<Self>, request: &RemovalRequest, timeout: Duration) -> DriveResult<()> {
+        let roster = self.roster.get_roster();
+        if self.resolve_removal(&roster, request)?.list_servers(&roster).is_empty() {
+            return Ok(());
+        }
+        let (roster, has_contact) = self.refresh_roster().await;
+        let removal = self.resolve_removal(&roster, request)?;
+        let servers = removal.list_servers(&roster);
+        if servers.is_empty() {
+            return Ok(());
+        }
+        self.roster.validate_change(&RosterChange::BeginRemoval(removal)).map_err(convert_roster_error)?;
+        self.check_acceptors_unreachable(&roster, &servers, timeout).await?;
+        let is_lost = |server| servers.contains(&server) || self.roster.is_lost(server);
+        let (lost_servers, survivors): (Vec<_>, Vec<_>) =
+            roster.iterate_servers().map(|server| server.id).partition(|&server| is_lost(server));
+        if !has_contact && survivors != [self.environment.peer_id] {
+            return Err(DriveError::Unavailable(
+                "this peer reaches no other server, so it cannot tell which are lost".to_owned(),
+            ));
+        }
+        if roster.iterate_shards().all(|(_, shard)| keeps_quorum(shard, is_lost)) {
+            return self.roster.declare_lost(&servers).map_err(convert_roster_error);
+        }
+        if !is_loss_recoverable(&roster, &lost_servers) {
+            return Err(DriveError::InvalidRequest(format!(
+                "nothing was removed: too few servers would remain to take over. {RECOVERY_ADVICE}"
+            )));
+        }
+        let peers = lost_servers.iter().filter_map(|&server| Some(roster.get_peer(server)?.name.clone())).collect();
+        self.commit_recovery(&RemovalRequest { peers, ..RemovalRequest::default() }).await.map(drop)
+    }
+
+    /// Returns the roster of the first other server that answers, and whether any did.
+    async fn refresh_roster(&self) -> (Arc<Roster>, bool) {
+        let roster = self.roster.get_roster();
+        let servers = roster.iterate_servers().filter(|server| server.id != self.environment.peer_id);
+        let pulls = Vec::from_iter(servers.map(|server| self.roster.pull_all_records(server.id).boxed()));
+        let has_contact = !pulls.is_empty() && select_ok(pulls).await.is_ok();
+        (self.roster.get_roster(), has_contact)
+    }
+
+    /// Waits up to `timeout` until no acceptor among `servers` is live or answers.
+    ///
+    /// Liveness includes what other servers report, but is empty on a peer that has just started.
+    async fn check_acceptors_unreachable(
+        &self,
+        roster: &Roster,
+        servers: &[PeerId],
+        timeout: Duration,
+    ) -> DriveResult<()> {
+        let acceptors = Vec::from_iter(servers.iter().copied().filter(|&server| is_acceptor(roster, server)));
+        let deadline = self.environment.get_time().saturating_add(timeout);
+        loop {
+            let responding_server = self.find_responding_server(&acceptors).await;
+            let live_server = || acceptors.iter().copied().find(|&server| self.liveness.is_live(server));
+            let Some(server) = responding_server.or_else(live_server) else { return Ok(()) };
+            if self.environment.get_time() >= deadline {
+                return Err(DriveError::InvalidRequest(format!(
+                    "server {:?} is reachable, so it is not lost; remove it without that option",
+                    format_peer_names(roster, [server])
+                )));
+            }
+            self.environment.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns one of `servers` that answers a request of this peer.
+    pub(crate) async fn find_responding_server(&self, servers: &[PeerId]) -> Option<PeerId> {
+        let probe = async |&server: &PeerId| {
+            self.environment.call(server, &WallTimeRequest, PROBE_TIMEOUT).await.map(|_| server)
+        };
+        join_all(servers.iter().map(probe)).await.into_iter().flatten().next()
+    }
+}

@@ -1,0 +1,47 @@
+//! The shards that a peer reports as unable to save.
+
+use meshdrive_core::ids::PeerId;
+
+use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER};
+
+#[test]
+fn shards_whose_cold_start_waits_for_a_down_server_have_no_quorum() {
+    let mut drive = Drive::start(5);
+    (2..5).for_each(|id| drive.crash_peer(id));
+    (2..4).for_each(|id| drive.start_peer(id));
+    drive.simulation.run_for(TIMEOUT);
+    drive.simulation.block_on(drive.get_membership(WRITER).poll_restarted_acceptors());
+    let problems = drive.get_membership(WRITER).list_problems();
+    assert!(problems[0].code == "no_quorum" && problems[0].detail.ends_with(": peer-4."), "{problems:?}");
+
+    drive.start_peer(4);
+    drive.simulation.run_for(TIMEOUT);
+    drive.simulation.block_on(drive.get_membership(WRITER).poll_restarted_acceptors());
+    assert_eq!(drive.get_membership(WRITER).list_problems(), []);
+    assert!(drive.get_membership(WRITER).list_waiting_shards().is_empty());
+}
+
+#[test]
+fn shards_with_two_acceptors_are_waiting() {
+    assert_eq!(Drive::start(2).get_membership(WRITER).list_waiting_shards().len(), 9);
+}
+
+#[test]
+fn acceptor_that_was_cut_off_during_a_replacement_votes_after_two_other_crashes() {
+    let drive = Drive::start(6);
+    let list_acceptors = || drive.get_roster(WRITER).roster_shard.get_acceptor_set().acceptors.clone();
+    let (PeerId(drained), PeerId(isolated)) = (list_acceptors()[0], list_acceptors()[1]);
+    let set_draining = |server, is_draining| {
+        let name = format!("peer-{server}");
+        drive.simulation.block_on(drive.get_membership(ADMIN).set_draining(&name, is_draining, TIMEOUT))
+    };
+    drive.isolate_peer(isolated);
+    set_draining(drained, true).unwrap();
+    drive.simulation.run_for(TIMEOUT * 2);
+    assert_eq!(drive.count_shards(drained), 0);
+
+    list_acceptors().iter().filter(|server| server.0 != isolated).take(2).for_each(|server| drive.crash_peer(server.0));
+    drive.heal_network();
+    drive.simulation.run_for(TIMEOUT * 2);
+    set_draining(drained, false).unwrap();
+}

@@ -1,0 +1,69 @@
+//! Servers that all go back to a backup, while a laptop keeps the later records.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use meshdrive_testbed::{Consistency, Fleet, Peer};
+
+use crate::support::{BINARY, TIMEOUT, create_spec, wait_for_problem};
+
+const SERVER_COUNT: usize = 5;
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Restarts all `servers` together, with `change_disk` applied to each in between.
+async fn restart_servers(servers: &[Peer], change_disk: impl Fn(&Peer) -> Result<()>) -> Result<()> {
+    servers.iter().try_for_each(Peer::terminate)?;
+    servers.iter().try_for_each(change_disk)?;
+    servers.iter().try_for_each(Peer::start)?;
+    futures::future::try_join_all(servers.iter().map(Peer::wait_until_ready)).await.map(drop)
+}
+
+#[tokio::test]
+async fn laptop_with_undone_saves_disconnects_until_its_state_is_replaced() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(SERVER_COUNT, 2)).await?;
+    let (servers, laptops) = fleet.peers.split_at(SERVER_COUNT);
+    let base = laptops[0].client.create("plan", "before the backup").with_timeout(TIMEOUT).await?;
+    restart_servers(servers, Peer::snapshot_disk).await?;
+    laptops[0].client.overwrite("plan", &base.etag, "undone").with_timeout(TIMEOUT).await?;
+    // The second laptop only reads the save, and is off during the restore.
+    laptops[1].client.read("plan").with_min_version(2).with_timeout(TIMEOUT).await?;
+    laptops[1].terminate()?;
+    laptops[0].pause()?;
+
+    restart_servers(servers, Peer::restore_disk).await?;
+    assert_eq!(servers[0].client.overwrite("plan", &base.etag, "new").with_timeout(TIMEOUT).await?.version, 2);
+    laptops[0].resume()?;
+    laptops[1].start()?;
+    for laptop in laptops {
+        wait_for_problem(laptop, "history_diverged").await?;
+        laptop.restart()?;
+        wait_for_problem(laptop, "history_diverged").await?;
+        assert!(!laptop.client.get_status().await?.ready);
+        let read_file = |consistency| laptop.client.read("plan").with_consistency(consistency);
+        assert!(read_file(Consistency::Latest).with_timeout(REFUSAL_TIMEOUT).await.is_err());
+        assert_eq!(read_file(Consistency::Offline).await?.bytes, "undone");
+
+        laptop.terminate()?;
+        laptop.wipe_disk()?;
+        fs::remove_file(laptop.data_directory.join("roster"))?;
+        fs::copy(servers[0].data_directory.join("roster"), laptop.data_directory.join("roster"))?;
+        laptop.start()?;
+        laptop.wait_until_ready().await?;
+        assert_eq!(read_file(Consistency::Latest).with_timeout(TIMEOUT).await?.bytes, "new");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn state_of_another_peer_is_refused() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
+    let (first, second) = (&fleet.peers[0], &fleet.peers[1]);
+    [first, second].into_iter().try_for_each(Peer::terminate)?;
+    fs::remove_dir_all(second.get_state_directory())?;
+    fs::rename(first.get_state_directory(), second.get_state_directory())?;
+    let directory = meshdrive_node::provision::DataDirectory::open(&second.data_directory)?;
+    let error = meshdrive_node::Node::start(directory).await.err().map(|error| error.to_string());
+    assert!(error.as_ref().is_some_and(|error| error.contains("belongs to another peer")), "{error:?}");
+    Ok(())
+}
