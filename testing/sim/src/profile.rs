@@ -31,6 +31,7 @@ pub enum Operation {
     MoveFile,
     ChangeTree,
     SaveInNewDirectories,
+    WriteBesideMove,
     Read,
     List,
     ReadHistory,
@@ -249,6 +250,15 @@ const NEW_DIRECTORIES: Profile = Profile {
     ..MIXED
 };
 
+/// Peers miss the moves of directories, and calls overlap their retries.
+const MOVED_DIRECTORIES: Profile = Profile {
+    name: "moved directories",
+    min_pace_ms: 200.0,
+    operations: &[WriteBesideMove, WriteBesideMove, WriteBesideMove, WriteBesideMove, ChangeTree, List],
+    announcement_loss_probability: 0.3,
+    ..NEW_DIRECTORIES
+};
+
 const DELTAS: Profile = Profile {
     name: "deltas",
     server_counts: &[4, 5, 6, 7, 8],
@@ -261,7 +271,7 @@ const DELTAS: Profile = Profile {
     ..REPLICATION
 };
 
-pub const PROFILES: [&Profile; 13] = [
+pub const PROFILES: [&Profile; 14] = [
     &DELTAS,
     &MIXED,
     &MIXED,
@@ -275,4 +285,5 @@ pub const PROFILES: [&Profile; 13] = [
     &REPLICATION,
     &COLLECTION,
     &NEW_DIRECTORIES,
+    &MOVED_DIRECTORIES,
 ];

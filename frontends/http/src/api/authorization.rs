@@ -26,9 +26,10 @@ struct Credentials {
 /// Adds the web page to `router`, and puts every route behind `token`.
 pub fn protect_router(router: Router, token: &str) -> Router {
     let credentials = Credentials { token_hash: hash_token(token), link_signer: LinkSigner::generate() };
+    let link_state = (credentials.link_signer, router.clone());
     router
         .route("/", get(render_page))
-        .route("/web/download-links/{*path}", post(create_download_link).with_state(credentials.link_signer))
+        .route("/web/download-links/{*path}", post(create_download_link).with_state(link_state))
         .layer(middleware::from_fn_with_state(credentials, authorize_request))
 }
 

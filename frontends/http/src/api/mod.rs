@@ -12,6 +12,7 @@ mod extract;
 mod fragments;
 mod framing;
 mod limits;
+mod range_series;
 mod routes;
 mod server;
 mod web;

@@ -103,6 +103,8 @@ pub enum Draft {
     Acquire {
         /// Lifetime after the acquisition and after each renewal.
         ttl_ms: u32,
+        /// The lease takes this epoch if the next one is lower.
+        min_epoch: LeaseEpoch,
     },
     /// Ends the held lease.
     Release,
@@ -110,6 +112,11 @@ pub enum Draft {
     Noop,
     /// An encoded roster change or cutover.
     Control(Bytes),
+}
+
+impl Draft {
+    /// The highest `min_epoch` of an acquisition. Later epochs stay far below 2^53, which any JSON parser reads exactly.
+    pub const MAX_INITIAL_EPOCH: LeaseEpoch = 1 << 52;
 }
 
 /// What the caller of a commit does next.

@@ -12,6 +12,7 @@ use meshdrive_core::roster::{PeerKind, Role, Roster};
 use meshdrive_core::signing::Signer;
 use meshdrive_roster::RosterStore;
 
+use crate::paxos::Draft;
 use crate::paxos::cutover::Cutover;
 use crate::paxos::messages::{Proposal, Rejection, require};
 
@@ -90,7 +91,8 @@ pub fn check_proposer_role(roster: &Roster, peer: PeerId, log: LogId) -> Result<
 /// Roles come from the roster that the record names, so a vote that a cutover lists can be completed after a removal.
 fn check_roles(record: &Record, roster: &Roster) -> Result<(), Rejection> {
     let authors = record.list_new_entries().into_iter().map(|entry| entry.author);
-    for peer in authors.chain((record.kind != RecordKind::Noop).then_some(record.writer)) {
+    let records_expiry = record.kind == RecordKind::Release && is_written_by_server(record, roster);
+    for peer in authors.chain((record.kind != RecordKind::Noop && !records_expiry).then_some(record.writer)) {
         let role = roster.get_role_at(peer, record.roster_version);
         require!(role >= Some(Role::Writer), "the member of peer {peer} does not have the writer role");
     }
@@ -136,9 +138,12 @@ fn check_lease(record: &Record, head: Option<&Record>, roster: &Roster) -> Resul
     let is_valid = match record.kind {
         RecordKind::Noop => is_unchanged,
         RecordKind::Acquire => {
-            record.lease_epoch == epoch + 1 && record.lease.is_some_and(|lease| lease.holder == record.writer)
+            (epoch + 1..=Draft::MAX_INITIAL_EPOCH.max(epoch + 1)).contains(&record.lease_epoch)
+                && record.lease.is_some_and(|lease| lease.holder == record.writer)
         }
-        RecordKind::Release if record.lease_epoch == epoch => is_holder && record.lease.is_none(),
+        RecordKind::Release if record.lease_epoch == epoch => {
+            lease.is_some() && (is_holder || is_written_by_server(record, roster)) && record.lease.is_none()
+        }
         RecordKind::Release => {
             let is_admin = roster.get_role_at(record.writer, record.roster_version) == Some(Role::Admin);
             is_admin && (record.lease_epoch, record.lease) == (epoch + 1, None)
@@ -156,6 +161,11 @@ fn check_lease(record: &Record, head: Option<&Record>, roster: &Roster) -> Resul
     };
     require!(is_valid, "slot {} with lease epoch {} does not follow epoch {epoch}", record.slot, record.lease_epoch);
     Ok(())
+}
+
+/// A server releases expired leases, whatever its role.
+fn is_written_by_server(record: &Record, roster: &Roster) -> bool {
+    roster.get_peer(record.writer).is_some_and(|peer| peer.kind == PeerKind::Server)
 }
 
 pub fn is_same_member(roster: &Roster, first: PeerId, second: PeerId) -> bool {

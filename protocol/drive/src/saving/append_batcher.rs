@@ -14,8 +14,9 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Environment, Method, Priority, Request};
 use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, RequestId, Signature};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, DriveResult, WriteMode};
+use meshdrive_core::path::MAX_PATH_BYTES;
 use meshdrive_metadata::namespace::{
-    AppendBuilder, AppendOrigin, BodyDigest, FileVersion, Namespace, PreparedContent, SavedAppends,
+    AppendBuilder, AppendOrigin, BodyDigest, FileVersion, Namespace, PathLink, PreparedContent, SavedAppends,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,7 @@ pub(super) struct ForwardedAppend {
     request_id: RequestId,
     key_version: KeyVersion,
     delegation: Signature,
+    links: Vec<PathLink>,
     salt: [u8; 16],
     /// A relay can read the messages that it passes on, and may be a server that has just been removed.
     encrypted_body: Bytes,
@@ -53,11 +55,16 @@ impl ForwardedAppend {
         drive_key: &SecretKey,
         body: &[u8],
     ) -> Self {
-        let request =
-            Self { file_key, request_id, key_version, delegation, salt: rand::random(), encrypted_body: Bytes::new() };
+        let (links, salt, encrypted_body) = (Vec::new(), rand::random(), Bytes::new());
+        let request = Self { file_key, request_id, key_version, delegation, links, salt, encrypted_body };
         let mut buffer = body.to_vec();
         request.derive_body_key(drive_key).encrypt_once(&[], &mut buffer);
         Self { encrypted_body: buffer.into(), ..request }
+    }
+
+    /// Makes the batcher confirm `links` before it proposes the append.
+    pub fn with_links(self, links: &[PathLink]) -> Self {
+        Self { links: links.to_vec(), ..self }
     }
 
     fn open_body(&self, drive_key: &SecretKey) -> Option<Bytes> {
@@ -110,9 +117,10 @@ impl AppendBatcher {
         request: ForwardedAppend,
     ) -> Option<(Entry, Arc<CertifiedRecord>)> {
         let body = request.open_body(&self.namespace.get_drive_key(request.key_version).ok()?)?;
-        let ForwardedAppend { file_key, request_id, delegation, .. } = request;
+        let ForwardedAppend { file_key, request_id, delegation, links, .. } = request;
+        (links.len() <= MAX_PATH_BYTES / 2).then_some(())?;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
-        let origin = AppendOrigin { author, request_id, body: BodyDigest::compute(&body), delegation };
+        let origin = AppendOrigin { author, request_id, body: BodyDigest::compute(&body), delegation, links };
         let saved = self.enqueue_append(file_key, origin, body).recv().await.ok()?;
         Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))
     }
@@ -140,7 +148,7 @@ impl AppendBatcher {
         loop {
             let appends: Vec<QueuedAppend> =
                 self.queues.lock()[&file_key].iter().take(MAX_BATCH_LENGTH).cloned().collect();
-            let origins: Vec<AppendOrigin> = appends.iter().map(|append| append.origin).collect();
+            let origins: Vec<AppendOrigin> = appends.iter().map(|append| append.origin.clone()).collect();
             let contents = BatchContents { uploader: &self.uploader, appends: &appends };
             let result = self.namespace.commit_append_batch(file_key, &origins, &contents, DEFAULT_TIMEOUT).await;
             let mut queues = self.queues.lock();

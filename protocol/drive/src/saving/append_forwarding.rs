@@ -110,7 +110,8 @@ impl FileSaver {
             delegation,
             &drive_key,
             body,
-        ))
+        )
+        .with_links(write.list_checked_links()))
     }
 
     /// Commits the append from this peer. With `leaves_queue`, it gives up if other writers are ahead for too long.

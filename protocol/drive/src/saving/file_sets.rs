@@ -14,7 +14,7 @@ const MAX_VOTER_BYTES: u64 = 4 << 20;
 const MAX_VOTER_PARTS: usize = 64;
 
 impl FileSaver {
-    /// Saves all of `parts`, or none.
+    /// Saves all of `parts`, or none. The base and the lease in `options` are those of the first part.
     pub async fn save_file_set(
         &self,
         mut parts: DriveStream<FileSetPart>,
@@ -29,6 +29,13 @@ impl FileSaver {
                 return Err(DriveError::TooLarge(format!("a file set has at most {MAX_FILE_SET_PARTS} files")));
             }
             let FileSetPart { path, base_etag, lease_epoch, attributes, change, body } = part;
+            let (base_etag, lease_epoch) = match writes.is_empty() {
+                true => (
+                    merge_precondition("base_etag", base_etag, options.base_etag.clone())?,
+                    merge_precondition("lease_epoch", lease_epoch, options.lease_epoch)?,
+                ),
+                false => (base_etag, lease_epoch),
+            };
             let is_deletion = change == PartChange::Delete;
             if is_deletion && body.length != Some(0) {
                 return Err(DriveError::InvalidRequest(format!("the part that deletes {path} must have size 0")));
@@ -53,12 +60,13 @@ impl FileSaver {
             if has_key {
                 chunker.start_digest();
             }
-            let mut write = self.namespace.begin_write(&path, base_rule, options).await?;
+            let mut write = self.namespace.begin_part(&writes, &path, base_rule, options).await?;
             total_length = total_length.saturating_add(chunker.get_length().unwrap_or(u64::MAX));
             let is_small = total_length <= MAX_VOTER_BYTES && writes.len() < MAX_VOTER_PARTS;
-            contents.push(
-                self.stage_content(&write, write.predict_head().await, mode.clone(), &mut chunker, is_small).await?,
-            );
+            if !write.is_saved() {
+                let head = write.predict_head().await;
+                contents.push(self.stage_content(&write, head, mode.clone(), &mut chunker, is_small).await?);
+            }
             declare_body(&mut write, &mode, &mut chunker).await?;
             if is_deletion {
                 write.set_deletion();
@@ -69,4 +77,17 @@ impl FileSaver {
         writes.iter().zip(&contents).for_each(|(write, content)| self.record_saved(write, content));
         Ok(versions)
     }
+}
+
+fn merge_precondition<T: PartialEq>(
+    name: &str,
+    part_value: Option<T>,
+    call_value: Option<T>,
+) -> DriveResult<Option<T>> {
+    if part_value.is_some() && call_value.is_some() && part_value != call_value {
+        return Err(DriveError::InvalidRequest(format!(
+            "the {name} of the first part differs from the request's header"
+        )));
+    }
+    Ok(part_value.or(call_value))
 }

@@ -46,6 +46,10 @@ impl FileSaver {
             WriteMode::Patch { .. } | WriteMode::Edit { .. } => BaseRule::Required,
         };
         if let WriteMode::Restore { version } = mode {
+            if let Some(mut write) = self.namespace.find_saved_write(path, &options).await? {
+                write.set_body(&mode, BodyDigest::compute(&[]));
+                return write.acknowledge_commit(&write.read_saved_commit().await?).await;
+            }
             body = self.read_past_version(path, version, timeout).await?;
         }
         let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
@@ -59,12 +63,16 @@ impl FileSaver {
         if is_large {
             write.wait_for_directories().await?;
         }
+        if write.is_saved() {
+            declare_body(&mut write, &mode, &mut chunker).await?;
+            return write.acknowledge_commit(&write.read_saved_commit().await?).await;
+        }
         if let Some(body) =
             chunker.peek_whole_body().filter(|body| is_plain_append && body.len() <= MAX_FORWARDED_BYTES)
             && !write.has_proposed_parent()
         {
             write.set_body(&mode, BodyDigest::compute(body));
-            return self.append_unconditionally(&write, Bytes::copy_from_slice(body)).await;
+            return self.append_across_moves(write, Bytes::copy_from_slice(body)).await;
         }
         // A large save is paced by its upload, and would hold a permit for too long.
         let admission = chunker.peek_whole_body().map(|_| self.consensus.proposer.admit_save(timeout));
@@ -103,6 +111,25 @@ impl FileSaver {
                     self.stage_content(&write, write.predict_head().await, mode.clone(), &mut chunker, true).await?;
             }
         }
+    }
+
+    /// Appends `body`, and resolves the path again if its directory is moved while the append waits behind others.
+    async fn append_across_moves(&self, mut write: PendingWrite<'_>, body: Bytes) -> DriveResult<VersionInfo> {
+        let (mut result, mut deadline) = (self.append_unconditionally(&write, body.clone()).await, None);
+        while result.is_err() && write.is_moved() {
+            let now = self.environment.get_time();
+            // The new resolution also settles the attempts in the former log.
+            if now > *deadline.get_or_insert(now.saturating_add(write.get_timeout()))
+                || write.resolve_again().await.is_err()
+            {
+                break;
+            }
+            result = match write.is_saved() {
+                true => write.acknowledge_commit(&write.read_saved_commit().await?).await,
+                false => self.append_unconditionally(&write, body.clone()).await,
+            };
+        }
+        result
     }
 
     /// Returns whether the large body of `chunker` waits for a quorum to check the preconditions of `write`.

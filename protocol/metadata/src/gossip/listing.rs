@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash};
-use meshdrive_core::record::Lease;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Slot, Version};
+use meshdrive_core::record::{Lease, LogId};
 
 use crate::gossip::context::Context;
-use crate::gossip::messages::{MAX_PAGE_LENGTH, PartRange};
+use crate::gossip::messages::{Coverage, MAX_PAGE_LENGTH, PartRange};
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{Blocker, Verdict};
 use crate::gossip::{MetadataReader, ReadError, ReadPolicy, Visibility};
 
-/// A page is read again if a transaction arrived while it was read. This bounds the repetitions.
-const MAX_PAGE_ATTEMPTS: usize = 16;
+/// A log is read again if the page shows another part of a later transaction. This bounds the repetitions that find no
+/// newer version.
+const MAX_FAILED_ATTEMPTS: usize = 16;
 
 /// One name in a directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +41,26 @@ pub struct EntryPage {
     pub next: Option<NameHash>,
 }
 
-type PageVerdicts = BTreeMap<FileKey, (Verdict, Option<Lease>)>;
+/// The verdicts for a range of a directory, which may span several [`HeadPage`]s.
+#[derive(Default)]
+struct Listing {
+    entries: BTreeMap<FileKey, ListedEntry>,
+    /// The evaluated slot of each log, and its visible version. A log without a version that passes has `Version::MAX`.
+    positions: BTreeMap<FileKey, (Slot, Version)>,
+    /// The versions that the transactions of the visible versions have added to other logs of the directory.
+    required_versions: BTreeMap<FileKey, Version>,
+    has_tombstones: bool,
+}
+
+impl Listing {
+    /// Returns the logs in `range` that show an older version, or none, than a transaction in another log implies.
+    fn list_lagging_logs(&mut self, range: &HeadPage) -> Vec<FileKey> {
+        let positions = &self.positions;
+        self.required_versions
+            .retain(|file_key, required| positions.get(file_key).is_none_or(|(_, version)| version < required));
+        self.required_versions.keys().copied().filter(|&file_key| range.contains(file_key)).collect()
+    }
+}
 
 /// The local heads of one page.
 struct HeadPage {
@@ -74,7 +94,8 @@ impl HeadPage {
 }
 
 impl MetadataReader {
-    /// Returns at most `limit` entries of `directory` whose name hashes are greater than `after`.
+    /// Returns at most `limit` entries of `directory` whose name hashes are greater than `after`. The page is empty
+    /// only at the end of the directory.
     pub async fn list_directory(
         &self,
         directory: DirectoryId,
@@ -82,9 +103,7 @@ impl MetadataReader {
         limit: usize,
         policy: ReadPolicy,
     ) -> Result<EntryPage, ReadError> {
-        let mut page = self.list_logs(directory, after, limit, policy).await?;
-        page.entries.retain(|listed| !listed.is_available || listed.entry.kind != EntryKind::Tombstone);
-        Ok(page)
+        self.list_range(Listing::default(), directory, after, limit, policy).await
     }
 
     /// Like [`MetadataReader::list_directory`], but with the tombstones.
@@ -95,26 +114,107 @@ impl MetadataReader {
         limit: usize,
         policy: ReadPolicy,
     ) -> Result<EntryPage, ReadError> {
-        let read = Read::begin(&self.context.environment, ReadPolicy { min_version: 0, ..policy });
-        let limit = limit.clamp(1, MAX_PAGE_LENGTH);
-        self.context.check_acceptors(self.context.get_shard(directory), read).await?;
-        let covered = self.source.refresh_page(directory, after, limit, read).await?;
-        for _ in 0..MAX_PAGE_ATTEMPTS {
-            let page = HeadPage::read(&self.context, directory, after, limit, covered.end);
-            let verdicts = self.visibility_filter.evaluate_heads(&page.heads, covered.coverage, read).await;
-            let verdicts: PageVerdicts = (page.heads.iter().zip(verdicts))
-                .filter_map(|(head, verdict)| Some((head.get_file_key()?, (verdict, head.lease))))
-                .collect();
-            if !has_partial_transaction(&self.context, &verdicts, |file_key| page.contains(file_key)) {
-                let build_entry =
-                    |(file_key, (verdict, lease))| self.build_listed_entry(file_key, verdict, lease, read);
-                return Ok(EntryPage {
-                    entries: verdicts.into_iter().filter_map(build_entry).collect(),
-                    next: page.next,
-                });
+        self.list_range(Listing { has_tombstones: true, ..Listing::default() }, directory, after, limit, policy).await
+    }
+
+    /// Adds pages to `listing` until it has an entry. No transaction is split anywhere in the range that they cover.
+    async fn list_range(
+        &self,
+        mut listing: Listing,
+        directory: DirectoryId,
+        after: Option<NameHash>,
+        limit: usize,
+        policy: ReadPolicy,
+    ) -> Result<EntryPage, ReadError> {
+        let (context, limit) = (&*self.context, limit.clamp(1, MAX_PAGE_LENGTH));
+        let mut range = HeadPage { heads: Vec::new(), directory, after, next: after };
+        loop {
+            let read = Read::begin(&context.environment, ReadPolicy { min_version: 0, ..policy });
+            context.check_acceptors(context.get_shard(directory), read).await?;
+            let covered = self.source.refresh_page(directory, range.next, limit, read).await?;
+            let page = HeadPage::read(context, directory, range.next, limit, covered.end);
+            range.next = page.next;
+            self.add_heads(&mut listing, &page.heads, covered.coverage, read).await;
+            if page.after != after && (page.next.is_none() || !listing.entries.is_empty()) {
+                // A file may have been created in the earlier pages, and its copy deleted from this one.
+                let mut earlier = HeadPage { heads: Vec::new(), directory, after, next: after };
+                while earlier.next != page.after {
+                    earlier = HeadPage::read(context, directory, earlier.next, MAX_PAGE_LENGTH, page.after);
+                    self.add_heads(&mut listing, &earlier.heads, covered.coverage, read).await;
+                }
+            }
+            self.complete_transactions(&mut listing, &range, covered.coverage, read).await?;
+            if listing.has_tombstones || !listing.entries.is_empty() || range.next.is_none() {
+                let mut entries = Vec::from_iter(listing.entries.into_values());
+                let is_truncated = entries.len() > limit;
+                entries.truncate(limit);
+                let next = if is_truncated { entries.last().map(|last| last.file_key.name_hash) } else { range.next };
+                return Ok(EntryPage { entries, next });
             }
         }
-        Err(ReadError::Unavailable("the directory has a move or file set that is only partly available".to_owned()))
+    }
+
+    /// Evaluates those of `heads` that `listing` lacks.
+    async fn add_heads(&self, listing: &mut Listing, heads: &[Arc<CertifiedRecord>], coverage: Coverage, read: Read) {
+        let is_new = |head: &&Arc<CertifiedRecord>| {
+            head.get_file_key().and_then(|key| listing.positions.get(&key)).is_none_or(|&(slot, _)| slot < head.slot)
+        };
+        let heads = Vec::from_iter(heads.iter().filter(is_new).cloned());
+        for (head, verdict) in heads.iter().zip(self.visibility_filter.evaluate_heads(&heads, coverage, read).await) {
+            let Some(file_key) = head.get_file_key() else { continue };
+            let version = match &verdict {
+                Verdict::Visible(entry) => {
+                    let range = PartRange { file_key, after: 0, last_version: entry.previous_part_version };
+                    let past_transactions = self.context.iterate_past_parts(range).flat_map(|part| part.transaction);
+                    let parts = past_transactions.chain(entry.transaction.clone()).flat_map(|past| past.other_parts);
+                    for (part_key, version) in parts.filter(|(part_key, _)| part_key.directory == file_key.directory) {
+                        let required = listing.required_versions.entry(part_key).or_default();
+                        *required = version.max(*required);
+                    }
+                    entry.version
+                }
+                Verdict::Blocked(..) | Verdict::Pinned(_) => Version::MAX,
+                Verdict::Absent => 0,
+            };
+            listing.positions.insert(file_key, (head.slot, version));
+            let is_listed = |listed: &ListedEntry| {
+                listing.has_tombstones || !listed.is_available || listed.entry.kind != EntryKind::Tombstone
+            };
+            match self.build_listed_entry(file_key, verdict, head.lease, read).filter(is_listed) {
+                Some(listed) => listing.entries.insert(file_key, listed),
+                None => listing.entries.remove(&file_key),
+            };
+        }
+    }
+
+    /// Reads the lagging logs of `range` again until it has none. The other logs keep their verdicts, so that renames
+    /// of different files cannot prolong that together.
+    async fn complete_transactions(
+        &self,
+        listing: &mut Listing,
+        range: &HeadPage,
+        coverage: Coverage,
+        read: Read,
+    ) -> Result<(), ReadError> {
+        let (mut failure_count, mut lagging_keys) = (0, listing.list_lagging_logs(range));
+        while !lagging_keys.is_empty() {
+            let has_expired = failure_count > 0 && self.context.environment.get_time() >= read.deadline;
+            if failure_count == MAX_FAILED_ATTEMPTS || has_expired {
+                let detail = "the directory has a move or file set that is only partly available";
+                return Err(ReadError::Unavailable(detail.to_owned()));
+            }
+            let get_version = |position: Option<&(Slot, Version)>| position.map_or(0, |&(_, version)| version);
+            let old_versions =
+                Vec::from_iter(lagging_keys.iter().map(|key| get_version(listing.positions.remove(key).as_ref())));
+            let heads =
+                Vec::from_iter(lagging_keys.iter().filter_map(|&key| self.context.heads.get_head(LogId::File(key))));
+            self.add_heads(listing, &heads, coverage, read).await;
+            let new_versions = lagging_keys.iter().map(|key| get_version(listing.positions.get(key)));
+            let is_late = self.context.environment.get_time() >= read.deadline;
+            failure_count += usize::from(is_late || new_versions.eq(old_versions));
+            lagging_keys = listing.list_lagging_logs(range);
+        }
+        Ok(())
     }
 
     /// Like [`MetadataReader::list_logs`], but it bypasses the visibility filter, ignores transactions' intents and
@@ -165,24 +265,4 @@ impl MetadataReader {
             Verdict::Absent => None,
         }
     }
-}
-
-/// Returns whether the page shows one part of a transaction or a later version of it, and an older version or nothing
-/// for another part.
-fn has_partial_transaction(context: &Context, verdicts: &PageVerdicts, is_in_page: impl Fn(FileKey) -> bool) -> bool {
-    let mut transactions = BTreeMap::new();
-    for (&file_key, (verdict, _)) in verdicts {
-        let Verdict::Visible(entry) = verdict else { continue };
-        let range = PartRange { file_key, after: 0, last_version: entry.previous_part_version };
-        for transaction in
-            context.iterate_past_parts(range).flat_map(|part| part.transaction).chain(entry.transaction.clone())
-        {
-            transactions.insert(transaction.id, transaction.other_parts);
-        }
-    }
-    transactions.into_values().flatten().any(|(part_key, version)| match verdicts.get(&part_key) {
-        Some((Verdict::Visible(part), _)) => part.version < version,
-        Some((Verdict::Blocked(..) | Verdict::Pinned(_), _)) => false,
-        Some((Verdict::Absent, _)) | None => is_in_page(part_key),
-    })
 }

@@ -1,12 +1,13 @@
 //! Commits several peers' appends to one file in one slot. Each append still gets its own version.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, Shared, pending, select};
+use futures::future::{BoxFuture, OptionFuture, Shared, pending, select, try_join};
 use meshdrive_consensus::paxos::{
     BuildContext, CommitError, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step,
 };
@@ -20,10 +21,10 @@ use meshdrive_core::roster::Role;
 
 use crate::namespace::versions::NewVersion;
 use crate::namespace::writes::operations::Operation;
-use crate::namespace::{BodyDigest, FileVersion, Namespace, PendingWrite, PreparedContent};
+use crate::namespace::{BodyDigest, FileVersion, Namespace, PathLink, PendingWrite, PreparedContent};
 
 /// Identifies one append of a batch.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct AppendOrigin {
     /// The peer whose client appends.
     pub author: PeerId,
@@ -33,6 +34,8 @@ pub struct AppendOrigin {
     pub body: BodyDigest,
     /// The result of [`PendingWrite::sign_delegation`].
     pub delegation: Signature,
+    /// The result of [`PendingWrite::list_checked_links`].
+    pub links: Vec<PathLink>,
 }
 
 /// The appends of a batch that are saved, by this commit or by an earlier one.
@@ -73,7 +76,7 @@ impl Namespace {
         let background = prediction.clone().then(|_| pending());
         let prediction = Some(prediction);
         let mut builder =
-            BatchBuilder { namespace: self, file_key, origins, contents, prediction, decided: Vec::new() };
+            BatchBuilder { namespace: self, file_key, origins, contents, timeout, prediction, decided: Vec::new() };
         let committed = select(pin!(builder.commit_batch(request)), background).await.factor_first().0;
         let committed = committed.map_err(|error| self.convert_commit_error(error))?;
         // An author may be among the 3 other peers that synced the record. This peer's copy then takes its place.
@@ -113,6 +116,7 @@ struct BatchBuilder<'a> {
     file_key: FileKey,
     origins: &'a [AppendOrigin],
     contents: &'a dyn AppendBuilder,
+    timeout: Duration,
     /// Only the first attempt may use it, because a later one must not seal the same keys again.
     prediction: Option<Shared<BoxFuture<'a, Option<PredictedBatch>>>>,
     /// The appends that the log has already.
@@ -169,7 +173,15 @@ impl BatchBuilder<'_> {
             return Err(DriveError::Unavailable("the file is missing or sealed under an older key".to_owned()));
         };
         let (mut entries, mut receipts) = (Vec::new(), Vec::new());
-        for (content, &index) in self.build_contents(base, state.head_slot, &indexes).await?.into_iter().zip(&indexes) {
+        let links = BTreeSet::from_iter(indexes.iter().flat_map(|&index| self.origins[index].links.clone()));
+        let (namespace, links, timeout) = (self.namespace, Vec::from_iter(links), self.timeout);
+        // The head may follow a barrier, like that of any other write with an idempotency key.
+        let path_check = namespace.are_links_current(&links, timeout);
+        let (contents, is_current) = try_join(self.build_contents(base, state.head_slot, &indexes), path_check).await?;
+        if !is_current {
+            return Err(DriveError::Unavailable("a directory above the file was moved".to_owned()));
+        }
+        for (content, &index) in contents.into_iter().zip(&indexes) {
             let new_version = NewVersion { content, ..self.namespace.draft_version(&state, EntryKind::File, "") };
             let AppendOrigin { author, request_id, body, .. } = self.origins[index];
             let fingerprint = Operation::Append(body).compute_fingerprint();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::Version;
+use meshdrive_core::ids::{Slot, Version};
 use meshdrive_core::interface::{Attributes, DriveResult, VersionInfo};
 use meshdrive_core::record::LogId;
 
@@ -19,6 +19,8 @@ pub struct WriteCommit<'a> {
     commit: Commit<'a>,
     /// The directory on which the record depends.
     parent: Option<&'a ProposedDirectory>,
+    /// The slot on which the next draft builds.
+    head_slot: Slot,
 }
 
 /// What the caller of a [`WriteCommit`] does next.
@@ -51,7 +53,10 @@ impl WriteCommit<'_> {
                 }
             };
             match namespace.open_log_state(location.file_key, &location.name, &context) {
-                Ok(state) => return Ok(WriteStep::Build(Box::new(state))),
+                Ok(state) => {
+                    self.head_slot = state.head_slot;
+                    return Ok(WriteStep::Build(Box::new(state)));
+                }
                 Err(error) => self.propose(Err(error)).await?,
             }
         }
@@ -68,6 +73,10 @@ impl WriteCommit<'_> {
         draft: DriveResult<Draft>,
         delivery: impl Future<Output = bool> + Send,
     ) -> DriveResult<()> {
+        let draft = match draft {
+            Ok(draft) => self.write.check_path(self.head_slot).await.map(|()| draft),
+            refusal => refusal,
+        };
         let draft = draft.map(|draft| match (draft, self.parent) {
             (Draft::Write { mut entries, receipts }, Some(parent)) => {
                 Draft::Intent { intent: parent.build_intent(entries.remove(0)), receipts }
@@ -99,7 +108,24 @@ impl PendingWrite<'_> {
         let commit = commit.map_err(|error| self.namespace.convert_consensus_error(error))?;
         let parent = self.get_unconfirmed_parent();
         let commit = commit.with_base_version(self.get_base_version()).with_parent_intent(parent.is_some());
-        Ok(WriteCommit { write: self, commit, parent })
+        Ok(WriteCommit { write: self, commit, parent, head_slot: 0 })
+    }
+
+    /// Commits the record that `build_draft` derives from the log's state.
+    pub(crate) async fn commit_draft(
+        &self,
+        request: CommitRequest,
+        mut build_draft: impl FnMut(LogState) -> DriveResult<Draft> + Send,
+    ) -> DriveResult<Committed> {
+        let commit = self.namespace.consensus.proposer.begin_commit(request, QueueWait::WhileProgressing).await;
+        let commit = commit.map_err(|error| self.namespace.convert_consensus_error(error))?;
+        let mut commit = WriteCommit { write: self, commit, parent: None, head_slot: 0 };
+        loop {
+            match commit.prepare().await? {
+                WriteStep::Build(state) => commit.propose(build_draft(*state)).await?,
+                WriteStep::Committed(committed) => return Ok(*committed),
+            }
+        }
     }
 
     /// Seals the file with `content` as the successor of `state`.

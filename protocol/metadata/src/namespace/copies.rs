@@ -45,7 +45,7 @@ impl Namespace {
 }
 
 impl PendingWrite<'_> {
-    async fn commit_copy(&self, original: &FileVersion) -> DriveResult<VersionInfo> {
+    pub(crate) async fn commit_copy(&self, original: &FileVersion) -> DriveResult<VersionInfo> {
         self.predict_head().await;
         let mut commit = self.begin_commit(self.options.timeout, QueueWait::WhileProgressing).await?;
         let committed = loop {

@@ -149,7 +149,9 @@ impl PendingWrite<'_> {
                 WriteStep::Committed(committed) => break self.find_own_version(&committed)?,
             };
             let needs_quorum = consistency == Consistency::Latest && state.fast_voters.is_some();
+            let base_check = self.options.base_etag.as_ref().map(|_| self.check_base(&state));
             let draft = match state.get_existing() {
+                _ if let Some(Err(error)) = base_check => Err(error),
                 Some(directory) if !directory.is_file() && !needs_quorum => break directory.clone(),
                 // In a fast attempt, an error only makes the commit ask a quorum.
                 Some(_) => Err(build_conflict(&self.location.path, "is a file, not a directory")),

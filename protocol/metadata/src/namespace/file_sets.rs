@@ -16,7 +16,8 @@ use crate::namespace::{ContentBuilder, Namespace, PendingWrite};
 impl Namespace {
     /// Saves each of `writes` with the content from the builder at the same index, all or nothing.
     ///
-    /// Only the first write may have an idempotency key; it stands for the whole set.
+    /// Only the first write may have an idempotency key; it stands for the whole set. If any write [is
+    /// saved](PendingWrite::is_saved), no builder is used.
     pub async fn commit_file_set<B: ContentBuilder>(
         &self,
         writes: &[PendingWrite<'_>],
@@ -35,6 +36,8 @@ impl Namespace {
         let mut writes = writes.to_vec();
         let parts = writes.iter_mut().map(|write| (write.location.path.fold(), write.operation.take())).collect();
         writes[0].operation = Some(Operation::FileSet(parts));
+        writes[0].is_saved = writes.iter().any(PendingWrite::is_saved);
+        writes[0].links = Vec::from_iter(BTreeSet::from_iter(writes.iter().flat_map(|write| write.links.clone())));
         let writes = &writes[..];
         self.commit_transaction(writes, &mut FileSetPlan { writes, builders, deletion_flags }).await
     }

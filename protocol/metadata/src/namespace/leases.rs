@@ -4,15 +4,17 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::{Draft, LiveLease};
-use meshdrive_core::ids::LeaseEpoch;
+use meshdrive_core::ids::{DirectoryId, LeaseEpoch};
 use meshdrive_core::interface::{DriveError, DriveResult, LeaseGrant, LeaseHolder, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{LogId, Record, RecordKind};
 
-use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
+use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite};
 
 /// The upper bound limits how long a crashed holder can block a file. A live holder renews for as long as it needs.
 const LEASE_TTL_RANGE: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_secs(3600);
+/// Above any epoch that a log reaches by counting its writes.
+const MIN_INITIAL_EPOCH: LeaseEpoch = 1 << 40;
 
 impl Namespace {
     /// Acquires the lease of `path` for `ttl`.
@@ -29,13 +31,37 @@ impl Namespace {
         }
         let write = self.begin_write(path, BaseRule::Optional, WriteOptions { lease_epoch: None, ..options }).await?;
         let ttl_ms = ttl.as_millis() as u32;
-        let build_draft = |state| write.check_file_base(&state).map(|_| Draft::Acquire { ttl_ms });
+        let mut proposed_slot = 0;
+        let build_draft = |state: LogState| {
+            write.check_file_base(&state)?;
+            proposed_slot = state.head_slot + 1;
+            Ok(Draft::Acquire { ttl_ms, min_epoch: self.choose_min_epoch(&state) })
+        };
         let committed = write.commit_draft(write.build_request(), build_draft).await?;
         write.check_unfenced(&committed)?;
         if committed.record.kind != RecordKind::Acquire {
             return Err(write.build_key_reuse_error());
         }
+        let lease_epoch = committed.record.lease_epoch;
+        if write.is_saved() {
+            // An earlier call has leased a file to which `path` no longer leads.
+            return Err(DriveError::StaleLease(lease_epoch));
+        }
+        if write.options.idempotency_key.is_some() && committed.record.slot != proposed_slot {
+            // An earlier call has acquired the lease, but the client counts its lifetime from this one.
+            return write.renew_lease(lease_epoch).await;
+        }
         write.describe_grant(&committed.record).await
+    }
+
+    /// Clients send an epoch with a path, which the move of a directory can lead to another log. So below the root
+    /// directory, each log's first lease takes an epoch from the clock, in microseconds, that no other log has had.
+    fn choose_min_epoch(&self, state: &LogState) -> LeaseEpoch {
+        if state.file_key.directory == DirectoryId::ROOT || state.lease_epoch > MIN_INITIAL_EPOCH {
+            return 0;
+        }
+        let time_us = (self.environment.runtime.get_wall_time_ns() / 1000).unsigned_abs();
+        MIN_INITIAL_EPOCH + time_us % (Draft::MAX_INITIAL_EPOCH - MIN_INITIAL_EPOCH)
     }
 
     /// Extends the lease of `path` that has `lease_epoch`.
@@ -45,9 +71,7 @@ impl Namespace {
         lease_epoch: LeaseEpoch,
         timeout: Duration,
     ) -> DriveResult<LeaseGrant> {
-        let write = self.begin_leased_write(path, lease_epoch, timeout).await?;
-        let head = self.consensus.proposer.renew_lease(write.get_file_key(), lease_epoch, timeout).await;
-        write.describe_grant(&head.map_err(|error| self.convert_consensus_error(error))?.signed).await
+        self.begin_leased_write(path, lease_epoch, timeout).await?.renew_lease(lease_epoch).await
     }
 
     /// Ends the lease of `path` that has `lease_epoch`.
@@ -80,6 +104,11 @@ impl Namespace {
 }
 
 impl PendingWrite<'_> {
+    async fn renew_lease(&self, lease_epoch: LeaseEpoch) -> DriveResult<LeaseGrant> {
+        let head = self.namespace.consensus.proposer.renew_lease(self.get_file_key(), lease_epoch, self.get_timeout());
+        self.describe_grant(&head.await.map_err(|error| self.namespace.convert_consensus_error(error))?.signed).await
+    }
+
     /// Describes the lease in `record`. The holder's next local read then includes the version that it builds on.
     async fn describe_grant(&self, record: &Record) -> DriveResult<LeaseGrant> {
         let (namespace, mut entry) = (self.namespace, record.entry.as_ref());

@@ -1,11 +1,12 @@
 //! Turns operations on paths into reads and commits of file logs. It performs no I/O and handles no file content.
 //!
-//! A save is [`Namespace::begin_write`], which resolves the path, then [`PendingWrite::begin_commit`]. Each attempt
+//! A save is [`Namespace::begin_write`], which resolves the path at a quorum, then [`PendingWrite::begin_commit`]. Each attempt
 //! checks the client's base against the head and seals the manifest. A read is [`Namespace::find_version`].
 
 mod acknowledgements;
 mod append_batches;
 mod commits;
+mod confirmed_paths;
 mod content;
 mod copies;
 mod damaged_manifests;
@@ -24,6 +25,7 @@ mod past_trees;
 mod reads;
 mod resolution;
 mod settlement;
+mod shared_calls;
 mod transactions;
 mod versions;
 mod writes;
@@ -38,6 +40,7 @@ use tokio::sync::Semaphore;
 
 pub use self::append_batches::{AppendBuilder, AppendOrigin, SavedAppends};
 pub use self::commits::{WriteCommit, WriteStep};
+pub use self::confirmed_paths::PathLink;
 pub use self::content::{ContentBuilder, ContentCopier, VersionRetainer};
 pub use self::reads::Selection;
 pub use self::resolution::DeepestAncestor;
@@ -58,6 +61,7 @@ pub struct Namespace {
     retainer: Option<Arc<dyn VersionRetainer>>,
     creation_locks: Arc<directories::CreationLocks>,
     directory_proposals: Arc<writes::new_directories::DirectoryProposals>,
+    directory_reads: Arc<confirmed_paths::DirectoryReads>,
     move_cache: Arc<moved_retries::MoveCache>,
     encryption_permits: Arc<Semaphore>,
 }
@@ -72,7 +76,7 @@ impl Namespace {
         metadata_reader: Arc<MetadataReader>,
         copier: Arc<dyn ContentCopier>,
     ) -> Arc<Self> {
-        let (retainer, creation_locks, directory_proposals, move_cache) = Default::default();
+        let (retainer, creation_locks, directory_proposals, directory_reads, move_cache) = Default::default();
         let namespace = Arc::new(Self {
             environment,
             roster,
@@ -83,6 +87,7 @@ impl Namespace {
             retainer,
             creation_locks,
             directory_proposals,
+            directory_reads,
             move_cache,
             encryption_permits: Arc::new(Semaphore::new(copies::MAX_LONG_ENCRYPTIONS)),
         });

@@ -1,250 +1,246 @@
 //! Applies a write once although a directory above it is moved between the client's calls.
 //!
-//! A request ID is stored in the file's log, and the move takes that log to another path. So a call looks in the path's
-//! former logs. After a recent move it also commits a *barrier* to each, a no-op that has its request ID: another call
-//! may still be in flight, or come from a peer that has not seen the move.
+//! A request ID is stored in the file's log, and the move takes that log to another path. Two rules cover that:
+//!
+//! - A call with an idempotency key looks for its request ID in each former log of its path. Before that, the log gets a
+//!   *barrier*: a no-op that is decided after the move. All calls share one barrier for each move and log.
+//! - Such a call proposes a record only if it has confirmed its path after the slot before that record was decided.
+//!
+//! So an earlier call's record either precedes the barrier and is found, or is never proposed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use hashlink::LruCache;
 use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, LeaseClaim};
-use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{DirectoryId, FileKey, Version};
-use meshdrive_core::interface::{Consistency, DriveError, DriveResult, WriteOptions};
+use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, Slot, Version};
+use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::RecordKind;
 use parking_lot::Mutex;
 
-use crate::gossip::ReadPolicy;
+use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error, predict_directory_id};
 use crate::namespace::reads::MAX_PAGE_LENGTH;
-use crate::namespace::resolution::{Component, Directory, Location, split_path};
-use crate::namespace::writes::Probe;
-use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
+use crate::namespace::resolution::{Directory, Location};
+use crate::namespace::shared_calls::SharedCalls;
+use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
-/// A move is recent for this long after a write on this peer first meets it. A barrier costs a commit, and every
-/// connected peer has seen the move within seconds.
-const BARRIER_PERIOD: Duration = Duration::from_secs(600);
-/// The newest directories of one name that get a barrier. It bounds the cost for a name that is rotated often.
-const MAX_BARRIER_DIRECTORIES: usize = 3;
-/// A move that is evicted counts as recent again.
-const MAX_CACHED_MOVES: usize = 256;
+const MAX_CACHED_LOGS: usize = 256;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
-type VersionCache<T> = Mutex<LruCache<(FileKey, Version), T>>;
+/// Each directory ID that a log has had, with the last version that has it.
+type DirectoryIds = BTreeMap<DirectoryId, Version>;
+/// The moves that took a directory from a path. Each is a log and the version before the move.
+type Moves = BTreeSet<(FileKey, Version)>;
 
-/// What this peer's writes have learned of the versions that follow a directory move.
+/// What this peer's writes share of their work on former logs.
 pub(crate) struct MoveCache {
-    /// When a write first met the version.
-    first_times: VersionCache<MonotonicTime>,
-    /// The result of [`Namespace::list_directory_ids`], which never changes and costs a round trip.
-    directory_ids: VersionCache<Vec<DirectoryId>>,
+    /// The results of [`Namespace::list_directory_ids`], which never change and cost a round trip.
+    directory_ids: Mutex<LruCache<(FileKey, Version), DirectoryIds>>,
+    barrier_commits: SharedCalls<(FileKey, RequestId), (), 1>,
 }
 
 impl Default for MoveCache {
     fn default() -> Self {
-        Self {
-            first_times: Mutex::new(LruCache::new(MAX_CACHED_MOVES)),
-            directory_ids: Mutex::new(LruCache::new(MAX_CACHED_MOVES)),
-        }
+        Self { directory_ids: Mutex::new(LruCache::new(MAX_CACHED_LOGS)), barrier_commits: SharedCalls::default() }
     }
 }
 
-impl MoveCache {
-    fn is_recent(&self, version: &FileVersion, now: MonotonicTime) -> bool {
-        now < *self.first_times.lock().entry((version.file_key, version.entry.version)).or_insert(now) + BARRIER_PERIOD
-    }
-}
-
-/// The directories that a path leads to, now and in the past.
+/// What a write knows of the validity of its path.
 #[derive(Default)]
-struct PathHistory {
-    /// The directory at the path, if it and all of its ancestors exist.
-    current: Option<Directory>,
-    /// The directories that have been at the path and no longer are.
-    former_ids: BTreeSet<DirectoryId>,
-    /// The directories in which a peer that has missed the moves within [`BARRIER_PERIOD`] would write, also those
-    /// that it would first create. Example: `a` was just moved to `b`. For the path `a/x`, this has the ID of `b/x`,
-    /// or the ID that `b/x` would get if it does not exist.
-    recent_ids: BTreeSet<DirectoryId>,
+pub(crate) struct PathStatus {
+    /// A slot of the write's log that was decided before the last confirmation of the path.
+    confirmed_slot: AtomicU64,
+    /// Whether a confirmation has found a move.
+    is_moved: AtomicBool,
 }
 
-impl PathHistory {
-    /// Adds the former directories of one log, which are in `ids`, oldest first.
-    fn add_ids(&mut self, ids: &[DirectoryId], is_recent: bool) {
-        self.former_ids.extend(ids);
-        if is_recent {
-            self.recent_ids.extend(ids.iter().rev().take(MAX_BARRIER_DIRECTORIES));
-        }
+impl PathStatus {
+    pub fn new(confirmed_slot: Slot) -> Self {
+        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into() }
     }
 }
 
 impl Namespace {
-    /// Returns the log that `path` led to earlier, if a write with the idempotency key in `options` was saved there.
-    /// Otherwise it returns the log that `path` leads to now, or `None` without a key or a parent directory.
-    pub(crate) async fn locate_idempotent_write(
+    /// Returns the log in which an earlier call with the idempotency key in `options` was saved, unless `path` leads
+    /// there through existing directories. After `None`, no earlier call can be saved in a former log of `path`.
+    pub(crate) async fn find_earlier_call(
         &self,
-        path: &DrivePath,
+        path: &ConfirmedPath,
         options: &WriteOptions,
     ) -> DriveResult<Option<Location>> {
         if options.idempotency_key.is_none() {
             return Ok(None);
         }
-        let (parent, name) = split_path(path)?;
-        let history = self.read_path_history(&parent, ReadPolicy::new(Consistency::Local, options.timeout)).await?;
-        // An etag matches in only one log, so a write that has one cannot apply twice.
-        let barrier_ids = if options.base_etag.is_none() { history.recent_ids } else { BTreeSet::new() };
-        let mut lookups = Vec::new();
-        for &id in history.former_ids.union(&barrier_ids) {
-            let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
-            let (write, needs_barrier) =
-                (self.begin_write_at(location, BaseRule::Optional, options.clone()), barrier_ids.contains(&id));
-            lookups.push(async move {
-                let committed = if needs_barrier { write.commit_barrier().await } else { write.find_commit().await };
-                committed.map(|committed| committed.map(|_| write.location))
-            });
+        let mut directories = self.list_moved_directories(path, options.timeout).await?;
+        if path.has_parent_id() && !path.has_parent() {
+            // The retry of a saved write must not create the removed directory again.
+            directories.insert(path.location.file_key.directory, Moves::new());
         }
-        let locations: Vec<_> = stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
-        if let Some(location) = locations.into_iter().flatten().next() {
-            return Ok(Some(location));
-        }
-        history.current.map(|directory| self.locate_child(&directory, name)).transpose()
-    }
-
-    /// Returns the source and the destination of the saved move with the idempotency key in `options`, if a directory
-    /// above `from` has been moved since.
-    pub(crate) async fn find_saved_move(
-        &self,
-        from: &DrivePath,
-        to: &DrivePath,
-        options: WriteOptions,
-    ) -> DriveResult<Option<(PendingWrite<'_>, PendingWrite<'_>)>> {
-        let ((parent, name), timeout) = (split_path(from)?, options.timeout);
-        let former_ids =
-            self.read_path_history(&parent, ReadPolicy::new(Consistency::Local, timeout)).await?.former_ids;
-        if former_ids.is_empty() {
-            return Ok(None);
-        }
-        let location = match self.locate_idempotent_write(to, &options).await? {
-            None => self.find_location(to, timeout).await?,
-            location => location,
+        let search_directory = |(directory, moves): (DirectoryId, Moves)| async move {
+            let location =
+                Location { file_key: self.derive_child_key(directory, &path.location.name)?, ..path.location.clone() };
+            let write = self.begin_write_at(location, BaseRule::Optional, options.clone());
+            DriveResult::Ok(write.is_saved_before_barrier(&moves).await?.then_some(write.location))
         };
-        let Some(location) = location else { return Ok(None) };
-        let destination = self.begin_write_at(location, BaseRule::RequiredIfExists, options);
-        let Some(committed) = destination.find_commit().await? else { return Ok(None) };
-        let transaction = destination.find_own_version(&committed)?.entry.transaction;
-        let other_keys = transaction.iter().flat_map(|transaction| &transaction.other_parts).map(|(key, _)| *key);
-        // A move that changes only the spelling has one log.
-        let file_keys: Vec<_> = other_keys.chain([destination.get_file_key()]).collect();
-        for id in former_ids {
-            let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
-            if file_keys.contains(&location.file_key) {
-                let options = WriteOptions { timeout, ..WriteOptions::default() };
-                return Ok(Some((self.begin_write_at(location, BaseRule::Required, options), destination)));
-            }
-        }
-        Ok(None)
+        let searches = stream::iter(directories).map(search_directory).buffered(MAX_CONCURRENT_LOOKUPS);
+        Ok(searches.try_collect::<Vec<_>>().await?.into_iter().flatten().next())
     }
 
-    /// Without a move of a directory on `path`, it sends no message beyond those that resolve the path.
-    async fn read_path_history(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<PathHistory> {
-        let mut history = PathHistory { current: Some(Directory::ROOT), ..PathHistory::default() };
-        let mut has_removed_component = false;
-        for name in path.iterate_names() {
-            let parents = std::mem::take(&mut history);
-            for &id in parents.former_ids.union(&parents.recent_ids) {
-                let file_key = self.locate_child(&Directory { id, path: DrivePath::ROOT }, name)?.file_key;
-                let version = self.read_version(file_key, policy).await?;
-                let is_recent = parents.recent_ids.contains(&id);
-                history.add_ids(&self.list_directory_ids(version.as_ref(), policy).await?, is_recent);
-                if is_recent && version.as_ref().is_none_or(|version| version.entry.directory_id.is_none()) {
-                    let next_version = version.map_or(1, |version| version.entry.version + 1);
-                    history.recent_ids.insert(DirectoryId::derive(file_key, next_version));
-                }
-            }
-            let Some(parent) = parents.current else { continue };
-            let location = self.locate_child(&parent, name)?;
-            let Some(version) = self.read_named_version(&location, policy).await? else { continue };
-            let mut ids = self.list_directory_ids(Some(&version), policy).await?;
-            has_removed_component |= version.is_tombstone();
-            let component = Component { location, version: Some(version) };
-            history.current = component.enter_directory();
-            let current_id = history.current.as_ref().map(|directory| directory.id);
-            ids.retain(|&id| Some(id) != current_id);
-            if let Some(version) = component.version.filter(|_| !ids.is_empty()) {
-                history.add_ids(&ids, self.move_cache.is_recent(&version, self.environment.get_time()));
-            }
-            for ids in [&mut history.former_ids, &mut history.recent_ids] {
-                ids.retain(|&id| Some(id) != current_id);
-            }
-        }
-        history.current.take_if(|_| has_removed_component);
-        Ok(history)
+    pub(crate) fn derive_child_key(&self, directory: DirectoryId, name: &str) -> DriveResult<FileKey> {
+        Ok(self.locate_child(&Directory { id: directory, path: DrivePath::ROOT }, name)?.file_key)
     }
 
-    /// Returns the directory IDs of the log of `version` up to that version, oldest first.
+    /// Returns the directories in which an earlier call for `path` may write, also those that it would first create.
+    /// Example: `a` was moved to `b`. For `a/x/f` it returns `b/x`, or the ID that `b/x` would get.
+    ///
+    /// It sends no message unless a directory on `path` has been moved.
+    async fn list_moved_directories(
+        &self,
+        path: &ConfirmedPath,
+        timeout: Duration,
+    ) -> DriveResult<BTreeMap<DirectoryId, Moves>> {
+        let mut directories = BTreeMap::<DirectoryId, Moves>::new();
+        for (index, name) in path.location.parent.iterate_names().enumerate() {
+            let list_children = |(parent, moves): (DirectoryId, Moves)| async move {
+                let file_key = self.derive_child_key(parent, name)?;
+                let entry = self.read_directory_entry(file_key, timeout).await?;
+                let ids = self.list_directory_ids(file_key, entry.as_ref(), timeout).await?;
+                let ids = Vec::from_iter(ids.into_keys().chain([predict_directory_id(file_key, entry.as_ref())]));
+                DriveResult::Ok((ids, moves))
+            };
+            let children = stream::iter(std::mem::take(&mut directories)).map(list_children);
+            for (ids, moves) in children.buffered(MAX_CONCURRENT_LOOKUPS).try_collect::<Vec<_>>().await? {
+                ids.into_iter().for_each(|id| directories.entry(id).or_default().extend(&moves));
+            }
+            let Some(version) = path.components.get(index).and_then(|component| component.version.as_ref()) else {
+                continue;
+            };
+            for (id, last_version) in self.list_directory_ids(version.file_key, Some(&version.entry), timeout).await? {
+                let moves = directories.entry(id).or_default();
+                moves.extend((last_version < version.entry.version).then_some((version.file_key, last_version)));
+            }
+            // A file keeps the ID of the removed directory that it replaced, but the path does not lead through it.
+            if let Some(current_id) = version.entry.directory_id.filter(|_| !version.is_file()) {
+                directories.remove(&current_id);
+            }
+        }
+        Ok(directories)
+    }
+
+    /// Returns the directory IDs of the log `file_key` up to `entry`.
     async fn list_directory_ids(
         &self,
-        version: Option<&FileVersion>,
-        policy: ReadPolicy,
-    ) -> DriveResult<Vec<DirectoryId>> {
-        let Some(&FileVersion { file_key, ref entry, .. }) = version else { return Ok(Vec::new()) };
-        let has_one_id =
-            entry.get_last_part_version() == 0 && entry.directory_id == Some(DirectoryId::derive(file_key, 1));
-        if entry.version <= 1 || has_one_id {
-            return Ok(Vec::from_iter(entry.directory_id));
-        }
-        let (cache, cache_key) = (&self.move_cache.directory_ids, (file_key, entry.version));
-        if let Some(ids) = cache.lock().get(&cache_key) {
-            return Ok(ids.clone());
-        }
-        let first_version = entry.version.saturating_sub(MAX_PAGE_LENGTH as u64).max(1);
-        let history = self.read_past_versions(file_key, first_version..=entry.version - 1, policy.timeout).await?;
-        let mut ids: Vec<_> =
-            history.iter().filter_map(|version| version.entry.directory_id).chain(entry.directory_id).collect();
-        ids.dedup();
-        cache.lock().insert(cache_key, ids.clone());
+        file_key: FileKey,
+        entry: Option<&Entry>,
+        timeout: Duration,
+    ) -> DriveResult<DirectoryIds> {
+        let Some(entry) = entry else { return Ok(DirectoryIds::new()) };
+        // Only a move takes an ID from a log.
+        let (cache, last_move) = (&self.move_cache.directory_ids, entry.get_last_part_version());
+        let cached_ids =
+            if last_move > 1 { cache.lock().get(&(file_key, last_move)).cloned() } else { Some([].into()) };
+        let mut ids = match cached_ids {
+            Some(ids) => ids,
+            None => {
+                let mut ids = DirectoryIds::new();
+                for first_version in (1..last_move).step_by(MAX_PAGE_LENGTH) {
+                    let page = self.read_past_versions(file_key, first_version..=last_move - 1, timeout).await?;
+                    ids.extend(page.iter().filter_map(|past| Some((past.entry.directory_id?, past.entry.version))));
+                }
+                cache.lock().insert((file_key, last_move), ids.clone());
+                ids
+            }
+        };
+        ids.extend(entry.directory_id.map(|id| (id, entry.version)));
         Ok(ids)
     }
 }
 
-/// Returns whether `committed` is a barrier, and not the result of a write.
-fn is_barrier(committed: &Committed) -> bool {
-    committed.record.kind == RecordKind::Noop
-}
-
 impl PendingWrite<'_> {
-    /// Fails if `committed`, which has this write's request ID, is another call's barrier.
-    pub(crate) fn check_unfenced(&self, committed: &Committed) -> DriveResult<()> {
-        if !is_barrier(committed) {
+    /// Returns whether an earlier call has saved this transaction, of which `other_path` is a secondary part. After
+    /// `false`, no earlier call can save it with a former log of `other_path`.
+    pub(crate) async fn is_saved_with(&self, other_path: &ConfirmedPath) -> DriveResult<bool> {
+        if self.is_saved || self.options.idempotency_key.is_none() {
+            return Ok(self.is_saved);
+        }
+        let directories = self.namespace.list_moved_directories(other_path, self.options.timeout).await?;
+        let is_removed = other_path.has_parent_id() && !other_path.has_parent();
+        if directories.is_empty() && !is_removed {
+            return Ok(false);
+        }
+        self.is_saved_before_barrier(&directories.into_values().flatten().collect()).await
+    }
+
+    /// Returns whether the log has this write. It first commits the barrier of `moves`, if there are any.
+    async fn is_saved_before_barrier(&self, moves: &Moves) -> DriveResult<bool> {
+        let barrier_id = RequestId(truncate_hash(hash_value("barrier", moves)));
+        let request = CommitRequest { batched_request_ids: vec![barrier_id], ..self.build_request() };
+        let (namespace, mut has_barrier) = (self.namespace, moves.is_empty());
+        loop {
+            let records = namespace.consensus.proposer.find_requests(&request).await;
+            let records = records.map_err(|error| namespace.convert_consensus_error(error))?;
+            let is_saved = records.get(&self.request_id).is_some_and(|record| record.kind != RecordKind::Noop);
+            if is_saved || has_barrier || records.contains_key(&barrier_id) {
+                return Ok(is_saved);
+            }
+            let (key, commit) = ((self.get_file_key(), barrier_id), |timeout| self.commit_barrier(barrier_id, timeout));
+            namespace.move_cache.barrier_commits.run_call(&namespace.environment, key, request.timeout, commit).await?;
+            has_barrier = true;
+        }
+    }
+
+    async fn commit_barrier(&self, request_id: RequestId, timeout: Duration) -> DriveResult<()> {
+        let request = CommitRequest { request_id, claim: LeaseClaim::Ignored, timeout, ..self.build_request() };
+        let result = self.namespace.consensus.proposer.commit_with(request, |_| Ok(Draft::Noop)).await;
+        result.map(drop).map_err(|error| match self.namespace.convert_commit_error(error) {
+            // The write itself has not been proposed, so its outcome is known.
+            DriveError::OutcomeUnknown => DriveError::Unavailable(format!(
+                "no quorum answered for a former log of {:?}",
+                self.get_path().as_str()
+            )),
+            error => error,
+        })
+    }
+
+    /// Returns the links that must be current when this write is proposed after a slot that it has not seen.
+    pub fn list_checked_links(&self) -> &[PathLink] {
+        if self.options.idempotency_key.is_some() { &self.links } else { &[] }
+    }
+
+    /// Fails if the slots up to `head_slot`, which are decided, may include a barrier that excludes this call.
+    pub(crate) async fn check_path(&self, head_slot: Slot) -> DriveResult<()> {
+        let PathStatus { confirmed_slot, is_moved } = &*self.path_status;
+        if head_slot <= confirmed_slot.load(Ordering::SeqCst) {
             return Ok(());
         }
-        Err(DriveError::Unavailable(format!(
-            "a directory above {:?} was moved, and another call with this idempotency key has seen the move; retry",
-            self.location.path.as_str()
+        if self.is_moved() || !self.namespace.are_links_current(self.list_checked_links(), self.options.timeout).await?
+        {
+            is_moved.store(true, Ordering::SeqCst);
+            return Err(build_moved_error(self.get_path()));
+        }
+        confirmed_slot.fetch_max(head_slot, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Returns whether this write has failed because a directory above it was moved. It then has an idempotency key,
+    /// so the caller may begin it again.
+    pub fn is_moved(&self) -> bool {
+        self.path_status.is_moved.load(Ordering::SeqCst)
+    }
+
+    /// Fails if `committed` is a barrier with this write's request ID, as format 2 stored them.
+    pub(crate) fn check_unfenced(&self, committed: &Committed) -> DriveResult<()> {
+        if committed.record.kind != RecordKind::Noop {
+            return Ok(());
+        }
+        Err(DriveError::InvalidRequest(format!(
+            "the idempotency key was used before a directory above {:?} was moved back; nothing was saved, so use a new key",
+            self.get_path().as_str()
         )))
-    }
-
-    /// Like [`Self::find_commit`], but after `None` no call can commit the write in this log.
-    async fn commit_barrier(&self) -> DriveResult<Option<Committed>> {
-        let request = CommitRequest { claim: LeaseClaim::Ignored, ..self.build_request() };
-        match self.commit_draft(request, |_| Ok(Draft::Noop)).await {
-            // The write itself has not been proposed, so its outcome is known.
-            Err(DriveError::OutcomeUnknown) => Err(DriveError::Unavailable(format!(
-                "no quorum answered for a former log of {:?}",
-                self.location.path.as_str()
-            ))),
-            result => Ok(Some(result?).filter(|committed| !is_barrier(committed))),
-        }
-    }
-
-    /// Returns the commit of an earlier call with this write's request ID.
-    async fn find_commit(&self) -> DriveResult<Option<Committed>> {
-        match self.probe_log().await {
-            Ok(Probe::Decided(committed)) => Ok(Some(committed).filter(|committed| !is_barrier(committed))),
-            Ok(Probe::Undecided(_)) | Err(DriveError::LeaseHeld(_) | DriveError::StaleLease(_)) => Ok(None),
-            Err(error) => Err(error),
-        }
     }
 }

@@ -4,14 +4,17 @@ use async_trait::async_trait;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::commits::Change;
+use crate::namespace::confirmed_paths::{are_links_consistent, build_moved_error};
 use crate::namespace::directory_moves::Ancestor;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::resolution::Location;
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::writes::locating::DirectoryCreation;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
 
@@ -37,34 +40,60 @@ impl Namespace {
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
         let idempotency_key = options.idempotency_key;
         let options = WriteOptions { base_etag: to_etag, lease_epoch: to_lease_epoch, idempotency_key, ..defaults };
-        let attempt = async {
-            let source = self.begin_write(&from, BaseRule::Required, source_options).await?;
-            let destination = self.begin_write(&to, BaseRule::RequiredIfExists, options.clone()).await?;
-            self.commit_move(source, destination.with_operation(operation.clone())).await
-        };
-        match attempt.await {
-            // These are the errors of a retry whose `from` now leads to no log, or to another than it did.
-            Err(error @ (DriveError::NotFound { .. } | DriveError::StaleLease(_) | DriveError::InvalidRequest(_)))
-                if options.idempotency_key.is_some() =>
+        self.check_writer_role(options.timeout).await?;
+        let (mut deadline, mut creation) = (None, DirectoryCreation::Awaited);
+        loop {
+            if let Some((source, destination)) =
+                self.locate_move((&from, &source_options), (&to, &options), creation).await?
             {
-                let (source, destination) = self.find_saved_move(&from, &to, options).await?.ok_or(error)?;
-                self.commit_move(source, destination.with_operation(operation)).await
+                return self.commit_move(source, destination.with_operation(operation)).await;
             }
-            result => result,
+            let now = self.environment.get_time();
+            if now > *deadline.get_or_insert(now.saturating_add(options.timeout)) {
+                return Err(build_moved_error(&to));
+            }
+            creation = DirectoryCreation::InOrder;
         }
+    }
+
+    /// Returns the writes of the source and the destination, or `None` if a directory above them has just changed.
+    async fn locate_move(
+        &self,
+        (from, source_options): (&DrivePath, &WriteOptions),
+        (to, options): (&DrivePath, &WriteOptions),
+        creation: DirectoryCreation,
+    ) -> DriveResult<Option<(PendingWrite<'_>, PendingWrite<'_>)>> {
+        let [source_path, destination_path] = self.confirm_paths([from, to], options.timeout).await?;
+        if !are_links_consistent(&source_path.links, &destination_path.links) {
+            return Ok(None);
+        }
+        let mut saved_location = self.find_earlier_call(&destination_path, options).await?;
+        if saved_location.is_none() && source_path.links != destination_path.links {
+            let primary = self.begin_write_at(destination_path.location.clone(), BaseRule::Optional, options.clone());
+            saved_location = primary.is_saved_with(&source_path).await?.then_some(primary.location);
+        }
+        if let Some(location) = saved_location {
+            // A move that changes only the spelling has one log.
+            let source_location = if from.fold() == to.fold() { location.clone() } else { source_path.location };
+            let source = self.begin_saved_write(source_location, BaseRule::Required, source_options.clone());
+            return Ok(Some((source, self.begin_saved_write(location, BaseRule::RequiredIfExists, options.clone()))));
+        }
+        let source = self.begin_confirmed_write(source_path, BaseRule::Required, source_options, creation).await?;
+        let destination = self.begin_confirmed_write(destination_path, BaseRule::RequiredIfExists, options, creation);
+        Ok(source.zip(destination.await?))
     }
 
     pub(crate) async fn commit_move(
         &self,
         source: PendingWrite<'_>,
-        destination: PendingWrite<'_>,
+        mut destination: PendingWrite<'_>,
     ) -> DriveResult<VersionInfo> {
         if source.get_file_key() == destination.get_file_key() {
-            let write = PendingWrite { request_id: destination.request_id, operation: destination.operation, ..source };
-            return write.commit_change(Change::Metadata { spelling: Some(&destination.location.name) }).await;
+            return destination.change_spelling(source).await;
         }
         let timeout = source.options.timeout;
-        let directory_id = source.find_base_directory().await?;
+        let directory_id = if destination.is_saved { None } else { source.find_base_directory().await? };
+        destination.links.extend(&source.links);
         let mut writes = vec![destination, source];
         if let Some(directory_id) = directory_id {
             self.check_path_lengths(directory_id, &writes[SOURCE].location, &writes[DESTINATION].location).await?;
@@ -83,6 +112,22 @@ impl Namespace {
 }
 
 impl PendingWrite<'_> {
+    /// Commits a move whose `source` is in this write's log. The preconditions of both ends apply to that log.
+    async fn change_spelling(self, source: PendingWrite<'_>) -> DriveResult<VersionInfo> {
+        let lease_epoch = match (source.options.lease_epoch, self.options.lease_epoch) {
+            (Some(first), Some(second)) if first != second => return Err(DriveError::StaleLease(first.min(second))),
+            (first, second) => first.or(second),
+        };
+        let (from_etag, to_etag) = (source.options.base_etag, &self.options.base_etag);
+        if from_etag.is_some() && to_etag.is_some() && from_etag != *to_etag {
+            let detail = "from and to are the same file, but from_etag and to_etag differ";
+            return Err(DriveError::InvalidRequest(detail.to_owned()));
+        }
+        let options = WriteOptions { base_etag: from_etag, lease_epoch, ..self.options };
+        let write = PendingWrite { base_rule: BaseRule::Required, options, ..self };
+        write.commit_change(Change::Metadata { spelling: Some(&write.location.name) }).await
+    }
+
     /// Returns the ID of the client's base if that is a directory. It asks a quorum only if this peer shows another version.
     async fn find_base_directory(&self) -> DriveResult<Option<DirectoryId>> {
         for consistency in [Consistency::Local, Consistency::Latest] {

@@ -1,8 +1,10 @@
 //! Keeps every saved file reachable when its creation races the removal of its directory.
 //!
 //! The two writes go to different logs, so both can succeed. Every server notices the result. The first to
-//! act recreates the directory or, if its name is taken, moves its entries to `lost+found`.
+//! act recreates the directory or, if its name is taken, moves its entries to `lost+found`. If no server may write,
+//! each laptop checks the directories of its own writes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use parking_lot::Mutex;
 use crate::gossip::ReadPolicy;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::resolution::Directory;
+use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
 
 /// Directories that may have entries although no path leads to them. Stored, so that a restart resumes the check.
@@ -36,6 +39,8 @@ const LOST_AND_FOUND: &str = "lost+found";
 pub(crate) struct OrphanRecovery {
     namespace: Arc<Namespace>,
     suspicions: Event,
+    /// The directories that a laptop has suspected since their last check began.
+    new_suspects: Mutex<BTreeSet<DirectoryId>>,
     /// The log that last showed each directory. Checking it again spares a scan for each new file.
     recent_links: Mutex<LruCache<DirectoryId, FileKey>>,
 }
@@ -43,7 +48,8 @@ pub(crate) struct OrphanRecovery {
 impl OrphanRecovery {
     pub fn start(namespace: Arc<Namespace>) {
         let recent_links = Mutex::new(LruCache::new(MAX_RECENT_LINKS));
-        let recovery = Arc::new(Self { namespace, suspicions: Event::new(), recent_links });
+        let recovery =
+            Arc::new(Self { namespace, suspicions: Event::new(), new_suspects: Mutex::default(), recent_links });
         let observer = Arc::downgrade(&recovery);
         recovery.namespace.heads.add_change_observer(Box::new(move |change| {
             if let Some(recovery) = observer.upgrade() {
@@ -58,7 +64,9 @@ impl OrphanRecovery {
         let Namespace { environment, roster, .. } = &*self.namespace;
         let roster = roster.get_roster();
         let is_server = roster.get_peer(environment.peer_id).is_some_and(|peer| peer.kind == PeerKind::Server);
-        if !is_server {
+        let is_writer = |peer| roster.get_role_at(peer, roster.version) >= Some(Role::Writer);
+        let is_own_write = change.head.writer == environment.peer_id;
+        if !is_server && (!is_own_write || roster.iterate_servers().any(|server| is_writer(server.id))) {
             return;
         }
         let parent = (entry.kind != EntryKind::Tombstone).then_some(file_key.directory);
@@ -67,10 +75,15 @@ impl OrphanRecovery {
         let previous_id = change.previous_head.and_then(|head| head.entry.as_ref()?.directory_id);
         // Without the newest records of a directory, its deleted entries would look like orphans.
         let is_suspect = |&directory_id: &DirectoryId| {
+            if !is_server {
+                // A laptop's heads may lack the other write of the race, so it asks a quorum.
+                return ![DirectoryId::ROOT, DirectoryId::INTERNAL].contains(&directory_id);
+            }
             !defers_shard(&roster, environment.peer_id, roster.get_directory_shard(directory_id))
                 && !self.is_linked(directory_id)
         };
         for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(is_suspect) {
+            self.new_suspects.lock().extend((!is_server).then_some(directory_id));
             environment.database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
             self.suspicions.notify(1);
         }
@@ -144,6 +157,9 @@ impl OrphanRecovery {
     }
 
     async fn check_directory(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        if self.namespace.find_server_index().is_none() {
+            return self.check_at_quorum(directory_id).await;
+        }
         if self.has_local_orphans(directory_id) {
             self.settle_moves(directory_id).await?;
             return self.recover_entries(directory_id).await;
@@ -152,6 +168,17 @@ impl OrphanRecovery {
         database.delete_value(SUSPECTED_DIRECTORIES, directory_id.0);
         // A record that arrived after the first test has just had its suspicion deleted.
         if self.has_local_orphans(directory_id) {
+            database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
+        }
+        Ok(())
+    }
+
+    async fn check_at_quorum(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        self.new_suspects.lock().remove(&directory_id);
+        self.recover_entries(directory_id).await?;
+        let database = &self.namespace.environment.database;
+        database.delete_value(SUSPECTED_DIRECTORIES, directory_id.0);
+        if self.new_suspects.lock().contains(&directory_id) {
             database.put_value(SUSPECTED_DIRECTORIES, directory_id.0, &directory_id);
         }
         Ok(())
@@ -171,6 +198,12 @@ impl OrphanRecovery {
     }
 
     async fn recover_entries(&self, directory_id: DirectoryId) -> DriveResult<()> {
+        while self.recover_page(directory_id).await? {}
+        Ok(())
+    }
+
+    /// Recovers one page of the orphans in `directory_id`, and returns whether it had any.
+    async fn recover_page(&self, directory_id: DirectoryId) -> DriveResult<bool> {
         let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
         // The owner is read before the entries, so entries that preceded a later removal do not undo that removal.
         let owner = match self.find_owner(directory_id).await? {
@@ -178,16 +211,32 @@ impl OrphanRecovery {
             owner => owner,
         };
         if owner.as_ref().is_some_and(|owner| owner.get_directory_id().is_some()) {
-            return Ok(());
+            return Ok(false);
         }
         let page = self.namespace.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await?;
-        if let Some(tombstone) = owner.filter(|owner| owner.is_tombstone() && !page.entries.is_empty()) {
-            return self.recreate_directory(&tombstone).await;
+        if let Some(tombstone) = owner.as_ref().filter(|owner| owner.is_tombstone() && !page.entries.is_empty()) {
+            match self.recreate_directory(tombstone).await {
+                // The lease reserves the name for a file.
+                Err(DriveError::LeaseHeld(_)) => {}
+                result => return result.map(|()| true),
+            }
         }
+        let mut result = Ok(!page.entries.is_empty());
         for listed in page.entries {
-            self.move_to_lost_and_found(&self.namespace.open_version(listed.file_key, listed.entry)?).await?;
+            // A directory that is created at the owner's path gets this ID again, and its entries are no orphans.
+            if let Some(owner) = &owner
+                && self.namespace.read_entry(owner.file_key, policy).await?.as_ref() != Some(&owner.entry)
+            {
+                break;
+            }
+            // An entry that cannot be moved now must not hide the others.
+            let recovery = match self.namespace.open_version(listed.file_key, listed.entry) {
+                Ok(orphan) => self.move_to_lost_and_found(&orphan).await,
+                Err(error) => Err(error),
+            };
+            result = recovery.and(result);
         }
-        Ok(())
+        result
     }
 
     /// Returns `None` only if no log names `directory_id`, which happens when another directory was moved onto its name.
@@ -196,8 +245,9 @@ impl OrphanRecovery {
         let shards: Vec<ShardId> = self.namespace.roster.get_roster().iterate_file_shards().map(|(id, _)| id).collect();
         let move_log = FileKey::for_directory_moves(directory_id);
         let last_move = self.namespace.read_version(move_log, policy).await?;
-        let is_synced =
-            self.namespace.consensus.recovery.sync_shards(&shards, DEFAULT_TIMEOUT).await.len() == shards.len();
+        // A laptop's servers sync the shards when it looks for the owner.
+        let is_synced = self.namespace.find_server_index().is_none()
+            || self.namespace.consensus.recovery.sync_shards(&shards, DEFAULT_TIMEOUT).await.len() == shards.len();
         let owner = self.find_owner(directory_id).await?;
         // The shards are synced at different instants, so a directory that moved meanwhile could be missed.
         if !is_synced || last_move != self.namespace.read_version(move_log, policy).await? {
@@ -226,12 +276,39 @@ impl OrphanRecovery {
     }
 
     async fn move_to_lost_and_found(&self, orphan: &FileVersion) -> DriveResult<()> {
-        // The version separates files that were created under one name at different times.
-        let directory = format!("{LOST_AND_FOUND}/{:.16}-{}", orphan.file_key.directory, orphan.entry.version);
-        let path = directory.parse::<DrivePath>()?.join(&orphan.manifest.name)?;
-        let destination =
-            self.namespace.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await?;
-        self.namespace.commit_move(self.begin_write_on(orphan)?, destination).await.map(drop)
+        let destination = self.begin_recovered_write(orphan).await?;
+        let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+        let source = self.begin_write_on(orphan)?;
+        if self.namespace.read_entry(destination.get_file_key(), policy).await?.is_some() {
+            let first = self.namespace.read_past_version(destination.get_file_key(), 1, DEFAULT_TIMEOUT).await?;
+            if first.manifest.request_fingerprint == Some(build_copy_operation(orphan).compute_fingerprint()) {
+                return source.commit_deletion().await.map(drop);
+            }
+        }
+        match self.namespace.commit_move(source, destination.clone()).await {
+            // The lease forbids a deletion, so the file is copied now, and deleted when the lease has ended.
+            Err(DriveError::LeaseHeld(_)) if orphan.is_file() => {
+                destination.with_operation(build_copy_operation(orphan)).commit_copy(orphan).await.map(drop)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Begins the write of `orphan` below `lost+found`, or below a similar name if that is a file or is leased.
+    async fn begin_recovered_write(&self, orphan: &FileVersion) -> DriveResult<PendingWrite<'_>> {
+        let directory = format!("{:.16}", orphan.file_key.directory);
+        let begin_write = async |top_name: &str| {
+            // The version separates files that were created under one name at different times.
+            let parent: DrivePath = format!("{top_name}/{directory}-{}", orphan.entry.version).parse()?;
+            let path = parent.join(&orphan.manifest.name)?;
+            self.namespace.begin_write(&path, BaseRule::RequiredIfExists, WriteOptions::default()).await
+        };
+        match begin_write(LOST_AND_FOUND).await {
+            Err(DriveError::PathConflict(_) | DriveError::LeaseHeld(_)) => {
+                begin_write(&format!("{LOST_AND_FOUND}-{directory}")).await
+            }
+            result => result,
+        }
     }
 
     /// Begins a write that is based on `base`, to which no path leads.
@@ -241,4 +318,8 @@ impl OrphanRecovery {
         let options = WriteOptions { base_etag: Some(base.get_etag()), ..WriteOptions::default() };
         Ok(self.namespace.begin_write_at(location, BaseRule::RequiredIfExists, options))
     }
+}
+
+fn build_copy_operation(orphan: &FileVersion) -> Operation {
+    Operation::Copy { source: orphan.file_key, version: orphan.entry.version }
 }

@@ -1,9 +1,14 @@
 //! Reads versions and listings by path.
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::str::FromStr;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::{Either, pending, select};
+use futures::stream::FuturesUnordered;
+use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Version};
 use meshdrive_core::interface::{
     Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
@@ -12,6 +17,7 @@ use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 
 use crate::gossip::{EntryPage, ReadPolicy, Visibility};
+use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
 use crate::namespace::resolution::{Component, Directory, Location, split_path};
 use crate::namespace::versions::DEFAULT_DIRECTORY_MODE;
@@ -27,6 +33,21 @@ pub(crate) fn parse_page_request<T: FromStr>(page: &PageRequest) -> DriveResult<
     };
     let cursor = page.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(parse_cursor).transpose()?;
     Ok((cursor, page.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH)))
+}
+
+/// A position in one directory, whichever path that has.
+struct DirectoryCursor {
+    directory_id: DirectoryId,
+    after: NameHash,
+}
+
+impl FromStr for DirectoryCursor {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (directory_id, after) = text.split_once('-').ok_or(())?;
+        Ok(Self { directory_id: directory_id.parse().or(Err(()))?, after: after.parse().or(Err(()))? })
+    }
 }
 
 /// Names a version other than the newest.
@@ -146,7 +167,7 @@ impl Namespace {
     }
 
     /// Returns the newest visible version of `path`, which may be a tombstone. It waits for `policy.min_version`,
-    /// also while directories above the path are missing.
+    /// also while directories above the path are missing or are replaced.
     async fn read_newest(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Option<(Location, FileVersion)>> {
         let (parent, name) = split_path(path)?;
         self.prefetch_path(path, policy.timeout);
@@ -155,17 +176,52 @@ impl Namespace {
             let last = components.into_iter().nth(parent.iterate_names().count());
             return Ok(last.and_then(|Component { location, version }| Some((location, version?))));
         }
+        let deadline = self.environment.get_time().saturating_add(policy.timeout);
+        let get_policy = || ReadPolicy { timeout: self.environment.get_remaining_time(deadline), ..policy };
+        let mut components = self.resolve_path(&parent, ReadPolicy { min_version: 0, ..policy }).await?;
         loop {
-            let components = self.resolve_path(&parent, ReadPolicy { min_version: 0, ..policy }).await?;
-            if let Some(directory) = Directory::find_last(&components) {
-                let location = self.locate_child(&directory, name)?;
-                return Ok(self.read_named_version(&location, policy).await?.map(|version| (location, version)));
+            let directory = Directory::find_last(&components);
+            let read_file = async {
+                let Some(directory) = &directory else {
+                    self.environment.sleep(get_policy().timeout).await;
+                    let detail = format!("version {} has not reached this peer", policy.min_version);
+                    return Err(DriveError::Unavailable(detail));
+                };
+                let location = self.locate_child(directory, name)?;
+                Ok(self.read_named_version(&location, get_policy()).await?.map(|version| (location, version)))
+            };
+            let result = match select(pin!(read_file), pin!(self.wait_for_change(&components, deadline))).await {
+                Either::Left((result, _)) => Some(result?),
+                Either::Right(_) => None,
+            };
+            // The awaited version may have been saved after its directory had left the path.
+            components = self.resolve_path(&parent, ReadPolicy { min_version: 0, ..policy }).await?;
+            let is_same = Directory::find_last(&components).map(|new| new.id) == directory.map(|old| old.id);
+            if let Some(found) = result.filter(|_| is_same) {
+                return Ok(found);
             }
-            if let Some(Component { location, version }) = components.last() {
-                let min_version = version.as_ref().map_or(0, |version| version.entry.version) + 1;
-                self.read_version(location.file_key, ReadPolicy { min_version, ..policy }).await?;
+            if self.environment.get_time() >= deadline {
+                return Err(build_moved_error(path));
             }
         }
+    }
+
+    /// Completes when this peer has a later version of one of `components`, and never after `deadline`.
+    async fn wait_for_change(&self, components: &[Component], deadline: MonotonicTime) {
+        let policy = ReadPolicy::new(Consistency::Local, self.environment.get_remaining_time(deadline));
+        let read_successor = |component: &Component| {
+            self.read_entry(
+                component.location.file_key,
+                ReadPolicy { min_version: component.get_version() + 1, ..policy },
+            )
+        };
+        let mut reads = FuturesUnordered::from_iter(components.iter().map(read_successor));
+        while let Some(result) = reads.next().await {
+            if result.is_ok() {
+                return;
+            }
+        }
+        pending().await
     }
 
     async fn read_exact(
@@ -302,12 +358,27 @@ impl Namespace {
         page: &PageRequest,
         policy: ReadPolicy,
     ) -> DriveResult<DirectoryPage> {
-        let (cursor, length) = parse_page_request(page)?;
+        let (cursor, length) = parse_page_request::<DirectoryCursor>(page)?;
         let policy = ReadPolicy { min_version: 0, ..policy };
-        let directory_id = self.find_directory_id(path, policy).await?;
-        let page = self.list_entries(directory_id, cursor, length, policy).await?;
+        let deadline = self.environment.get_time().saturating_add(policy.timeout);
+        let mut directory_id = self.find_directory_id(path, policy).await?;
+        let page = loop {
+            if cursor.as_ref().is_some_and(|cursor| cursor.directory_id != directory_id) {
+                return Err(build_conflict(path, "is another directory than on the earlier pages; list it again"));
+            }
+            let page =
+                self.list_entries(directory_id, cursor.as_ref().map(|cursor| cursor.after), length, policy).await?;
+            // The directory may have been moved away and emptied while it was listed.
+            let listed_id = std::mem::replace(&mut directory_id, self.find_directory_id(path, policy).await?);
+            if listed_id == directory_id {
+                break page;
+            }
+            if self.environment.get_time() >= deadline {
+                return Err(build_moved_error(path));
+            }
+        };
         let entries = self.describe_logs(page.entries, None, false, policy.timeout).await?;
-        Ok(DirectoryPage { entries, next_cursor: page.next.map(|name_hash| name_hash.to_string()) })
+        Ok(DirectoryPage { entries, next_cursor: page.next.map(|after| format!("{directory_id}-{after}")) })
     }
 
     /// Returns the ID of the directory that exists at `path`.
@@ -334,20 +405,10 @@ impl Namespace {
     pub async fn list_entries(
         &self,
         directory_id: DirectoryId,
-        mut cursor: Option<NameHash>,
+        cursor: Option<NameHash>,
         length: usize,
         policy: ReadPolicy,
     ) -> DriveResult<EntryPage> {
-        loop {
-            let page = self
-                .metadata_reader
-                .list_directory(directory_id, cursor, length, policy)
-                .await
-                .map_err(convert_read_error)?;
-            if !page.entries.is_empty() || page.next.is_none() {
-                return Ok(page);
-            }
-            cursor = page.next;
-        }
+        self.metadata_reader.list_directory(directory_id, cursor, length, policy).await.map_err(convert_read_error)
     }
 }

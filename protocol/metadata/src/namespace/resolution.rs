@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{DirectoryId, FileKey};
+use meshdrive_core::ids::{DirectoryId, FileKey, Version};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, parse_file_id};
 use meshdrive_core::path::{DrivePath, MAX_PATH_BYTES, derive_file_key};
 use meshdrive_core::record::LogId;
@@ -19,6 +18,8 @@ use crate::namespace::{FileVersion, Namespace};
 /// Bounds the lookups that a wrong guess wastes.
 const MAX_PREFETCHED_COMPONENTS: usize = 8;
 const MAX_LOCATION_ATTEMPTS: usize = 3;
+/// A prediction that waits for a laptop's servers leaves most of the timeout to the quorum reads.
+const PREDICTION_TIMEOUT_DIVISOR: u32 = 4;
 
 /// The log of one name, and the path that led to it.
 #[derive(Clone, Debug)]
@@ -39,6 +40,10 @@ pub(crate) struct Component {
 }
 
 impl Component {
+    pub fn get_version(&self) -> Version {
+        self.version.as_ref().map_or(0, |version| version.entry.version)
+    }
+
     pub fn get_directory_id(&self) -> Option<DirectoryId> {
         self.version.as_ref()?.get_directory_id()
     }
@@ -182,28 +187,24 @@ impl Namespace {
 
     /// Resolves the components of `path`, up to and including the first that cannot be entered.
     pub(crate) async fn resolve_path(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Vec<Component>> {
-        let mut known_entries = BTreeMap::new();
-        if policy.consistency == Consistency::Latest {
-            // The local view predicts the file keys, so all quorum reads share one round trip.
-            let file_keys = self.predict_file_keys(path, policy.timeout).await.unwrap_or_default();
-            let entries = try_join_all(file_keys.iter().map(|&file_key| self.read_entry(file_key, policy))).await?;
-            known_entries.extend(file_keys.into_iter().zip(entries));
+        if policy.consistency != Consistency::Latest {
+            return self.walk_path(path, policy, BTreeMap::new()).await;
         }
-        self.walk_path(path, policy, known_entries).await
+        let file_keys = self.predict_file_keys(path, policy.timeout).await;
+        self.resolve_at_quorum(path, file_keys, policy, self.environment.get_time().saturating_add(policy.timeout))
+            .await
     }
 
-    async fn predict_file_keys(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Vec<FileKey>> {
-        let (parent, name) = split_path(path)?;
-        let components =
-            self.walk_path(&parent, ReadPolicy::new(Consistency::Offline, timeout), BTreeMap::new()).await?;
-        let mut file_keys: Vec<FileKey> = components.iter().map(|component| component.location.file_key).collect();
-        if let Some(directory) = Directory::find_last(&components) {
-            file_keys.push(self.locate_child(&directory, name)?.file_key);
-        }
-        Ok(file_keys)
+    /// Returns the logs of the components of `path`, as far as this peer knows them.
+    pub(crate) async fn predict_file_keys(&self, path: &DrivePath, timeout: Duration) -> Vec<FileKey> {
+        let Some((parent, name)) = path.split_last() else { return Vec::new() };
+        let policy = ReadPolicy::new(Consistency::Offline, timeout / PREDICTION_TIMEOUT_DIVISOR);
+        let Ok(components) = self.walk_path(&parent, policy, BTreeMap::new()).await else { return Vec::new() };
+        let last = Directory::find_last(&components).and_then(|directory| self.locate_child(&directory, name).ok());
+        components.iter().map(|component| &component.location).chain(&last).map(|location| location.file_key).collect()
     }
 
-    async fn walk_path(
+    pub(crate) async fn walk_path(
         &self,
         path: &DrivePath,
         policy: ReadPolicy,
@@ -223,17 +224,10 @@ impl Namespace {
         Ok(components)
     }
 
-    /// Finds the log of `path` without creating directories. Before it returns `None` it asks a quorum, because the
-    /// client may know of a directory that has not reached this peer yet.
+    /// Finds the log of `path` at a quorum, without creating directories.
     pub(crate) async fn find_location(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<Location>> {
-        let (parent, name) = split_path(path)?;
-        for consistency in [Consistency::Local, Consistency::Latest] {
-            let components = self.resolve_path(&parent, ReadPolicy::new(consistency, timeout)).await?;
-            if let Some(directory) = Directory::find_last(&components) {
-                return self.locate_child(&directory, name).map(Some);
-            }
-        }
-        Ok(None)
+        let confirmed = self.confirm_path(path, timeout).await?;
+        Ok(confirmed.has_parent_id().then_some(confirmed.location))
     }
 
     /// Returns the deepest existing directory on `path`.

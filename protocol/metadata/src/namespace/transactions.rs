@@ -86,6 +86,9 @@ impl Namespace {
         plan: &mut dyn TransactionPlan,
     ) -> DriveResult<Vec<VersionInfo>> {
         let primary = &writes[0];
+        if primary.is_saved {
+            return self.acknowledge_transaction(writes, &primary.read_saved_commit().await?, &[]).await;
+        }
         if let Some(states) = self.peek_logs(writes, plan).await {
             match self.commit_parts(writes, &states, plan).await {
                 Ok((committed, versions)) => return self.acknowledge_transaction(writes, &committed, &versions).await,
@@ -156,7 +159,9 @@ impl Namespace {
         if states.iter().any(|state| state.key_version != states[0].key_version) {
             return Err(AttemptError::Aborted);
         }
-        let new_versions = plan.build_versions(states).await?;
+        let (new_versions, path_check) =
+            join(plan.build_versions(states), writes[0].check_path(states[0].head_slot)).await;
+        let new_versions = path_check.and(new_versions)?;
         let id = TransactionId(self.environment.generate_bytes());
         let (mut parts, saved_ns) = (Vec::new(), Some(self.environment.runtime.get_wall_time_ns()));
         for ((write, base), new_version) in writes.iter().zip(states).zip(new_versions) {
@@ -205,16 +210,25 @@ impl Namespace {
             |version: &&FileVersion| version.entry.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
         let known_versions: Vec<&FileVersion> = own_versions.iter().chain([&primary]).filter(is_part).collect();
         let path_writes = writes.iter().filter(|write| !write.get_file_key().is_internal());
-        let versions = try_join_all(path_writes.clone().map(|write| async {
-            let file_key = write.get_file_key();
-            if let Some(&version) = known_versions.iter().find(|version| version.file_key == file_key) {
-                return Ok(version.clone());
-            }
-            let part = transaction.other_parts.iter().find(|(part_key, _)| *part_key == file_key);
-            let &(_, version) = part.ok_or_else(|| writes[0].build_key_reuse_error())?;
-            self.read_past_version(file_key, version, write.options.timeout).await.or(Err(DriveError::OutcomeUnknown))
-        }))
-        .await?;
+        if path_writes.clone().count() != transaction.other_parts.len() + 1 {
+            return Err(writes[0].build_key_reuse_error());
+        }
+        // The parts are in the order of the writes, whose paths may lead to other logs by now.
+        let positions = [(primary.file_key, primary.entry.version)].into_iter().chain(transaction.other_parts.clone());
+        let known_versions = &known_versions;
+        let versions =
+            try_join_all(path_writes.clone().zip(positions).map(|(write, (file_key, version))| async move {
+                if file_key.name_hash != self.derive_child_key(file_key.directory, &write.location.name)?.name_hash {
+                    return Err(writes[0].build_key_reuse_error());
+                }
+                if let Some(&version) = known_versions.iter().find(|version| version.file_key == file_key) {
+                    return Ok(version.clone());
+                }
+                self.read_past_version(file_key, version, write.options.timeout)
+                    .await
+                    .or(Err(DriveError::OutcomeUnknown))
+            }))
+            .await?;
         let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
         let parts: Vec<_> = path_writes.zip(&versions).collect();
         try_join_all(parts.iter().map(|(write, version)| write.retain_version(version))).await?;

@@ -1,12 +1,13 @@
 //! Writes to one log: their location and preconditions.
 
+pub(crate) mod locating;
 pub(crate) mod new_directories;
 pub(crate) mod operations;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step};
+use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
@@ -14,15 +15,15 @@ use meshdrive_core::ids::{FileKey, RequestId, Signature, Slot};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
-use meshdrive_core::roster::Role;
 
 use self::new_directories::ProposedDirectory;
 use self::operations::Operation;
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::errors::{build_conflict, build_not_found};
-use crate::namespace::resolution::{Location, split_path};
+use crate::namespace::moved_retries::PathStatus;
+use crate::namespace::resolution::Location;
 use crate::namespace::versions::{LogState, NewVersion};
-use crate::namespace::{FileVersion, Namespace};
+use crate::namespace::{FileVersion, Namespace, PathLink};
 
 /// What a write requires of the version before it. A base etag that the client sends must match in every case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +49,11 @@ pub struct PendingWrite<'a> {
     pub(crate) operation: Option<Operation>,
     /// The directory of `location`, if its creation was not decided when the write began.
     pub(crate) parent: Option<ProposedDirectory>,
+    /// The links that led to `location`. The primary of a transaction has those of all parts.
+    pub(crate) links: Vec<PathLink>,
+    pub(crate) path_status: Arc<PathStatus>,
+    /// Whether the log is known to have an earlier call with the same idempotency key.
+    pub(crate) is_saved: bool,
 }
 
 /// What this peer knows of a log before its Prepare.
@@ -66,65 +72,6 @@ pub(crate) enum Probe {
 }
 
 impl Namespace {
-    /// Resolves `path` for a write. It creates missing parent directories unless the preconditions imply that they exist.
-    pub async fn begin_write(
-        &self,
-        path: &DrivePath,
-        base_rule: BaseRule,
-        options: WriteOptions,
-    ) -> DriveResult<PendingWrite<'_>> {
-        let mut write = self.begin_early_write(path, base_rule, options).await?;
-        write.wait_for_directories().await?;
-        Ok(write)
-    }
-
-    /// Like [`Self::begin_write`], but the missing directories may only be proposed, so that the file's commit shares
-    /// their round trip. If that commit fails, the caller passes its error to [`PendingWrite::relocate_after`].
-    pub async fn begin_early_write(
-        &self,
-        path: &DrivePath,
-        base_rule: BaseRule,
-        options: WriteOptions,
-    ) -> DriveResult<PendingWrite<'_>> {
-        let roster = self.roster.get_roster();
-        if roster.get_role_at(self.environment.peer_id, roster.version) == Some(Role::Reader) {
-            // A promotion may not have arrived yet. Without a quorum the local roster decides.
-            _ = self.consensus.reader.read_latest(LogId::Roster, options.timeout).await;
-        }
-        self.check_writer_role()?;
-        self.prefetch_path(path, options.timeout);
-        if let Some(location) = self.locate_idempotent_write(path, &options).await? {
-            return Ok(self.begin_write_at(location, base_rule, options));
-        }
-        let result = self.locate_write(path, base_rule, &options).await;
-        // Its quorum reads and commits may have revealed a move that this peer had not seen.
-        let earlier_location = self.locate_idempotent_write(path, &options).await?;
-        let (location, parent) = earlier_location.map_or(result, |location| Ok((location, None)))?;
-        Ok(PendingWrite { parent, ..self.begin_write_at(location, base_rule, options) })
-    }
-
-    async fn locate_write(
-        &self,
-        path: &DrivePath,
-        base_rule: BaseRule,
-        options: &WriteOptions,
-    ) -> DriveResult<(Location, Option<ProposedDirectory>)> {
-        let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
-            (Some(lease_epoch), ..) => DriveError::StaleLease(lease_epoch),
-            (None, BaseRule::Required | BaseRule::OptionalButExists, _) => build_not_found(path, None),
-            (None, _, Some(_)) => DriveError::StaleVersion(None),
-            (None, _, None) => {
-                let (parent, name) = split_path(path)?;
-                let (directory, proposal) = match self.propose_directories(&parent, options.timeout).await? {
-                    Some(resolved) => resolved,
-                    None => (self.create_directories_in_order(&parent, options.timeout).await?, None),
-                };
-                return Ok((self.locate_child(&directory, name)?, proposal));
-            }
-        };
-        Ok((self.find_location(path, options.timeout).await?.ok_or(missing_error)?, None))
-    }
-
     /// Waits briefly for a proposed record of `file_key` after `known_slot`, and returns its slot and its file.
     pub async fn predict_next_head(&self, file_key: FileKey, known_slot: Slot) -> Option<(Slot, Option<FileVersion>)> {
         let record = self.metadata_reader.wait_for_proposal(file_key, known_slot).await?;
@@ -153,18 +100,9 @@ impl Namespace {
             request_id: RequestId(request_id),
             operation: None,
             parent: None,
-        }
-    }
-
-    /// Refuses a reader before it uploads anything. The acceptors enforce the role.
-    fn check_writer_role(&self) -> DriveResult<()> {
-        let roster = self.roster.get_roster();
-        let is_enrolled = roster.get_peer(self.environment.peer_id).is_some();
-        match roster.get_role_at(self.environment.peer_id, roster.version) {
-            Some(Role::Writer | Role::Admin) => Ok(()),
-            Some(Role::Reader) => Err(DriveError::Forbidden("this peer's member has the reader role".to_owned())),
-            None if is_enrolled => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
-            None => Err(DriveError::CatchingUp("this peer has not fetched its own enrolment yet".to_owned())),
+            links: Vec::new(),
+            path_status: Arc::default(),
+            is_saved: false,
         }
     }
 }
@@ -178,6 +116,11 @@ impl PendingWrite<'_> {
     /// Returns the path that the write saves.
     pub fn get_path(&self) -> &DrivePath {
         &self.location.path
+    }
+
+    /// Returns whether an earlier call is known to have saved this write, so that its body needs no upload.
+    pub fn is_saved(&self) -> bool {
+        self.is_saved
     }
 
     /// Returns the client's longest wait without progress.
@@ -234,17 +177,12 @@ impl PendingWrite<'_> {
         }
     }
 
-    /// Commits the record that `build_draft` derives from the log's state.
-    pub(crate) async fn commit_draft<E: From<DriveError> + Send>(
-        &self,
-        request: CommitRequest,
-        mut build_draft: impl FnMut(LogState) -> Result<Draft, E> + Send,
-    ) -> Result<Committed, E> {
-        let build = |context: &BuildContext| {
-            build_draft(self.namespace.open_log_state(self.get_file_key(), &self.location.name, context)?)
-        };
-        let result = self.namespace.consensus.proposer.commit_with(request, build).await;
-        result.map_err(|error| self.namespace.convert_commit_error(error))
+    /// Returns the commit of the earlier call of a write that [is saved](Self::is_saved).
+    pub async fn read_saved_commit(&self) -> DriveResult<Committed> {
+        match self.probe_log().await {
+            Ok(Probe::Decided(committed)) => Ok(committed),
+            Ok(Probe::Undecided(_)) | Err(_) => Err(DriveError::OutcomeUnknown),
+        }
     }
 
     /// Returns the state of this peer's own head, if a commit could build on it without a Prepare.

@@ -141,15 +141,19 @@ impl Model {
     fn check_lease(&mut self, file_key: FileKey, record: &Record, previous: Option<&Record>) -> CheckResult {
         let (now, previous_epoch) = (self.world.get_time(), previous.map_or(0, |previous| previous.lease_epoch));
         let is_revoked = previous.is_some_and(|previous| self.is_lease_revoked(previous, record));
+        // A client releases a lease only through the peer that acquired it.
+        let holder = previous.and_then(|previous| previous.lease).map(|lease| lease.holder);
+        let is_expiry = record.kind == RecordKind::Release && holder != Some(record.writer);
         let (Record { slot, lease_epoch, .. }, file) = (record, self.files.entry(file_key).or_default());
         ensure!(*lease_epoch >= previous_epoch, LeasesFence, "the epoch falls in slot {slot} of {file_key:?}");
-        let is_early = *lease_epoch > previous_epoch && now < file.earliest_lease_expiry && !is_revoked;
+        let is_superseded = *lease_epoch > previous_epoch || is_expiry;
+        let is_early = is_superseded && now < file.earliest_lease_expiry && !is_revoked;
         ensure!(
             !is_early,
             LeasesFence,
             "slot {slot} of {file_key:?} supersedes epoch {previous_epoch} before its expiry"
         );
-        if *lease_epoch > previous_epoch && previous.is_some_and(|previous| previous.lease.is_some()) && !is_revoked {
+        if is_superseded && previous.is_some_and(|previous| previous.lease.is_some()) && !is_revoked {
             file.takeover_times.insert(previous_epoch, now);
         }
         match record.lease {

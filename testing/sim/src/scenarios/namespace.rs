@@ -1,10 +1,11 @@
 //! Moves of directories, and versions that only a faulty writer saves.
 
+use meshdrive_consensus::paxos::messages::ReadLog;
 use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Draft, LeaseClaim};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, SealedManifest};
 use meshdrive_core::ids::{FileKey, NameHash, RequestId};
-use meshdrive_core::interface::PageRequest;
+use meshdrive_core::interface::{PageRequest, parse_file_id};
 
 use super::*;
 use crate::faults::DiskLosses;
@@ -58,11 +59,16 @@ fn move_into_itself_through_an_old_path_is_refused() {
     let from_etag =
         Some(simulation.block_on(laptop.namespace.create_directory(&from, WriteOptions::default())).unwrap().etag);
     // The parent is renamed after the move has resolved its source, and before it resolves its destination.
-    simulation
-        .set_message_filter(|message| if message.destination == LAPTOP { Verdict::Hold } else { Verdict::Deliver });
+    let parent = simulation.block_on(laptop.namespace.create_directory(&parse_path("old"), WriteOptions::default()));
+    let parent_log = LogId::File(parse_file_id(&parent.unwrap().file_id).unwrap());
+    simulation.set_message_filter(move |message| {
+        let request = message.decode_request::<Envelope<ReadLog>>().filter(|_| message.source == LAPTOP);
+        if request.is_some_and(|request| request.body.log != parent_log) { Verdict::Hold } else { Verdict::Deliver }
+    });
     let request = MoveRequest { from, to: parse_path("new/x/y/x"), from_etag, ..MoveRequest::default() };
     let own_move = async move { laptop.namespace.move_entry(request, WriteOptions::default()).await };
     let own_move = cluster.world.spawn_on(LAPTOP, own_move);
+    simulation.run_for(Duration::from_secs(1));
     simulation.block_on(move_directory(&cluster, SERVER, "old", "new")).unwrap();
     simulation.clear_message_filter();
     simulation.release_held_messages();

@@ -2,6 +2,7 @@
 
 mod administration;
 mod cutovers;
+mod paths;
 mod reads;
 mod writes;
 
@@ -81,6 +82,7 @@ impl Client {
             Operation::WriteUnderLease => return self.write_under_lease(path).await,
             Operation::ChangeTree => return self.change_tree().await,
             Operation::SaveInNewDirectories => return self.save_in_new_directories().await,
+            Operation::WriteBesideMove => return self.write_beside_move().await,
             Operation::Read => return self.read_repeatedly().await,
             Operation::List => return self.list_directory().await,
             Operation::ReadHistory => return self.read_history(self.generate_file_key()).map(drop).await,

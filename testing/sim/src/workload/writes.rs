@@ -13,6 +13,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::BaseRule;
 
+use super::paths::VersionCounts;
 use super::{Client, FILE_PATHS};
 use crate::Services;
 use crate::checker::{CheckResult, Effect, Model, Preconditions, ensure};
@@ -169,11 +170,15 @@ impl Write {
         &self,
         model: &mut Model,
         services: &Services,
-        request_id: RequestId,
+        (request_id, version_counts): (RequestId, &VersionCounts),
         infos: &[VersionInfo],
     ) -> CheckResult {
         for (index, info) in infos.iter().enumerate() {
             let (file_key, entry) = model.find_saved_entry(info)?;
+            let target = if let Self::FileSet(targets) = self { &targets[index] } else { self.get_primary_target() };
+            if let Ok(naming_key) = services.namespace.get_naming_key() {
+                version_counts.check_path(model, &naming_key, &target.path, file_key)?;
+            }
             model.add_delivery(&services.environment, file_key, &entry);
             if index > 0 || entry.request_id == request_id {
                 model.check_replication(
@@ -214,11 +219,14 @@ impl Client {
         let request_id = RequestId(truncate_hash(hash_value("request id", &(member, &key))));
         let effect = write.generate_effect(|| self.generate_body());
         checker.lock_model().begin_request(request_id, write.get_preconditions(), effect.clone());
+        let version_counts = Arc::new(VersionCounts::capture(&checker.lock_model()));
         let has_fixed_log = FILE_PATHS.contains(&write.get_primary_target().path.as_str());
         let (write, mut client) = (Arc::new(write), self.clone());
         let (mut may_be_applied, mut result) = (false, Ok(()));
         for call_count in 1..=max_call_count {
-            result = client.call_peer(write.clone(), effect.clone(), key.clone(), request_id).await;
+            result = client
+                .call_peer(write.clone(), effect.clone(), key.clone(), (request_id, version_counts.clone()))
+                .await;
             let is_unknown = result == Err(DriveError::OutcomeUnknown);
             may_be_applied |= is_unknown || result.is_ok();
             // A refusal covers earlier calls only if its reason is a superseded version.
@@ -249,13 +257,13 @@ impl Client {
         write: Arc<Write>,
         effect: Effect,
         key: String,
-        request_id: RequestId,
+        (request_id, version_counts): (RequestId, Arc<VersionCounts>),
     ) -> DriveResult<()> {
         let (checker, timeout) = (self.cluster.checker.clone(), self.timeout);
         tracing::info!(peer = %self.peer, ?request_id, ?write, ?timeout, "call");
         let result = self.cluster.run_on_peer(self.peer, async move |services| {
             let infos = write.execute(&services, effect, key, timeout).await?;
-            checker.check(|model| write.check_success(model, &services, request_id, &infos));
+            checker.check(|model| write.check_success(model, &services, (request_id, &version_counts), &infos));
             Ok(())
         });
         let result = result.await.unwrap_or(Err(DriveError::OutcomeUnknown));

@@ -1,6 +1,6 @@
 //! Reading a file's content, metadata and history.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -19,6 +19,9 @@ use crate::api::conditions::check_conditions;
 use crate::api::content_headers::{create_content_headers, respond_with_headers};
 use crate::api::error::{ApiResult, respond_with_problem};
 use crate::api::extract::{EntryPath, Name, Parameters, Parsed};
+use crate::api::range_series::RangeSeries;
+
+static RANGE_SERIES: LazyLock<RangeSeries> = LazyLock::new(RangeSeries::default);
 
 /// When a reply with content begins, and how it ends if the content becomes unavailable.
 #[derive(Clone, Copy)]
@@ -58,6 +61,12 @@ pub async fn read_file(
     request_headers: HeaderMap,
 ) -> ApiResult<Response> {
     let reader = backend.drive.open_file(&path, options).await?;
+    let names_file = options.file_key.is_some()
+        || options.at.is_some()
+        || [header::IF_MATCH, header::IF_RANGE].iter().any(|name| request_headers.contains_key(name));
+    if options.version.is_some() && request_headers.contains_key(header::RANGE) && !names_file {
+        RANGE_SERIES.check_file(reader.get_info())?;
+    }
     let delivery = match (link_delivery, query.stream) {
         (Some(Extension(delivery)), _) => delivery,
         (None, Some(true)) => Delivery::Streamed,

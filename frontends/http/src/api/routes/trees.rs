@@ -146,7 +146,9 @@ pub async fn restore_tree(
     Parsed(path): Parsed<DrivePath>,
     Parameters(query): Parameters<DryRunQuery>,
     Parsed(ReadOptions { at, timeout, .. }): Parsed<ReadOptions>,
+    Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<TreeReport>> {
+    reject_preconditions(&options)?;
     let drive = &*backend.drive;
     let time_ns = match at {
         Some(time_ns) => time_ns,
@@ -165,10 +167,21 @@ pub async fn delete_tree(
     State(backend): State<Backend>,
     EntryPath(path): EntryPath,
     Parameters(query): Parameters<DryRunQuery>,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<TreeReport>> {
+    reject_preconditions(&options)?;
+    let timeout = options.timeout;
     let plan = meshdrive_client::trees::plan_deletion(&*backend.drive, &path, timeout).await?;
     Ok(Json(run_plan(&*backend.drive, &plan, query, timeout).await))
+}
+
+/// No etag or lease covers a tree, and ignoring the header would change what the client has not seen.
+fn reject_preconditions(options: &WriteOptions) -> ApiResult<()> {
+    if options.base_etag.is_some() || options.lease_epoch.is_some() {
+        let detail = "a request for a tree takes neither If-Match nor Meshdrive-Lease-Epoch";
+        return Err(DriveError::InvalidRequest(detail.to_owned()).into());
+    }
+    Ok(())
 }
 
 async fn run_plan(drive: &dyn Drive, plan: &TreePlan, query: DryRunQuery, timeout: Duration) -> TreeReport {

@@ -208,11 +208,22 @@ pub async fn move_entry(
     Parsed(options): Parsed<WriteOptions>,
     JsonBody(mut request): JsonBody<MoveRequest>,
 ) -> ApiResult<Saved> {
+    // No precondition in a header is ignored.
+    let build_error = |name| DriveError::InvalidRequest(format!("the header {name} matches neither end of the move"));
+    if let Some(etag) = options.base_etag.as_ref().filter(|&etag| request.to_etag.as_ref() != Some(etag))
+        && request.from_etag.get_or_insert_with(|| etag.clone()) != etag
+    {
+        return Err(build_error("If-Match").into());
+    }
+    let named_epochs = [request.from_lease_epoch, request.to_lease_epoch];
     if let Some(lease_epoch) = options.lease_epoch {
-        match backend.drive.get_lease_holder(&request.to, options.timeout).await? {
+        let epoch = match backend.drive.get_lease_holder(&request.to, options.timeout).await? {
             Some(_) => request.to_lease_epoch.get_or_insert(lease_epoch),
             None => request.from_lease_epoch.get_or_insert(lease_epoch),
         };
+        if *epoch != lease_epoch && !named_epochs.contains(&options.lease_epoch) {
+            return Err(build_error("Meshdrive-Lease-Epoch").into());
+        }
     }
     Ok(backend.drive.move_entry(request, options).await?.into())
 }

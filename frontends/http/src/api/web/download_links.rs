@@ -4,16 +4,20 @@
 
 use std::time::Duration;
 
-use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
-use axum::http::Uri;
-use meshdrive_client::wire::{VersionQuery, encode_path};
+use axum::http::{Request, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use meshdrive_client::wire::{FILE_ID_HEADER, ProblemDetails, VersionQuery, encode_path};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::parse_file_id;
 use meshdrive_core::path::DrivePath;
 use tokio::time::Instant;
 
-use crate::api::error::ApiResult;
+use crate::api::error::{ApiResult, respond_with_problem};
 use crate::api::extract::{EntryPath, Parameters};
 
 /// A download must begin within this time. It may then take any time.
@@ -32,11 +36,10 @@ impl LinkSigner {
         Self { key: rand::random(), start_time: Instant::now() }
     }
 
-    fn sign_link(&self, path: &DrivePath, version: u64, file_key: Option<FileKey>) -> String {
-        let file_parameter = file_key.map(|file_key| format!("&file_id={file_key}")).unwrap_or_default();
+    fn sign_link(&self, path: &DrivePath, version: u64, file_key: FileKey) -> String {
         let expiry = (self.start_time.elapsed() + LINK_LIFETIME).as_secs();
         let link = format!(
-            "/v1/files/{}?version={version}{file_parameter}&consistency=offline&expires={expiry}",
+            "/v1/files/{}?version={version}&file_id={file_key}&consistency=offline&expires={expiry}",
             encode_path(path)
         );
         format!("{link}&signature={}", blake3::keyed_hash(&self.key, link.as_bytes()))
@@ -54,12 +57,26 @@ impl LinkSigner {
     }
 }
 
+/// Without a `file_id`, `api` supplies that of the file to which the path leads now.
 pub async fn create_download_link(
-    State(signer): State<LinkSigner>,
+    State((signer, api)): State<(LinkSigner, Router)>,
     EntryPath(path): EntryPath,
     Parameters(VersionQuery { version, file_id }): Parameters<VersionQuery>,
-) -> ApiResult<Json<String>> {
-    Ok(Json(signer.sign_link(&path, version, file_id.as_deref().map(parse_file_id).transpose()?)))
+) -> ApiResult<Response> {
+    let file_id = match file_id {
+        Some(file_id) => file_id,
+        None => {
+            let uri = format!("/v1/files/{}?version={version}&consistency=offline", encode_path(&path));
+            let request = Request::head(uri).body(Body::empty()).expect("an encoded path is a valid URI");
+            let Ok(response) = TowerToHyperService::new(api).call(request).await;
+            let Some(file_id) = response.headers().get(FILE_ID_HEADER).and_then(|value| value.to_str().ok()) else {
+                let detail = format!("cannot read version {version} of {:?}", path.as_str());
+                return Ok(respond_with_problem(ProblemDetails::from_status(response.status(), detail)));
+            };
+            file_id.to_owned()
+        }
+    };
+    Ok(Json(signer.sign_link(&path, version, parse_file_id(&file_id)?)).into_response())
 }
 
 #[cfg(test)]
@@ -69,7 +86,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn link_is_valid_only_unchanged_and_until_it_expires() {
         let signer = LinkSigner::generate();
-        let link = signer.sign_link(&"plans/a&signature=.dwg".parse().unwrap(), 3, None);
+        let link = signer.sign_link(&"plans/a&signature=.dwg".parse().unwrap(), 3, FileKey::from_bytes([1; 32]));
         let is_valid = |link: &str| signer.is_valid_link(&link.parse().unwrap());
         assert!(is_valid(&link));
         for (original, replacement) in [("plans", "other"), ("version=3", "version=4"), ("expires=", "expires=9")] {

@@ -63,8 +63,13 @@ impl LeaseTimers {
         expiry_time.max(ready_time + ttl).saturating_sub(now)
     }
 
-    pub fn evict_expired_timers(&self, now: MonotonicTime) {
-        self.0.lock().retain(|_, timer| timer.expiry_time > now);
+    /// Returns the leases whose timers it has evicted.
+    pub fn evict_expired_timers(&self, now: MonotonicTime) -> Vec<(LogId, LeaseEpoch)> {
+        self.0.lock().extract_if(.., |_, timer| timer.expiry_time <= now).map(|(lease, _)| lease).collect()
+    }
+
+    pub fn has_timer(&self, log: LogId, epoch: LeaseEpoch) -> bool {
+        self.0.lock().contains_key(&(log, epoch))
     }
 }
 

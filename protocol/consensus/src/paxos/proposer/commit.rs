@@ -282,6 +282,9 @@ impl<'a> Commit<'a> {
         if self.finalize_open_slot().await? {
             return Ok(());
         }
+        if let ConsensusError::StaleLease(epoch) = error {
+            self.proposer.record_expiry(self.request.log, epoch, self.retry.get_remaining_time()).await;
+        }
         if !matches!(error, ConsensusError::Unavailable(_)) {
             self.lock.record_progress();
         }

@@ -99,9 +99,9 @@ fn apply_draft(record: &mut Record, claim: LeaseClaim, draft: Draft) -> Result<V
             (record.kind, new_receipts) = (RecordKind::ParentIntent(intent), receipts);
         }
         Draft::Intent { intent, receipts } => (record.kind, new_receipts) = (RecordKind::Intent(intent), receipts),
-        Draft::Acquire { ttl_ms } => {
+        Draft::Acquire { ttl_ms, min_epoch } => {
             (record.kind, record.lease) = (RecordKind::Acquire, Some(Lease { holder: record.writer, ttl_ms }));
-            record.lease_epoch += 1;
+            record.lease_epoch = min_epoch.max(record.lease_epoch + 1);
         }
         Draft::Release => {
             (record.kind, record.lease) = (RecordKind::Release, None);

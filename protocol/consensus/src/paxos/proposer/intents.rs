@@ -8,7 +8,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::record::{Intent, LogId};
+use meshdrive_core::ids::RequestId;
+use meshdrive_core::record::{Intent, LogId, SignedRecord};
 
 use super::Proposer;
 use crate::paxos::messages::Rejection;
@@ -61,6 +62,25 @@ impl Proposer {
                 Err(_) if read_count < OUTCOME_READ_COUNT => self.environment.sleep(OUTCOME_READ_DELAY).await,
                 Err((log, slot)) => self.decide_slot(log, slot, &mut retry).await?,
             }
+        }
+    }
+
+    /// Returns the decided record of each request ID in `request` that has one and takes effect. Unlike a commit, it
+    /// does not wait for this peer's other commits to the log.
+    pub async fn find_requests(
+        &self,
+        request: &CommitRequest,
+    ) -> Result<BTreeMap<RequestId, SignedRecord>, ConsensusError> {
+        let mut retry = Retry::new(&self.environment, &self.metrics, request.timeout);
+        loop {
+            let mut view =
+                Box::pin(self.reader.read_decided(request.log, request.list_request_ids(), &mut retry)).await?;
+            if view.is_lookup_complete() {
+                self.resolve_request_intents(&mut view, request, true, retry.get_remaining_time()).await?;
+                let find_record = |request_id| Some((request_id, view.find_request(request_id)?.clone()));
+                return Ok(request.list_request_ids().into_iter().filter_map(find_record).collect());
+            }
+            retry.wait_after(Rejection::Outdated).await?;
         }
     }
 

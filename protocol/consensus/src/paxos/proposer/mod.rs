@@ -8,6 +8,7 @@ mod commit;
 mod completion;
 mod cutover;
 mod draft;
+mod expiry;
 mod intents;
 mod locks;
 mod prepare;

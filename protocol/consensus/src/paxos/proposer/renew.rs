@@ -29,7 +29,11 @@ impl Proposer {
         let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
         loop {
             match Box::pin(self.attempt_renewal(Renew { file_key, lease_epoch, proof: None }, &retry)).await {
-                Ok(head) => return head.ok_or(ConsensusError::StaleLease(lease_epoch)),
+                Ok(Some(head)) => return Ok(head),
+                Ok(None) => {
+                    self.record_expiry(LogId::File(file_key), lease_epoch, retry.get_remaining_time()).await;
+                    return Err(ConsensusError::StaleLease(lease_epoch));
+                }
                 Err(rejection) => retry.wait_after(rejection).await?,
             }
         }

@@ -181,7 +181,7 @@ fn commits_behind_failed_deliveries_time_out_together() {
                 consensus.proposer.begin_commit(create_request(number), QueueWait::WhileProgressing).await?;
             while let Step::Build(context) = commit.prepare().await? {
                 // Like a save, it can build a classic record only from content that has arrived.
-                let draft = context.fast_voters.map(|_| Draft::Acquire { ttl_ms: 1000 }).ok_or(());
+                let draft = context.fast_voters.map(|_| Draft::Acquire { ttl_ms: 1000, min_epoch: 0 }).ok_or(());
                 let delivery = consensus.reader.environment.sleep(TIMEOUT).map(|()| false);
                 commit.propose_during(draft, delivery).await?;
             }

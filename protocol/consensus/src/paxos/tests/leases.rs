@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use meshdrive_core::ids::{LeaseEpoch, PeerId};
-use meshdrive_simenv::Verdict;
+use meshdrive_simenv::{Message, Verdict};
 
 use super::cluster::{Cluster, ROUND_TRIP, TIMEOUT, is_accept};
 use super::writes::{FILE, LEASE_TTL, create_leased_request, create_request};
-use crate::paxos::messages::Decided;
+use crate::paxos::messages::{Decided, Envelope, Prepare};
 use crate::paxos::{CommitError, CommitRequest, ConsensusError, Draft};
 
 fn renew_lease(cluster: &Cluster, peer: PeerId, epoch: LeaseEpoch) -> Result<(), ConsensusError> {
@@ -89,13 +89,21 @@ fn renewal_after_a_restart_excludes_a_takeover_that_has_one_vote() {
     let mut cluster = Cluster::launch(5, 2);
     let (servers, [holder, other]) = (cluster.servers.clone(), [cluster.laptops[0], cluster.laptops[1]]);
     let (epoch, voter) = (cluster.acquire_lease(holder, 100), servers[4]);
+    // No acceptor can record the expiry.
+    let proposers = servers.clone();
+    let is_server_prepare =
+        move |message: &Message| message.is_request::<Envelope<Prepare>>() && proposers.contains(&message.source);
+    cluster.filter_messages(Verdict::Drop, is_server_prepare.clone());
     cluster.run_for(LEASE_TTL * 2);
-    cluster.filter_messages(Verdict::Drop, move |message| is_accept(message) && message.destination != voter);
+    let is_dropped = is_server_prepare.clone();
+    cluster.filter_messages(Verdict::Drop, move |message| {
+        is_dropped(message) || is_accept(message) && message.destination != voter
+    });
     let _takeover = cluster.spawn_append(other, create_request(1));
     cluster.run_for(ROUND_TRIP * 2);
     cluster.crash_peer(other);
     cluster.isolate_peer(voter);
-    cluster.clear_message_filter();
+    cluster.filter_messages(Verdict::Drop, is_server_prepare);
     // Each restarted acceptor assumes that the expired lease was just renewed.
     for server in servers[..3].chunks(1) {
         cluster.start_peers(server);
@@ -103,6 +111,7 @@ fn renewal_after_a_restart_excludes_a_takeover_that_has_one_vote() {
     }
     renew_lease(&cluster, holder, epoch).unwrap();
 
+    cluster.clear_message_filter();
     cluster.heal_network();
     servers[..2].iter().for_each(|&server| cluster.crash_peer(server));
     cluster.run_append(holder, create_leased_request(2, epoch)).unwrap();

@@ -15,7 +15,7 @@ use super::writes::{FILE, create_leased_request, create_request};
 use crate::paxos::messages::{Accept, Prepare, Proposal, ReadLog, Rejection, Vote};
 use crate::paxos::{CommitError, CommitRequest, ConsensusError, Draft, LeaseClaim};
 
-const LONG_LEASE: Draft = Draft::Acquire { ttl_ms: 3_600_000 };
+const LONG_LEASE: Draft = Draft::Acquire { ttl_ms: 3_600_000, min_epoch: 0 };
 
 /// Returns how many acceptors promise `counter` in `log` to `sender`.
 fn count_promises(cluster: &Cluster, sender: PeerId, log: LogId, counter: u64) -> usize {

@@ -107,7 +107,7 @@ impl Cluster {
     }
 
     pub fn acquire_lease(&self, peer: PeerId, number: u128) -> LeaseEpoch {
-        let draft = Draft::Acquire { ttl_ms: LEASE_TTL.as_millis() as u32 };
+        let draft = Draft::Acquire { ttl_ms: LEASE_TTL.as_millis() as u32, min_epoch: 0 };
         self.commit_draft(peer, create_request(number), draft).unwrap().record.lease_epoch
     }
 

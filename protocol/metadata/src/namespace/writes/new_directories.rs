@@ -20,7 +20,8 @@ use meshdrive_core::record::{Intent, MAX_INTENT_DEPTH, ParentLink};
 use parking_lot::Mutex;
 
 use crate::namespace::errors::build_conflict;
-use crate::namespace::resolution::{Component, Directory, Location, split_path};
+use crate::namespace::resolution::{Component, Directory, Location};
+use crate::namespace::writes::locating::DirectoryCreation;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
 /// A result that concurrent writes share. It is canceled after a failure.
@@ -232,13 +233,11 @@ impl PendingWrite<'_> {
         }
     }
 
-    async fn resolve_again(&mut self) -> DriveResult<()> {
-        self.parent = None;
-        let (namespace, path) = (self.namespace, &self.location.path);
-        let (parent, name) = split_path(path)?;
-        let directory = namespace.create_directories_in_order(&parent, self.options.timeout).await;
-        let location = directory.and_then(|directory| namespace.locate_child(&directory, name));
-        self.location = namespace.locate_idempotent_write(path, &self.options).await?.map_or(location, Ok)?;
+    /// Resolves the path of this write at a quorum again, and creates its missing directories one by one.
+    pub async fn resolve_again(&mut self) -> DriveResult<()> {
+        let (namespace, options, creation) = (self.namespace, self.options.clone(), DirectoryCreation::InOrder);
+        let write = namespace.locate_write(&self.location.path, self.base_rule, options, creation, None).await?;
+        *self = Self { request_id: self.request_id, operation: self.operation.take(), ..write };
         Ok(())
     }
 }

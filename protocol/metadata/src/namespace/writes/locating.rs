@@ -1,0 +1,188 @@
+//! Finds the log of a write: the one that its path leads to at a quorum, or the one that has an earlier call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Role;
+
+use crate::namespace::confirmed_paths::{ConfirmedPath, are_links_consistent, build_moved_error};
+use crate::namespace::errors::{build_conflict, build_not_found};
+use crate::namespace::moved_retries::PathStatus;
+use crate::namespace::resolution::{Directory, Location, split_path};
+use crate::namespace::{BaseRule, Namespace, PendingWrite};
+
+/// How a write creates its missing directories.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DirectoryCreation {
+    /// It proposes them together, and its own commit shares their round trip.
+    Proposed,
+    /// It proposes them together, and waits for the decision.
+    Awaited,
+    /// It commits one after another.
+    InOrder,
+}
+
+impl Namespace {
+    /// Resolves `path` for a write. It creates missing parent directories unless the preconditions imply that they exist.
+    pub async fn begin_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> DriveResult<PendingWrite<'_>> {
+        self.locate_write(path, base_rule, options, DirectoryCreation::Awaited, None).await
+    }
+
+    /// Like [`Self::begin_write`], but the missing directories may only be proposed, so that the file's commit shares
+    /// their round trip. If that commit fails, the caller passes its error to [`PendingWrite::relocate_after`].
+    pub async fn begin_early_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> DriveResult<PendingWrite<'_>> {
+        self.locate_write(path, base_rule, options, DirectoryCreation::Proposed, None).await
+    }
+
+    /// Like [`Self::begin_write`], for the part of a file set that follows `earlier_parts`. Parts with the same parent
+    /// path get the same directory, also if that is moved during the upload.
+    pub async fn begin_part<'a>(
+        &'a self,
+        earlier_parts: &[PendingWrite<'a>],
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> DriveResult<PendingWrite<'a>> {
+        let Some(primary) = earlier_parts.first() else { return self.begin_write(path, base_rule, options).await };
+        let (parent, name) = split_path(path)?;
+        let is_saved = earlier_parts.iter().any(PendingWrite::is_saved);
+        let folded_parent = parent.fold();
+        let sibling = earlier_parts.iter().find(|part| part.location.parent.fold() == folded_parent);
+        if let Some(Location { file_key, parent, .. }) = sibling.map(|sibling| &sibling.location) {
+            let location = self.locate_child(&Directory { id: file_key.directory, path: parent.clone() }, name)?;
+            return Ok(PendingWrite { is_saved, ..self.begin_write_at(location, base_rule, options) });
+        }
+        let primary = PendingWrite { is_saved, ..primary.clone() };
+        let write = self.locate_write(path, base_rule, options, DirectoryCreation::Awaited, Some(&primary)).await?;
+        let is_consistent = earlier_parts.iter().all(|part| are_links_consistent(&part.links, &write.links));
+        if is_consistent { Ok(write) } else { Err(build_moved_error(path)) }
+    }
+
+    /// Returns the write at `path` if an earlier call with the idempotency key in `options` has saved it. It creates
+    /// no directory. Afterwards this peer's reads of `path` see every directory move that returned before the call.
+    pub async fn find_saved_write(
+        &self,
+        path: &DrivePath,
+        options: &WriteOptions,
+    ) -> DriveResult<Option<PendingWrite<'_>>> {
+        self.check_writer_role(options.timeout).await?;
+        let confirmed = self.confirm_path(path, options.timeout).await?;
+        let location = self.find_earlier_call(&confirmed, options).await?;
+        Ok(location.map(|location| self.begin_saved_write(location, BaseRule::Optional, options.clone())))
+    }
+
+    /// `primary` has the idempotency key if the write is a secondary part of a transaction.
+    pub(crate) async fn locate_write(
+        &self,
+        path: &DrivePath,
+        base_rule: BaseRule,
+        options: WriteOptions,
+        mut creation: DirectoryCreation,
+        primary: Option<&PendingWrite<'_>>,
+    ) -> DriveResult<PendingWrite<'_>> {
+        self.check_writer_role(options.timeout).await?;
+        self.prefetch_path(path, options.timeout);
+        let mut deadline = None;
+        loop {
+            let confirmed = self.confirm_path(path, options.timeout).await?;
+            let saved_location = match primary {
+                Some(primary) => primary.is_saved_with(&confirmed).await?.then(|| confirmed.location.clone()),
+                None => self.find_earlier_call(&confirmed, &options).await?,
+            };
+            if let Some(location) = saved_location {
+                return Ok(self.begin_saved_write(location, base_rule, options));
+            }
+            if let Some(write) = self.begin_confirmed_write(confirmed, base_rule, &options, creation).await? {
+                return Ok(write);
+            }
+            let now = self.environment.get_time();
+            if now > *deadline.get_or_insert(now.saturating_add(options.timeout)) {
+                return Err(build_moved_error(path));
+            }
+            creation = DirectoryCreation::InOrder;
+        }
+    }
+
+    pub(crate) fn begin_saved_write(
+        &self,
+        location: Location,
+        base_rule: BaseRule,
+        options: WriteOptions,
+    ) -> PendingWrite<'_> {
+        PendingWrite { is_saved: true, ..self.begin_write_at(location, base_rule, options) }
+    }
+
+    /// Returns `None` if the missing directories of `path` have not got the predicted IDs. It must then be confirmed again.
+    pub(crate) async fn begin_confirmed_write(
+        &self,
+        path: ConfirmedPath,
+        base_rule: BaseRule,
+        options: &WriteOptions,
+        creation: DirectoryCreation,
+    ) -> DriveResult<Option<PendingWrite<'_>>> {
+        let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
+            (Some(lease_epoch), ..) => Some(DriveError::StaleLease(lease_epoch)),
+            (None, BaseRule::Required | BaseRule::OptionalButExists, _) => {
+                Some(build_not_found(&path.location.path, None))
+            }
+            (None, _, Some(_)) => Some(DriveError::StaleVersion(None)),
+            (None, _, None) => None,
+        };
+        let (mut location, mut parent) = (path.location.clone(), None);
+        if let Some(error) = missing_error {
+            path.has_parent_id().then_some(()).ok_or(error)?;
+        } else if let Some(file) = path.find_file() {
+            return Err(build_conflict(&file.location.path, "is a file, not a directory"));
+        } else if !path.has_parent() {
+            let proposal = match creation {
+                DirectoryCreation::InOrder => None,
+                _ => self.propose_directories(&location.parent, options.timeout).await?,
+            };
+            let directory;
+            (directory, parent) = match proposal {
+                Some(proposal) => proposal,
+                None => (self.create_directories_in_order(&location.parent, options.timeout).await?, None),
+            };
+            location = self.locate_child(&directory, &location.name)?;
+        }
+        if let Some(parent) = parent.take_if(|_| creation == DirectoryCreation::Awaited)
+            && !self.confirm_directory(&parent, &location, options.timeout).await?
+        {
+            return Ok(None);
+        }
+        let (links, path_status) = (path.links, Arc::new(PathStatus::new(path.known_slot)));
+        let write =
+            PendingWrite { parent, links, path_status, ..self.begin_write_at(location, base_rule, options.clone()) };
+        Ok((write.get_file_key() == path.location.file_key).then_some(write))
+    }
+
+    /// Refuses a reader before it uploads anything. The acceptors enforce the role.
+    pub(crate) async fn check_writer_role(&self, timeout: Duration) -> DriveResult<()> {
+        let roster = self.roster.get_roster();
+        if roster.get_role_at(self.environment.peer_id, roster.version) == Some(Role::Reader) {
+            // A promotion may not have arrived yet. Without a quorum the local roster decides.
+            _ = self.consensus.reader.read_latest(LogId::Roster, timeout).await;
+        }
+        let roster = self.roster.get_roster();
+        let is_enrolled = roster.get_peer(self.environment.peer_id).is_some();
+        match roster.get_role_at(self.environment.peer_id, roster.version) {
+            Some(Role::Writer | Role::Admin) => Ok(()),
+            Some(Role::Reader) => Err(DriveError::Forbidden("this peer's member has the reader role".to_owned())),
+            None if is_enrolled => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
+            None => Err(DriveError::CatchingUp("this peer has not fetched its own enrolment yet".to_owned())),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Listings and waiting reads beside moves.
+
+use futures::future::join;
+use meshdrive_core::interface::{DirectoryPage, PageRequest};
+
+use super::*;
+
+async fn list_page(
+    cluster: &Cluster,
+    peer: PeerId,
+    page: PageRequest,
+    consistency: Consistency,
+) -> DriveResult<DirectoryPage> {
+    let (services, policy) = (cluster.get_services(peer).unwrap(), ReadPolicy::new(consistency, DEFAULT_TIMEOUT));
+    services.namespace.list_directory(&parse_path("d"), &page, policy).await
+}
+
+/// Creates a file in `d`, and renames it `rename_count` times among `name_count` names that begin with `prefix`.
+async fn rename_repeatedly(cluster: &Cluster, peer: PeerId, prefix: u32, (name_count, rename_count): (u32, u32)) {
+    let mut file = append_body(cluster, peer, &format!("d/{prefix}-0"), WriteOptions::default()).await.unwrap();
+    for index in 1..=rename_count {
+        let to = parse_path(&format!("d/{prefix}-{}", index % name_count));
+        let request = MoveRequest { from: file.path, to, from_etag: Some(file.etag), ..MoveRequest::default() };
+        file =
+            cluster.get_services(peer).unwrap().namespace.move_entry(request, WriteOptions::default()).await.unwrap();
+    }
+}
+
+#[test]
+fn directory_whose_only_file_is_renamed_among_deleted_names_is_never_listed_as_empty() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let list_repeatedly = async {
+        simulation.sleep(Duration::from_secs(2)).await;
+        for peer in [PeerId(1), LAPTOP].repeat(15) {
+            let page = PageRequest { cursor: None, limit: Some(2) };
+            assert_eq!(list_page(&cluster, peer, page, Consistency::Latest).await.unwrap().entries.len(), 1);
+        }
+    };
+    simulation.block_on(join(rename_repeatedly(&cluster, SERVER, 0, (16, 200)), list_repeatedly));
+}
+
+#[test]
+fn cursor_is_refused_after_its_directory_was_replaced() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        for path in ["d/a", "d/b", "new/a", "new/b"] {
+            append_body(&cluster, SERVER, path, WriteOptions::default()).await?;
+        }
+        let list_after =
+            |cursor| list_page(&cluster, SERVER, PageRequest { cursor, limit: Some(1) }, Consistency::Local);
+        let cursor = list_after(None).await?.next_cursor;
+        assert_eq!(list_after(cursor.clone()).await?.entries.len(), 1);
+        move_directory(&cluster, SERVER, "d", "old").await?;
+        move_directory(&cluster, SERVER, "new", "d").await?;
+        assert!(matches!(list_after(cursor).await, Err(DriveError::PathConflict(_))));
+        Ok(())
+    })
+}
+
+#[test]
+fn wait_for_a_version_follows_its_path_and_not_the_moved_directory() -> DriveResult<()> {
+    for (reader, has_replacement) in [(LAPTOP, true), (LAPTOP, false), (PeerId(1), true), (PeerId(1), false)] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let append = |path| append_body(&cluster, SERVER, path, WriteOptions::default());
+        let expected = simulation.block_on(async {
+            append("job/f").await?;
+            append("new/f").await?;
+            append("new/f").await
+        })?;
+        let (services, path) = (cluster.get_services(reader).unwrap(), parse_path("job/f"));
+        let policy = ReadPolicy { min_version: 2, ..ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT) };
+        let rival = async {
+            simulation.sleep(Duration::from_secs(1)).await;
+            move_directory(&cluster, SERVER, "job", "archive").await.unwrap();
+            append("archive/f").await.unwrap();
+            if has_replacement {
+                move_directory(&cluster, SERVER, "new", "job").await.unwrap();
+            }
+        };
+        match simulation.block_on(join(services.namespace.get_info(&path, None, policy), rival)).0 {
+            Ok(info) => assert_eq!((has_replacement, info.etag), (true, expected.etag)),
+            Err(error) => assert!(!has_replacement && matches!(error, DriveError::Unavailable(_)), "{error:?}"),
+        }
+    }
+    Ok(())
+}

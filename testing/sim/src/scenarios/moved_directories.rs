@@ -1,0 +1,268 @@
+//! Calls and retries whose path leads to another log after the move of a directory.
+
+use meshdrive_consensus::paxos::messages::{FastAccept, ReadLog};
+use meshdrive_core::ids::DirectoryId;
+use meshdrive_core::interface::{Attributes, FileSetPart, PageRequest, PartChange};
+
+use super::*;
+use crate::Services;
+
+const STALE_SERVER: PeerId = PeerId(3);
+
+fn build_keyed_options(base: Option<&VersionInfo>) -> WriteOptions {
+    let base_etag = base.map(|base| base.etag.clone());
+    WriteOptions { base_etag, idempotency_key: Some("key".to_owned()), ..WriteOptions::default() }
+}
+
+async fn read_latest(cluster: &Cluster, peer: PeerId, path: &str) -> DriveResult<VersionInfo> {
+    let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+    cluster.get_services(peer).unwrap().namespace.get_info(&parse_path(path), None, policy).await
+}
+
+async fn list_etags(cluster: &Cluster, path: &str) -> Vec<(String, Option<String>)> {
+    let (services, policy) =
+        (cluster.get_services(SERVER).unwrap(), ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT));
+    let page = services.namespace.list_directory(&parse_path(path), &PageRequest::default(), policy).await.unwrap();
+    page.entries.into_iter().map(|entry| (entry.name, entry.etag)).collect()
+}
+
+/// Saves `paths` as one set. Each has the base at the same index of `bases`, if there is one.
+async fn save_set(
+    services: &Services,
+    paths: &[&str],
+    bases: &[VersionInfo],
+    options: WriteOptions,
+) -> DriveResult<Vec<VersionInfo>> {
+    let parts = paths.iter().enumerate().map(|(index, path)| {
+        Ok(FileSetPart {
+            path: parse_path(path),
+            base_etag: bases.get(index).map(|base| base.etag.clone()),
+            lease_epoch: None,
+            attributes: Attributes::default(),
+            change: PartChange::Replace,
+            body: Bytes::from("part").into(),
+        })
+    });
+    services.saver.save_file_set(stream::iter(Vec::from_iter(parts)).boxed(), options).await
+}
+
+/// Makes the write with `index` below `job`, where `old` is the version that `job/f` had before the move.
+async fn run_write(services: &Services, index: usize, old: &VersionInfo) -> DriveResult<()> {
+    let (namespace, path) = (&services.namespace, parse_path("job/f"));
+    let options = WriteOptions { base_etag: Some(old.etag.clone()), ..WriteOptions::default() };
+    let save_file = async |path, mode, options| {
+        services.saver.save_file(&parse_path(path), mode, Bytes::from("x").into(), options).await.map(drop)
+    };
+    let request = MoveRequest { from: path.clone(), from_etag: options.base_etag.clone(), ..MoveRequest::default() };
+    match index {
+        0 => save_file("job/f", WriteMode::Replace, options).await,
+        1 => save_file("job/f", WriteMode::Restore { version: 1 }, options).await,
+        2 => namespace.begin_write(&path, BaseRule::Required, options).await?.commit_deletion().await.map(drop),
+        3 => namespace.move_entry(MoveRequest { to: parse_path("job/g"), ..request }, options).await.map(drop),
+        4 => {
+            save_set(services, &["job/f", "job/g"], std::slice::from_ref(old), WriteOptions::default()).await.map(drop)
+        }
+        5 => namespace.acquire_lease(&path, DEFAULT_TIMEOUT, options).await.map(drop),
+        6 => save_file("job/f", WriteMode::Append, WriteOptions::default()).await,
+        7 => save_file("job/new", WriteMode::Replace, WriteOptions::default()).await,
+        8 => save_file("job/sub/new", WriteMode::Replace, build_keyed_options(None)).await,
+        9 => namespace.create_directory(&parse_path("job/sub"), WriteOptions::default()).await.map(drop),
+        _ => {
+            let write = namespace.begin_write(&path, BaseRule::OptionalButExists, WriteOptions::default()).await?;
+            write.commit_attributes().await.map(drop)
+        }
+    }
+}
+
+#[test]
+fn no_write_of_a_peer_that_missed_a_move_changes_the_moved_directory() -> DriveResult<()> {
+    for (peer, index) in [STALE_SERVER, LAPTOP].into_iter().flat_map(|peer| (0..=10).map(move |index| (peer, index))) {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        simulation.block_on(async {
+            let old = append_body(&cluster, peer, "job/f", WriteOptions::default()).await?;
+            simulation.sleep(Duration::from_secs(2)).await;
+            read_latest(&cluster, peer, "job/f").await?;
+            simulation.isolate_peer(peer);
+            move_directory(&cluster, SERVER, "job", "archive").await?;
+            append_body(&cluster, SERVER, "job/f", WriteOptions::default()).await?;
+            let expected = list_etags(&cluster, "archive").await;
+            simulation.heal_network();
+            let result = run_write(&cluster.get_services(peer).unwrap(), index, &old).await;
+            match index {
+                0..=5 => assert!(matches!(result, Err(DriveError::StaleVersion(_))), "write {index}: {result:?}"),
+                _ => assert_eq!(result, Ok(()), "write {index}"),
+            }
+            assert_eq!(list_etags(&cluster, "archive").await, expected, "write {index} on {peer}");
+            Ok::<_, DriveError>(())
+        })?;
+        assert_eq!(cluster.checker.take_results().0, None);
+    }
+    Ok(())
+}
+
+#[test]
+fn latest_read_returns_no_version_that_was_saved_after_its_directory_moved() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(append_body(&cluster, SERVER, "job/f", WriteOptions::default()))?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    simulation.set_message_filter(|message| {
+        let log = message.decode_request::<Envelope<ReadLog>>().map(|request| request.body.log);
+        let is_file = matches!(log, Some(LogId::File(file_key)) if file_key.directory != DirectoryId::ROOT);
+        if is_file && message.source == LAPTOP { Verdict::Hold } else { Verdict::Deliver }
+    });
+    let rival = async {
+        simulation.sleep(Duration::from_secs(1)).await;
+        move_directory(&cluster, SERVER, "job", "archive").await.unwrap();
+        append_body(&cluster, SERVER, "archive/f", WriteOptions::default()).await.unwrap();
+        simulation.clear_message_filter();
+        simulation.release_held_messages();
+    };
+    let (result, ()) = simulation.block_on(futures::future::join(read_latest(&cluster, LAPTOP, "job/f"), rival));
+    assert!(matches!(result, Err(DriveError::NotFound { .. })), "{result:?}");
+    Ok(())
+}
+
+#[test]
+fn retry_after_many_moves_applies_once_although_the_first_call_commits_late() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        let write = begin_append(&cluster, LAPTOP, "x/f", build_keyed_options(None)).await;
+        for index in 0..6 {
+            move_directory(&cluster, SERVER, "x", &format!("old-{index}")).await?;
+        }
+        append_with_key(&cluster, cluster.plan.topology.get_sibling(LAPTOP), "x/f").await?;
+        let late = write.await;
+        assert!(matches!(late, Err(DriveError::Unavailable(_))), "{late:?}");
+        assert_eq!(list_etags(&cluster, "old-0").await, []);
+        Ok(())
+    })
+}
+
+#[test]
+fn write_whose_retry_was_refused_after_a_move_is_never_applied() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        let base = append_body(&cluster, LAPTOP, "x/f", WriteOptions::default()).await?;
+        let write = begin_append(&cluster, LAPTOP, "x/f", build_keyed_options(Some(&base))).await;
+        move_directory(&cluster, SERVER, "x", "y").await?;
+        let sibling = cluster.plan.topology.get_sibling(LAPTOP);
+        let retry = append_body(&cluster, sibling, "x/f", build_keyed_options(Some(&base))).await;
+        assert_eq!(retry, Err(DriveError::StaleVersion(None)));
+        assert!(write.await.is_err());
+        assert_eq!(read_latest(&cluster, SERVER, "y/f").await?.etag, base.etag);
+        Ok(())
+    })
+}
+
+#[test]
+fn key_of_an_interrupted_write_is_usable_after_its_directory_has_moved_back() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let namespace = &cluster.get_services(LAPTOP).unwrap().namespace;
+    simulation.block_on(async {
+        move_directory(&cluster, LAPTOP, "x", "y").await?;
+        namespace.begin_write(&parse_path("x/f"), BaseRule::Optional, build_keyed_options(None)).await?;
+        namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
+        move_directory(&cluster, LAPTOP, "y", "x").await?;
+        append_with_key(&cluster, LAPTOP, "x/f").await.map(drop)
+    })
+}
+
+#[test]
+fn retry_of_a_set_or_restore_returns_its_result_after_a_move_and_creates_no_directory() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let writer = cluster.get_services(LAPTOP).unwrap();
+    let get_etags = |versions: Vec<VersionInfo>| Vec::from_iter(versions.into_iter().map(|version| version.etag));
+    simulation.block_on(async {
+        // The moved directory has both files, only the first, or only the second. The last set has bases.
+        for (paths, moved) in [(["a/1", "a/2"], "a"), (["b/1", "2"], "b"), (["1", "c/2"], "c"), (["3", "d/2"], "d")] {
+            let bases =
+                if moved == "d" { save_set(&writer, &paths, &[], WriteOptions::default()).await? } else { Vec::new() };
+            let saved = save_set(&writer, &paths, &bases, build_keyed_options(None)).await?;
+            move_directory(&cluster, SERVER, moved, &format!("{moved}-old")).await?;
+            assert_eq!(
+                get_etags(save_set(&writer, &paths, &bases, build_keyed_options(None)).await?),
+                get_etags(saved)
+            );
+            assert!(matches!(read_latest(&cluster, SERVER, moved).await, Err(DriveError::NotFound { .. })));
+        }
+        let (base, path) = (append_body(&cluster, LAPTOP, "e/f", WriteOptions::default()).await?, parse_path("e/f"));
+        let (mode, options) = (WriteMode::Restore { version: 1 }, build_keyed_options(Some(&base)));
+        let restore = || writer.saver.save_file(&path, mode.clone(), Bytes::new().into(), options.clone());
+        let saved = restore().await?;
+        move_directory(&cluster, SERVER, "e", "e-old").await?;
+        assert_eq!(restore().await?.etag, saved.etag);
+        Ok(())
+    })
+}
+
+#[test]
+fn retry_of_a_saved_write_does_not_create_its_removed_directory_again() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let namespace = &cluster.get_services(SERVER).unwrap().namespace;
+    simulation.block_on(async {
+        let saved = append_with_key(&cluster, LAPTOP, "x/f").await?;
+        let options = WriteOptions { base_etag: Some(saved.etag.clone()), ..WriteOptions::default() };
+        namespace.begin_write(&saved.path, BaseRule::Required, options).await?.commit_deletion().await?;
+        namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        assert_eq!(append_with_key(&cluster, LAPTOP, "x/f").await?.etag, saved.etag);
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        assert_eq!(list_etags(&cluster, "").await, []);
+        Ok(())
+    })
+}
+
+/// Has `peer` append one byte to `logs/f`, `index` times 40 ms from now, with a key of its own.
+async fn append_line(cluster: &Cluster, peer: PeerId, index: u32) -> DriveResult<VersionInfo> {
+    let services = cluster.get_services(peer).unwrap();
+    services.environment.sleep(Duration::from_millis(40) * index).await;
+    let options = WriteOptions { idempotency_key: Some(index.to_string()), ..WriteOptions::default() };
+    services.saver.save_file(&parse_path("logs/f"), WriteMode::Append, Bytes::from("x").into(), options).await
+}
+
+#[test]
+fn appends_with_keys_are_each_saved_once_during_and_after_a_rotation() -> DriveResult<()> {
+    const APPEND_COUNT: u32 = 400;
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    separate_sites(&simulation, &cluster);
+    let appends = join_all((0..APPEND_COUNT).map(|index| append_line(&cluster, PeerId(index % 6), index)));
+    let rotation = simulation.sleep(Duration::from_secs(2)).then(|()| move_directory(&cluster, SERVER, "logs", "old"));
+    let (results, rotation) = simulation.block_on(futures::future::join(appends, rotation));
+    rotation?;
+    assert_eq!(Vec::from_iter(results.into_iter().filter_map(Result::err)), []);
+    let sizes = ["old/f", "logs/f"].map(|path| simulation.block_on(read_latest(&cluster, SERVER, path)).unwrap().size);
+    assert_eq!(sizes[0] + sizes[1], u64::from(APPEND_COUNT));
+    Ok(())
+}
+
+#[test]
+fn forwarded_append_that_arrives_after_its_retry_is_not_applied() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(append_line(&cluster, SERVER, 1))?;
+    // The laptop's own proposals are lost, so it forwards the append.
+    simulation.set_message_filter(|message| match message.method {
+        Method::FORWARD_APPEND => Verdict::Hold,
+        _ if message.source == LAPTOP && message.is_request::<Envelope<FastAccept>>() => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    let laptop = cluster.clone();
+    let _first_call = cluster.world.spawn_on(LAPTOP, async move { append_line(&laptop, LAPTOP, 0).await });
+    simulation.run_for(Duration::from_secs(1));
+    simulation.pause_peer(LAPTOP);
+    simulation.block_on(move_directory(&cluster, SERVER, "logs", "old"))?;
+    simulation.block_on(append_line(&cluster, cluster.plan.topology.get_sibling(LAPTOP), 0))?;
+    simulation.clear_message_filter();
+    simulation.release_held_messages();
+    simulation.run_for(DEFAULT_TIMEOUT);
+    assert_eq!(simulation.block_on(read_latest(&cluster, SERVER, "old/f"))?.size, 1);
+    Ok(())
+}

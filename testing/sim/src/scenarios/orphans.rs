@@ -1,0 +1,105 @@
+//! Saves into a removed directory whose recovery meets a lease, a taken name or a missing role.
+
+use meshdrive_core::interface::{FileKind, PageRequest};
+use meshdrive_core::roster::Role;
+
+use super::*;
+
+const LONG_TTL: Duration = Duration::from_secs(120);
+
+/// Has [`LAPTOP`] save `x/f` after [`SERVER`] has removed `x` and `take_name` has run.
+fn save_orphan(
+    simulation: &Simulation,
+    cluster: &Cluster,
+    options: WriteOptions,
+    take_name: impl Future<Output = DriveResult<()>>,
+) {
+    let result = simulation.block_on(async {
+        let namespace = &cluster.get_services(LAPTOP).unwrap().namespace;
+        namespace.create_directory(&parse_path("x"), WriteOptions::default()).await?;
+        let write = begin_append(cluster, LAPTOP, "x/f", options).await;
+        namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
+        take_name.await?;
+        write.await
+    });
+    result.unwrap();
+    simulation.run_for(DEFAULT_TIMEOUT);
+}
+
+/// Returns the paths of all files that are named `f`.
+fn find_saved_files(simulation: &Simulation, cluster: &Cluster) -> Vec<DrivePath> {
+    let (services, policy) =
+        (cluster.get_services(LAPTOP).unwrap(), ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT));
+    let (mut directories, mut paths) = (vec![DrivePath::ROOT], Vec::new());
+    while let Some(directory) = directories.pop() {
+        let page = simulation.block_on(services.namespace.list_directory(&directory, &PageRequest::default(), policy));
+        for entry in page.unwrap().entries {
+            let path = directory.join(&entry.name).unwrap();
+            match entry.kind {
+                FileKind::Directory => directories.push(path),
+                FileKind::File => paths.extend((entry.name == "f").then_some(path)),
+            }
+        }
+    }
+    paths
+}
+
+async fn acquire_lease(cluster: &Cluster, path: &str) -> DriveResult<u64> {
+    let namespace = &cluster.get_services(LAPTOP).unwrap().namespace;
+    Ok(namespace.acquire_lease(&parse_path(path), LONG_TTL, WriteOptions::default()).await?.lease_epoch)
+}
+
+#[test]
+fn leased_orphan_is_in_the_tree_once_before_and_after_its_lease_ends() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let lease_epoch = Some(simulation.block_on(acquire_lease(&cluster, "x/f"))?);
+    let replacement = async { move_directory(&cluster, SERVER, "other", "x").await.map(drop) };
+    save_orphan(&simulation, &cluster, WriteOptions { lease_epoch, ..WriteOptions::default() }, replacement);
+    let paths = find_saved_files(&simulation, &cluster);
+    assert_eq!(paths.len(), 1);
+    simulation.run_for(LONG_TTL);
+    assert_orphan_is_recovered(&simulation, &cluster);
+    assert_eq!(find_saved_files(&simulation, &cluster), paths);
+    Ok(())
+}
+
+#[test]
+fn orphan_is_recovered_although_its_directory_name_is_leased_and_lost_and_found_is_a_file() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(append_body(&cluster, SERVER, "lost+found", WriteOptions::default()))?;
+    save_orphan(&simulation, &cluster, WriteOptions::default(), async { acquire_lease(&cluster, "x").await.map(drop) });
+    assert_eq!(find_saved_files(&simulation, &cluster).len(), 1);
+    assert_orphan_is_recovered(&simulation, &cluster);
+    Ok(())
+}
+
+#[test]
+fn laptop_recovers_its_orphan_if_no_server_may_write() {
+    for is_name_taken in [false, true] {
+        let simulation = Simulation::new(1);
+        let topology = Topology { laptop_count: 2, ..build_topology(5, 2) };
+        let (cluster, admin) = (start_topology(&simulation, topology), PeerId(6));
+        let set_role = |peer, member, role| {
+            let (membership, member) =
+                (&cluster.get_services(peer).unwrap().membership, topology.get_member_name(member));
+            simulation.block_on(membership.set_role(&member, role, DEFAULT_TIMEOUT * 6)).unwrap();
+            simulation.run_for(DEFAULT_TIMEOUT);
+        };
+        set_role(SERVER, admin, Role::Admin);
+        (0..5).for_each(|index| set_role(admin, PeerId(index), Role::Reader));
+        let result = simulation.block_on(async {
+            let namespace = &cluster.get_services(admin).unwrap().namespace;
+            namespace.create_directory(&parse_path("x"), WriteOptions::default()).await?;
+            let write = begin_append(&cluster, admin, "x/f", WriteOptions::default()).await;
+            namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
+            if is_name_taken {
+                move_directory(&cluster, admin, "other", "x").await?;
+            }
+            write.await
+        });
+        result.unwrap();
+        assert_orphan_is_recovered(&simulation, &cluster);
+    }
+}
