@@ -126,9 +126,10 @@ pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments)
             let (store, edit) = find_edit(open_stores(session).await?, &id)?;
             let content = match partial {
                 true => store.read_partial_content(&edit)?,
-                false => {
-                    store.read_content(&edit).await.context("the edit is incomplete; --partial exports its changes")?
-                }
+                false => store
+                    .read_content(&edit)
+                    .await
+                    .context("cannot read the whole edit; --partial exports what is stored")?,
             };
             if local.as_os_str() == STANDARD_STREAM {
                 return write_body(content, &mut io::stdout()).await;
@@ -139,7 +140,13 @@ pub async fn run_unsaved_command(session: &Session, arguments: UnsavedArguments)
         }
         UnsavedCommand::Retry(arguments) => retry_edits(session, &open_store(session).await?, &arguments).await,
         UnsavedCommand::Discard { id } => {
-            let (store, edit) = find_edit(open_stores(session).await?, &id)?;
+            let stores = open_stores(session).await?;
+            for store in &stores {
+                if store.list_damaged_edits()?.iter().any(|(damaged_id, _)| *damaged_id == id) {
+                    return Ok(store.remove_edit(&id)?);
+                }
+            }
+            let (store, edit) = find_edit(stores, &id)?;
             Ok(store.remove_edit(&edit.id)?)
         }
     }
@@ -153,17 +160,33 @@ async fn write_body(mut body: Body, output: &mut impl Write) -> Result<()> {
 }
 
 async fn list_edits(session: &Session) -> Result<()> {
-    let edits = open_stores(session).await?.iter().map(UnsavedStore::list_edits).collect::<Result<Vec<_>>>()?;
+    let stores = open_stores(session).await?;
+    let edits = stores.iter().map(UnsavedStore::list_edits).collect::<Result<Vec<_>>>()?;
     let format_row = |UnsavedEdit { id, path, size, failed_ns, reason, .. }: &UnsavedEdit| {
         [id.clone(), path.to_string(), format_size(*size), format_time(*failed_ns), reason.clone()]
     };
-    Ok(session.format.print_list(&edits.concat(), ["ID", "PATH", "SIZE", "TIME", "REASON"], format_row)?)
+    session.format.print_list(&edits.concat(), ["ID", "PATH", "SIZE", "TIME", "REASON"], format_row)?;
+    report_damaged_edits(session, &stores)
+}
+
+/// Prints why each damaged edit cannot be read, and fails if there is one.
+fn report_damaged_edits(session: &Session, stores: &[UnsavedStore]) -> Result<()> {
+    let mut exit_code = 0;
+    for store in stores {
+        for (_, error) in store.list_damaged_edits()? {
+            exit_code = exit_code.max(report_failure(&error, session.format));
+        }
+    }
+    if exit_code == 0 { Ok(()) } else { Err(SilentExit(exit_code).into()) }
 }
 
 fn find_edit(stores: Vec<UnsavedStore>, id: &str) -> Result<(UnsavedStore, UnsavedEdit)> {
     for store in stores {
         if let Some(edit) = store.list_edits()?.into_iter().find(|edit| edit.id.eq_ignore_ascii_case(id)) {
             return Ok((store, edit));
+        }
+        if let Some((_, error)) = store.list_damaged_edits()?.into_iter().find(|(damaged_id, _)| damaged_id == id) {
+            return Err(error);
         }
     }
     Err(DriveError::NotFound { detail: format!("no unsaved edit has the ID {id:?}"), version: None }.into())
@@ -184,6 +207,9 @@ async fn retry_edits(session: &Session, store: &UnsavedStore, arguments: &RetryA
             Ok(versions) => versions.iter().try_for_each(|saved| print_saved(session, saved))?,
             Err(error) => exit_code = exit_code.max(report_failure(&error, session.format)),
         }
+    }
+    if arguments.id.is_none() {
+        report_damaged_edits(session, std::slice::from_ref(store))?;
     }
     if exit_code == 0 { Ok(()) } else { Err(SilentExit(exit_code).into()) }
 }

@@ -1,11 +1,11 @@
-//! Open files and kept edits below a directory that a colleague renames.
+//! Open files, working directories and kept edits below a directory that is renamed.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
 
 use anyhow::Result;
 
-use crate::mounted_user::launch_mounted_drive;
+use crate::mounted_user::{MountedUser, launch_mounted_drive};
 use crate::user::assert_contains;
 
 #[tokio::test]
@@ -80,4 +80,87 @@ async fn close_of_a_duplicate_after_the_rename_saves_nothing_and_keeps_the_lease
     assert_eq!(ben.run_script("meshdrive cat --consistency latest final/log").await?, "12");
     assert_contains(&ben.run_failing_script("echo ben | tee -a drive/final/log", 1).await?, &["busy"]);
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn working_directory_follows_the_rename_and_never_reaches_the_replacement() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let steps = [
+        ("ls", "day\n"),
+        ("cat day", "old"),
+        ("rm day", ""),
+        ("printf new > new", "day\nnew\n"),
+        ("mkdir new", "day\nnew\n"),
+        ("mv day new", "new\n"),
+    ];
+    let cases = steps.into_iter().flat_map(|step| [(step, false), (step, true)]);
+    for (index, ((step, expected_output), is_replaced)) in cases.enumerate() {
+        let [name, new_name] = ["job", "done"].map(|prefix| format!("{prefix}-{index}"));
+        ana.run_script(&format!("printf old | meshdrive put - {name}/day")).await?;
+        let script = format!("cd drive/{name}; cat day; echo ready; read line || :; {{ {step}; }} > ~/output");
+        let mut shell = ana.spawn_command(&format!("sh -ec '{script}'"))?;
+        shell.read_until("ready").await?;
+        ben.retry_script(&format!("meshdrive mv {name} {new_name}")).await?;
+        if is_replaced {
+            ben.run_script(&format!("printf other | meshdrive put - {name}/day")).await?;
+        }
+        ana.run_script(&format!("meshdrive ls --consistency latest; ! test -e drive/{name}/missing")).await?;
+        assert_eq!(shell.wait_for_exit_code().await?, Some(0), "{step}");
+        let output = match step {
+            "ls" | "cat day" => ana.run_script("cat output").await?,
+            _ => list_names(&ben, &new_name).await?,
+        };
+        assert_eq!(output, expected_output, "{step}");
+        assert_eq!(list_names(&ben, "/").await?.lines().any(|other_name| other_name == name), is_replaced, "{step}");
+        if is_replaced {
+            assert_eq!(list_names(&ben, &name).await?, "day\n", "{step}");
+        }
+    }
+    Ok(())
+}
+
+async fn list_names(user: &MountedUser, path: &str) -> Result<String> {
+    let names = user.collect_field(&format!("meshdrive ls --json --consistency latest {path}"), "name").await?;
+    let mut lines = Vec::from_iter(names.iter().filter_map(|name| name.as_str()).map(|name| format!("{name}\n")));
+    lines.sort();
+    Ok(lines.concat())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn programs_inside_a_directory_are_not_disturbed_by_its_rename_on_the_same_mount() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let script = r#"mkdir drive/job-0; cd drive/job-0
+        for writer in 1 2 3 4; do
+            (for number in $(seq 10); do echo $number >> log-$writer; echo > file-$writer-$number; done; : > ~/done-$writer) &
+            processes="$processes $!"
+        done
+        cd ~; index=0
+        until [ -e done-1 ] || [ $index = 30 ]; do mv drive/job-$index drive/job-$((index + 1)); index=$((index + 1)); done
+        for process in $processes; do wait $process; done
+        mv drive/job-$index drive/final; cat drive/final/log-* | wc -l"#;
+    assert_eq!(ana.run_script(script).await?, "40\n");
+    assert_eq!(list_names(&ben, "/").await?, "final\n");
+    assert_eq!(list_names(&ben, "final").await?.lines().count(), 44);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn removed_directory_accepts_a_change_of_its_mode() -> Result<()> {
+    let (_fleet, ana, _) = launch_mounted_drive().await?;
+    let script = r#"perl -e 'mkdir "drive/job"; open F, "drive/job"; rmdir "drive/job"; chmod 0700, \*F or die $!'"#;
+    ana.run_script(script).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn kernel_learns_the_new_path_of_an_idle_working_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mut shell = ana.spawn_command("sh -ec 'mkdir -p drive/job/day; cd drive/job/day; echo ready; read line'")?;
+    shell.read_until("ready").await?;
+    ben.retry_script("meshdrive mv job final").await?;
+    let process_id = shell.child.id().unwrap_or_default();
+    ana.retry_script(&format!("readlink /proc/{process_id}/cwd | grep 'drive/final/day$'")).await.map(drop)
 }

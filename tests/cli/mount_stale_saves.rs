@@ -233,3 +233,52 @@ async fn lock_files_and_temporary_files_that_users_create_in_turn_leave_no_confl
     assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_editor_is_refused_whatever_its_name_and_however_the_file_was_read_or_replaced() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let truncation = r#"open(F, ">", $path) && close F"#;
+    let cleared_append = r#"open(F, ">>", $path) && fcntl(F, F_SETFL, 0) && sysseek(F, 0, 0) && syswrite F, "x""#;
+    // The program's name, the content that it reads, whether the directory is replaced, and how it saves.
+    let cases = [
+        ("editor", "", false, truncation),
+        ("ööööööööö", "old", false, truncation),
+        ("editor", "old", true, truncation),
+        ("editor", "old", false, cleared_append),
+    ];
+    for (index, (name, old_text, is_replaced, save)) in cases.into_iter().enumerate() {
+        let path = format!("job-{index}/notes");
+        ana.run_script(&format!("ln -sf /usr/bin/perl {name}; printf '{old_text}' | meshdrive put - {path}")).await?;
+        let mut editor = ana.spawn_command(&format!(
+            r#"./{name} -MFcntl -e '$| = 1; $path = "drive/{path}"; open F, "+<", $path; <F>; close F; print "read\n";
+                <STDIN>; exit !({save})'"#
+        ))?;
+        editor.read_until("read").await?;
+        if is_replaced {
+            ben.retry_script(&format!("meshdrive mv job-{index} archive")).await?;
+        }
+        save_for_reader(&ben, &ana, &path, "ben").await?;
+        // The mount deletes the bases of the processes that it takes for ended ones.
+        ana.retry_script(&format!("for index in $(seq 70); do grep ben drive/{path}; done")).await?;
+        assert_eq!(editor.wait_for_exit_code().await?, Some(1), "case {index}");
+        assert_eq!(read_latest(&ben, &path).await?, "ben");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn refused_deletion_keeps_no_unrelated_file() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "raw.csv", "old").await?;
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; open F, "drive/raw.csv"; <F>; close F; print "read\n"; <STDIN>;
+            open F, ">", "drive/report.pdf"; close F; exit !unlink "drive/raw.csv"'"#,
+    )?;
+    program.read_until("read").await?;
+    save_for_reader(&ben, &ana, "raw.csv", "ben").await?;
+    assert_eq!(program.wait_for_exit_code().await?, Some(1));
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}

@@ -112,6 +112,11 @@ impl BaseStore {
         }
     }
 
+    /// Lowers [`Self::get_min_version`] to `newest_version`.
+    pub fn remove_undone_versions(&self, file_id: &str, newest_version: u64) {
+        self.update_user_bases(file_id, |bases| bases.user.remove_undone_versions(newest_version));
+    }
+
     /// Applies `update` to what concerns no process.
     pub fn update_user_bases(&self, file_id: &str, update: impl FnOnce(&mut FileBases)) {
         self.update_bases(USER_KEY, file_id, update);

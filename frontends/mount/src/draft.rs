@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use meshdrive_core::interface::{Body, DriveError, WriteMode};
 use rangemap::RangeSet;
+use rustix::io::Errno;
 
 use crate::encrypted_file::EncryptedFile;
 
@@ -16,6 +17,8 @@ use crate::encrypted_file::EncryptedFile;
 const BLOCK_BYTES: u64 = 1 << 20;
 /// How many blocks are read ahead of the connection.
 const READ_AHEAD_BLOCKS: usize = 2;
+/// The ranges of an edit form one line of JSON, whose length the peer limits.
+const MAX_EDIT_RANGE_COUNT: usize = 65_536;
 
 /// Clones share the local file.
 #[derive(Clone)]
@@ -26,6 +29,8 @@ pub struct Draft {
     local_ranges: RangeSet<u64>,
     /// The part of `local_ranges` that is not saved.
     dirty_ranges: RangeSet<u64>,
+    /// Whether `file` belongs to an unsaved edit, and so must not change.
+    is_read_only: bool,
 }
 
 impl Draft {
@@ -36,6 +41,7 @@ impl Draft {
             size,
             local_ranges: RangeSet::new(),
             dirty_ranges: RangeSet::new(),
+            is_read_only: false,
         }
     }
 
@@ -43,17 +49,39 @@ impl Draft {
         self.size
     }
 
+    fn check_writable(&self) -> io::Result<()> {
+        if self.is_read_only { Err(Errno::NOSPC.into()) } else { Ok(()) }
+    }
+
     /// Truncates the content, or extends it with zeros.
     pub fn set_size(&mut self, size: u64) -> io::Result<()> {
+        self.check_writable()?;
         self.file.set_size(size)?;
+        self.resize_ranges(size);
+        Ok(())
+    }
+
+    /// Returns a draft of `size` bytes, and leaves the local file as it is. Call [`Self::set_size`] before writing to it.
+    pub fn clone_with_size(&self, size: u64) -> Self {
+        let mut draft = self.clone();
+        draft.resize_ranges(size);
+        draft
+    }
+
+    fn resize_ranges(&mut self, size: u64) {
         self.local_ranges.remove(size..u64::MAX);
         self.dirty_ranges.remove(size..u64::MAX);
         self.mark_dirty(self.size..size);
         self.size = size;
-        Ok(())
+    }
+
+    /// Returns whether the draft overwrites or removes one of the first `saved_size` bytes.
+    pub fn is_overwriting(&self, saved_size: u64) -> bool {
+        self.size < saved_size || self.dirty_ranges.first().is_some_and(|range| range.start < saved_size)
     }
 
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.check_writable()?;
         if offset > self.size {
             self.set_size(offset)?;
         }
@@ -83,6 +111,27 @@ impl Draft {
             destination.fill_range(&self.file.read_range(block.clone())?, block.start)?;
         }
         Ok(self.local_ranges.gaps(&(0..self.size)).collect())
+    }
+
+    /// As [`Self::copy_to`], but frees each local block first, and so needs no disk space. The draft then reads from
+    /// `destination` and refuses changes. After a failure its content is lost.
+    pub fn move_to(&mut self, destination: Arc<EncryptedFile>) -> io::Result<Vec<Range<u64>>> {
+        self.check_writable()?;
+        self.is_read_only = true;
+        for block in Vec::from_iter(split_into_blocks(self.local_ranges.iter().cloned())).into_iter().rev() {
+            let bytes = self.file.read_range(block.clone())?;
+            self.file.set_size(block.start)?;
+            destination.fill_range(&bytes, block.start)?;
+        }
+        let missing_ranges = Vec::from_iter(self.local_ranges.gaps(&(0..self.size)));
+        missing_ranges.iter().for_each(|range| destination.clear_range(range.clone()));
+        self.file = destination;
+        Ok(missing_ranges)
+    }
+
+    /// Returns whether the changes are too scattered for [`Self::create_write`].
+    pub fn has_too_many_ranges(&self) -> bool {
+        self.dirty_ranges.len() > MAX_EDIT_RANGE_COUNT
     }
 
     /// Returns the write that turns the saved version into this draft. It carries only the bytes that changed.
@@ -134,6 +183,20 @@ mod tests {
         for (offset, byte) in ranges.into_iter().flatten().zip(bytes) {
             saved[offset as usize] = byte;
         }
+    }
+
+    #[test]
+    fn moved_draft_frees_its_file_and_stays_readable() {
+        let (draft_file, size) = (tempfile::tempfile().unwrap(), 3 * BLOCK_BYTES);
+        let mut draft = Draft::new(draft_file.try_clone().unwrap(), 2);
+        draft.write_at(&vec![7; size as usize - 1], 1).unwrap();
+        let expected = draft.read_range(0..size).unwrap();
+        let key = meshdrive_core::encryption::SecretKey::generate();
+        let destination = EncryptedFile::open_persistent(tempfile::tempfile().unwrap(), &key, size);
+        assert_eq!(draft.move_to(destination.into()).unwrap(), expected.1);
+        assert_eq!(draft_file.metadata().unwrap().len(), 1);
+        assert!(draft.read_range(0..size).unwrap() == expected);
+        assert!(draft.write_at(b"x", 0).is_err());
     }
 
     #[tokio::test]

@@ -17,7 +17,7 @@ use fuser::{
     LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
 };
 use meshdrive_client::shapefile::PartName;
-use meshdrive_core::interface::Drive;
+use meshdrive_core::interface::{Consistency, Drive};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
@@ -27,7 +27,7 @@ use crate::kernel_entries::{LONG_TTL, SHORT_TTL};
 use crate::locks::{FileLock, LockKind};
 use crate::processes::get_program_name;
 use crate::sqlite::Sidecar;
-use crate::volume::{AttributeChanges, MIN_CACHED_NAME_COUNT, Volume, get_current_time, select_file_type};
+use crate::volume::{AttributeChanges, MIN_CACHED_NAME_COUNT, RenameGuard, Volume, get_current_time, select_file_type};
 
 /// The size of a read or write that the mount asks programs to use, and the largest that the kernel sends.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
@@ -165,12 +165,21 @@ impl FuseAdapter {
     }
 
     /// Runs `change`, which adds or removes the entry `name` of the directory `parent`.
-    async fn change_entry<T, F>(&self, parent: INodeNo, name: &OsStr, change: impl FnOnce(DrivePath) -> F) -> Result<T>
+    async fn change_entry<T, F>(
+        &self,
+        (parent, name): (INodeNo, &OsStr),
+        consistency: Consistency,
+        change: impl FnOnce(DrivePath, RenameGuard) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = MountResult<T>>,
     {
+        let _call = self.0.kernel_entries.begin_directory_call();
+        let rename_guard = Arc::new(Arc::clone(&self.0.rename_lock).read_owned().await);
+        self.0.update_directory_path(&self.0.get_inode(parent)?, consistency).await?;
         let path = self.0.get_child_path(parent, name)?;
-        let result = self.run_change(std::slice::from_ref(&path), change(path.clone())).await?;
+        let result =
+            self.run_change(std::slice::from_ref(&path), change(path.clone(), Arc::clone(&rename_guard))).await?;
         self.0.touch_directory(parent);
         Ok(result)
     }
@@ -194,7 +203,7 @@ impl AsyncFilesystem for FuseAdapter {
         self.0.watch.record_use();
         let _call = self.0.kernel_entries.begin_directory_call();
         let epoch = self.0.metadata_cache.lock().get_epoch();
-        let result = self.0.look_up_entry(context.pid(), self.0.get_child_path(parent, name)?).await;
+        let result = self.0.look_up_child(context.pid(), parent, name).await;
         let inode = self.0.record_read_result(context.pid(), result).await?;
         self.0.creations.wait_for_acquisition(context.pid(), inode.number).await;
         let is_second_spelling = |shared: Arc<Inode>| shared.number != inode.number;
@@ -236,6 +245,13 @@ impl AsyncFilesystem for FuseAdapter {
         let changes =
             AttributeChanges { size: changes.size, mode: changes.mode.map(|mode| mode.bits().into()), modified_ns };
         let file = handle.and_then(|handle| self.0.get_open_file(handle).ok());
+        if let Some(file) = &file {
+            file.record_writing_thread(context.pid()).await;
+        }
+        let _rename_guard = self.0.rename_lock.read().await;
+        if inode.is_directory() && !inode.state.lock().is_detached {
+            self.0.update_directory_path(&inode, Consistency::Latest).await?;
+        }
         let paths = [inode.get_path()];
         self.run_change(&paths, self.0.set_attributes(context.pid(), &inode, file.as_deref(), changes)).await?;
         if clears_set_id_bits {
@@ -281,7 +297,11 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let inode = self.change_entry(parent, name, |path| self.0.create_directory(path, mode.bits().into())).await?;
+        let inode = self
+            .change_entry((parent, name), Consistency::Latest, |path, _| {
+                self.0.create_directory(path, mode.bits().into())
+            })
+            .await?;
         Ok(self.describe_entry(&inode))
     }
 
@@ -295,7 +315,11 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        let inode = self.change_entry(parent, name, |path| self.0.create_symlink(context.pid(), path, target)).await?;
+        let inode = self
+            .change_entry((parent, name), Consistency::Latest, |path, _| {
+                self.0.create_symlink(context.pid(), path, target)
+            })
+            .await?;
         Ok(self.describe_entry(&inode))
     }
 
@@ -312,17 +336,24 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         let flags = convert_flags(flags);
-        let create = |path| self.0.create_file(context.pid(), parent, path, mode.bits().into(), flags);
-        let (inode, handle) = self.change_entry(parent, name, create).await?;
+        let create = |path, rename_guard| {
+            self.0.create_file(context.pid(), parent, path, mode.bits().into(), flags, rename_guard)
+        };
+        let (inode, handle) = self.change_entry((parent, name), Consistency::Local, create).await?;
         Ok((self.describe_entry(&inode), self.describe_handle(handle)?))
     }
 
     async fn unlink(&self, context: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.change_entry(parent, name, |path| self.0.remove_file(context.pid(), path)).await
+        self.change_entry((parent, name), Consistency::Local, |path, _| self.0.remove_file(context.pid(), path)).await
     }
 
     async fn rmdir(&self, _: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.change_entry(parent, name, |path| async move { self.0.remove_directory(&path).await }).await
+        self.change_entry(
+            (parent, name),
+            Consistency::Latest,
+            |path, _| async move { self.0.remove_directory(&path).await },
+        )
+        .await
     }
 
     async fn rename(
@@ -338,9 +369,26 @@ impl AsyncFilesystem for FuseAdapter {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
+        let _call = self.0.kernel_entries.begin_directory_call();
+        let source_path = self.0.get_child_path(parent, name)?;
+        let is_file = self.0.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
+        let _rename_guards = match is_file {
+            true => (Some(self.0.rename_lock.read().await), None),
+            false => (None, Some(self.0.rename_lock.write().await)),
+        };
+        self.0.update_directory_path(&self.0.get_inode(parent)?, Consistency::Local).await?;
+        if new_parent != parent {
+            self.0.update_directory_path(&self.0.get_inode(new_parent)?, Consistency::Latest).await?;
+        }
         let paths = [self.0.get_child_path(parent, name)?, self.0.get_child_path(new_parent, new_name)?];
         let [from, to] = paths.clone();
         let source = self.0.inodes.lock().find_entry(&from);
+        let directory_id = self.0.get_inode(parent)?.get_directory_id().unwrap_or_default();
+        if source.as_ref().is_some_and(|source| {
+            is_file && source.is_directory() || !source.state.lock().may_be_entry_of(&directory_id)
+        }) {
+            return Err(Errno::ESTALE);
+        }
         self.run_change(&paths, self.0.rename_entry(context.pid(), from, to, flags.is_empty())).await?;
         source.inspect(|source| self.0.kernel_entries.move_entry(source.number, new_parent, new_name.to_owned()));
         self.0.touch_directory(parent);
@@ -395,6 +443,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: Option<LockOwner>,
     ) -> Result<u32> {
         let file = self.0.get_open_file(handle)?;
+        file.record_writing_thread(context.pid()).await;
         self.0.write_file(&file, offset, &data).await?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.0.clear_set_id_bits(context.pid(), &file.inode).await?;

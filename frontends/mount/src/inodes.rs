@@ -11,6 +11,7 @@ pub mod database;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use fuser::{Errno, INodeNo};
 use hashlink::LruCache;
@@ -24,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::database::{CheckpointedFile, DatabaseRole};
 use crate::UnsavedEdit;
 use crate::draft::Draft;
+use crate::failed_saves::FailedSaves;
 use crate::kernel_entries::KernelEntries;
 use crate::lease_records::RecordedLease;
 use crate::processes::Caller;
@@ -43,6 +45,9 @@ pub struct Writer {
     pub(super) change_key: Option<String>,
     /// The last copy of this draft in the store of unsaved edits.
     pub(super) kept_edit: Option<UnsavedEdit>,
+    pub(super) failed_saves: FailedSaves,
+    /// The `change_key` when a signal ended a program that was overwriting the file. That state is kept, and not saved.
+    pub(super) interrupted_key: Option<String>,
     /// The process whose unsaved changes overwrite content that it has not read under this lease.
     pub replacing_caller: Option<Caller>,
     /// The process whose unsaved changes overwrite content through a handle that has read under this lease.
@@ -62,6 +67,8 @@ impl Writer {
             lease: None,
             change_key: None,
             kept_edit: None,
+            failed_saves: FailedSaves::default(),
+            interrupted_key: None,
             replacing_caller: None,
             updating_caller: None,
             is_closing: false,
@@ -75,7 +82,11 @@ impl Writer {
 
     /// Gives up saving the changes. They stay in the draft, and so does any kept copy in the store.
     pub fn discard_changes(&mut self) {
-        (self.change_key, self.kept_edit) = (None, None);
+        (self.change_key, self.kept_edit, self.failed_saves) = Default::default();
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.has_changes() && self.interrupted_key == self.change_key
     }
 
     pub fn has_changes(&self) -> bool {
@@ -117,11 +128,13 @@ pub struct InodeState {
     pub path: DrivePath,
     /// `None` for a new file before its first save.
     pub saved: Option<Arc<VersionInfo>>,
+    /// The file ID that the lease of a new file has reserved.
+    pub reserved_file_id: Option<String>,
     pub metadata: Metadata,
     /// Whether this mount deleted or replaced the file. Its changes are then never saved.
     pub is_detached: bool,
-    /// Whether this mount renamed another file over this one.
-    pub is_replaced: bool,
+    /// Whether the lock of the writer is held only by an `open` that waits for the lease.
+    pub is_awaiting_lease: bool,
     /// The etag with which a failed rename kept this file as an unsaved edit, so that a repetition keeps no second copy.
     pub kept_etag: Option<String>,
     pub database_role: Option<DatabaseRole>,
@@ -136,9 +149,10 @@ impl InodeState {
         Self {
             path,
             saved: None,
+            reserved_file_id: None,
             metadata,
             is_detached: false,
-            is_replaced: false,
+            is_awaiting_lease: false,
             kept_etag: None,
             database_role: None,
             checkpointed_size: None,
@@ -148,7 +162,13 @@ impl InodeState {
 
     /// Returns whether this mount has neither deleted nor replaced the file.
     pub fn is_at_path(&self) -> bool {
-        !self.is_detached && !self.is_replaced
+        !self.is_detached
+    }
+
+    /// Returns false if the inode is known to be an entry of another directory than the one with `directory_id`.
+    pub fn may_be_entry_of(&self, directory_id: &str) -> bool {
+        let file_id = self.saved.as_ref().map(|saved| &saved.file_id).or(self.reserved_file_id.as_ref());
+        file_id.is_none_or(|file_id| file_id.starts_with(directory_id))
     }
 
     pub fn set_path(&mut self, path: DrivePath) {
@@ -173,6 +193,8 @@ pub struct Inode {
     pub state: Mutex<InodeState>,
     /// Present while the file is open for writing. Every change of the inode on the drive holds the write lock.
     pub writer: RwLock<Option<Box<Writer>>>,
+    /// The calls of `open` for writing that hold or wait for that lock.
+    pub opening_count: AtomicUsize,
 }
 
 impl Inode {
@@ -186,6 +208,11 @@ impl Inode {
 
     pub fn is_directory(&self) -> bool {
         self.state.lock().metadata.kind == FileKind::Directory
+    }
+
+    /// Returns the ID that a directory keeps when it is moved. The root has none, since it cannot move.
+    pub fn get_directory_id(&self) -> Option<String> {
+        self.state.lock().saved.as_ref()?.directory_id.clone()
     }
 
     pub fn get_saved_version(&self) -> Option<Arc<VersionInfo>> {
@@ -209,7 +236,16 @@ impl Inode {
 
     /// Returns whether this mount is changing the file, and so knows it better than the peer does.
     pub fn is_being_changed(&self) -> bool {
-        !self.writer.try_read().is_ok_and(|writer| writer.as_ref().is_none_or(|writer| !writer.is_active()))
+        match self.writer.try_read() {
+            Ok(writer) => writer.as_ref().is_some_and(|writer| writer.is_active()),
+            Err(_) => !self.state.lock().is_awaiting_lease,
+        }
+    }
+
+    /// Returns whether the file has pending changes that no lease protects from a colleague's save.
+    pub fn has_unleased_changes(&self) -> bool {
+        let is_unleased = |writer: &Writer| writer.is_active() && writer.get_lease_epoch().is_none();
+        self.writer.try_read().is_ok_and(|writer| writer.as_deref().is_some_and(is_unleased))
     }
 }
 
@@ -272,18 +308,46 @@ impl InodeTable {
         self.find_inode(&inode.get_path()).is_some_and(|current| current.number == inode.number)
     }
 
-    /// Puts the inode of a directory at `path`, and those below it at their new paths.
+    /// Gives a moved directory `path`, and its other spellings and all inodes below it their new paths. Inodes of another
+    /// directory that has had its old path stay where they are.
     pub fn move_tree(&mut self, directory: &Arc<Inode>, path: &DrivePath) {
         let old_path = directory.get_path();
-        for inode in self.list_descendants(&old_path) {
-            let descendant_path = inode.get_path();
-            let mut names = descendant_path.iterate_names().skip(old_path.iterate_names().count());
-            match names.try_fold(path.clone(), |parent, name| parent.join(name)) {
-                Ok(new_path) => self.move_inode(&inode, new_path),
-                Err(_) => self.detach_inode(&inode),
+        let inodes = self.by_number.values().map(|(inode, _)| (inode.get_path(), Arc::clone(inode)));
+        let mut inodes = Vec::from_iter(inodes.filter(|(inode_path, _)| inode_path.starts_with(&old_path)));
+        inodes.sort_by_cached_key(|(inode_path, inode)| (inode_path.iterate_names().count(), inode.number.0));
+        let mut directory_ids: HashMap<String, Vec<String>> = HashMap::new();
+        for (inode_path, inode) in inodes {
+            let names = Vec::from_iter(inode_path.iterate_names().skip(old_path.iterate_names().count()));
+            let is_moved = match inode_path.split_last().filter(|_| !names.is_empty()) {
+                None => inode.get_directory_id() == directory.get_directory_id(),
+                Some((parent, _)) => (directory_ids.get(&parent.fold()).into_iter().flatten())
+                    .any(|directory_id| inode.state.lock().may_be_entry_of(directory_id)),
+            };
+            if !is_moved {
+                continue;
+            }
+            if inode.is_directory() {
+                directory_ids.entry(inode_path.fold()).or_default().push(inode.get_directory_id().unwrap_or_default());
+            }
+            match names.into_iter().try_fold(path.clone(), |parent, name| parent.join(name)) {
+                Ok(new_path) => self.update_path(&inode, new_path),
+                Err(_) => self.unlink_path(&inode),
             }
         }
-        self.move_inode(directory, path.clone());
+    }
+
+    /// Records that `inode` is at `path` after the move of a directory. If a path led to it, `path` does now, unless the
+    /// kernel has found the same directory there or a program is changing the file there.
+    pub fn update_path(&mut self, inode: &Arc<Inode>, path: DrivePath) {
+        let is_in_use = self.find_inode(&path).is_some_and(|other| {
+            let is_same_directory = other.is_directory() && other.get_directory_id() == inode.get_directory_id();
+            other.number != inode.number && (is_same_directory || other.is_being_changed())
+        });
+        if self.is_linked(inode) && !is_in_use {
+            return self.move_inode(inode, path);
+        }
+        self.unlink_path(inode);
+        inode.state.lock().set_path(path);
     }
 
     pub fn list_descendants(&self, directory: &DrivePath) -> Vec<Arc<Inode>> {
@@ -311,7 +375,13 @@ impl InodeTable {
         self.next_number += 1;
         let state = InodeState::new(path, metadata);
         let serial_number = serial_number.unwrap_or(number);
-        Arc::new(Inode { number, serial_number, state: Mutex::new(state), writer: RwLock::default() })
+        Arc::new(Inode {
+            number,
+            serial_number,
+            state: Mutex::new(state),
+            writer: RwLock::default(),
+            opening_count: 0.into(),
+        })
     }
 
     fn link_new_inode(&mut self, inode: Arc<Inode>) -> Arc<Inode> {
@@ -396,10 +466,10 @@ impl InodeTable {
 
     /// Puts `inode` at `path`, and unlinks the inode that was there.
     pub fn move_inode(&mut self, inode: &Arc<Inode>, path: DrivePath) {
-        self.detach_inode(inode);
         if !self.by_number.contains_key(&inode.number) {
-            return;
+            return self.detach_inode(inode);
         }
+        self.unlink_path(inode);
         self.forgotten_versions.remove(&path);
         if let Some(replaced) = self.by_path.insert(create_path_key(&path), Arc::clone(inode)) {
             self.kernel_entries.expire_entry(replaced.number);
@@ -417,9 +487,9 @@ fn create_path_key(path: &DrivePath) -> (String, String) {
 
 /// A file's inode may be ahead of `version`: a lookup can race with a save, or show a pinned file's older version.
 fn is_still_valid(inode: &Inode, version: &VersionInfo) -> bool {
-    inode.is_being_changed()
+    inode.is_being_changed() && !inode.is_directory()
         || inode.get_saved_version().is_some_and(|saved| match (saved.kind, version.kind) {
-            (FileKind::Directory, FileKind::Directory) => true,
+            (FileKind::Directory, FileKind::Directory) => saved.directory_id == version.directory_id,
             (FileKind::File, FileKind::File) => saved.file_id == version.file_id && saved.version >= version.version,
             _ => false,
         })
@@ -428,6 +498,34 @@ fn is_still_valid(inode: &Inode, version: &VersionInfo) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn resolve_entry(table: &mut InodeTable, path: &str, parent_id: &str, directory_id: Option<&str>) -> Arc<Inode> {
+        let version = VersionInfo {
+            path: path.parse().unwrap(),
+            file_id: format!("{parent_id}-name"),
+            kind: if directory_id.is_some() { FileKind::Directory } else { FileKind::File },
+            directory_id: directory_id.map(str::to_owned),
+            ..VersionInfo::default()
+        };
+        table.resolve_version(version.path.clone(), version)
+    }
+
+    #[test]
+    fn move_takes_all_spellings_of_a_directory_and_nothing_of_its_replacement() {
+        let mut table = InodeTable::new(Metadata::from(&VersionInfo::default()), Arc::default());
+        let inodes = [
+            ("job", "root", Some("old")),
+            ("JOB", "root", Some("old")),
+            ("JOB/plan", "old", None),
+            ("job/day", "old", None),
+            ("job", "root", Some("new")),
+            ("job/day", "new", None),
+        ]
+        .map(|(path, parent_id, directory_id)| resolve_entry(&mut table, path, parent_id, directory_id));
+        table.move_tree(&inodes[0], &"done".parse().unwrap());
+        let paths = inodes.map(|inode| inode.get_path().to_string());
+        assert_eq!(paths, ["done", "done", "done/plan", "done/day", "job", "job/day"]);
+    }
 
     #[test]
     fn forgotten_inode_is_resolved_without_the_peer_until_its_absence_is_known() {

@@ -36,7 +36,7 @@ struct Acquisition {
 
 pub struct LeaseRecords {
     store: UnsavedStore,
-    own_peer: String,
+    pub own_peer: String,
     directory: PathBuf,
     _directory_lock: File,
     release_permits: Arc<Semaphore>,

@@ -10,6 +10,7 @@ mod block_cache;
 mod draft;
 mod encrypted_file;
 mod error;
+mod failed_saves;
 mod fuse;
 mod inodes;
 mod kernel_entries;
@@ -55,6 +56,10 @@ impl Mount {
         for edit in unsaved.list_edits()? {
             unsaved.complete_in_background(edit);
         }
+        for (_, error) in unsaved.list_damaged_edits()? {
+            tracing::warn!("{error:#}");
+        }
+        unsaved.reserve_space();
         let status = drive.get_status().await?;
         let bases = base_store::BaseStore::open(unsaved.get_directory(), &status, &mount_point)?;
         let lease_records = lease_records::LeaseRecords::open(unsaved.clone(), status.peer.clone())
@@ -72,7 +77,11 @@ impl Mount {
         let mut session = Session::new(adapter, &mount_point, &config).with_context(describe_failure)?;
         let notifier = volume.notifier.get_or_init(|| session.notifier()).clone();
         let cache_invalidation = tokio::spawn(async move {
-            tokio::join!(volume.watch_drive(&status.peer), volume.kernel_entries.send_expiries(notifier));
+            tokio::join!(
+                volume.watch_drive(&status.peer),
+                volume.follow_working_directories(),
+                volume.kernel_entries.send_expiries(notifier)
+            );
         });
         Ok(Self {
             unmounter: session.unmount_callable(),

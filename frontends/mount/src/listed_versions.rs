@@ -49,6 +49,7 @@ pub fn convert_entry(directory: &DrivePath, entry: DirectoryEntry) -> Option<Ver
         etag: entry.etag?,
         size: entry.size?,
         kind: entry.kind,
+        directory_id: entry.directory_id,
         member: entry.member,
         peer: entry.peer,
         saved_ns: entry.saved_ns,

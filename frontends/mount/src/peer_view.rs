@@ -1,12 +1,14 @@
 //! What the mount reads from its peer: local data while the peer is offline, and never an older version than before.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hashlink::LruCache;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
-    Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo,
+    Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, Problem, ReadOptions,
+    VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -29,6 +31,8 @@ pub struct PeerView {
     timeout: Duration,
     /// When the first of the latest consecutive status replies that say "offline" arrived.
     offline_start_time: Mutex<Option<Instant>>,
+    /// When the first status request was sent that neither a reply nor the end of another call has followed.
+    silence_start_time: Mutex<Option<Instant>>,
     /// The file ID and the newest version that this mount has shown or saved, by folded path.
     min_versions: Mutex<LruCache<String, (String, u64)>>,
 }
@@ -36,14 +40,54 @@ pub struct PeerView {
 impl PeerView {
     pub fn new(drive: HttpDrive, bases: Arc<BaseStore>, timeout: Duration) -> Self {
         let min_versions = Mutex::new(LruCache::new(MAX_MIN_VERSION_COUNT));
-        Self { drive, bases, timeout, offline_start_time: Mutex::default(), min_versions }
+        Self {
+            drive,
+            bases,
+            timeout,
+            offline_start_time: Mutex::default(),
+            silence_start_time: Mutex::default(),
+            min_versions,
+        }
     }
 
-    /// Returns the result of `call`, or `None` as soon as the peer is known to be offline.
+    /// Returns the result of `call`, or `None` as soon as the peer is known to be offline or unresponsive.
     pub async fn run_unless_offline<T>(&self, call: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
-            result = call => Some(result),
+            result = call => {
+                *self.silence_start_time.lock() = None;
+                Some(result)
+            }
             () = self.wait_until_offline() => None,
+        }
+    }
+
+    /// As [`Self::run_unless_offline`], with an error in place of `None`.
+    pub async fn run_online<T>(&self, call: impl Future<Output = DriveResult<T>>) -> DriveResult<T> {
+        self.run_unless_offline(call)
+            .await
+            .unwrap_or_else(|| Err(DriveError::Unavailable("the peer is offline".to_owned())))
+    }
+
+    /// One system call makes a request for each name of its path, and they share the timeout.
+    fn is_unresponsive(&self) -> bool {
+        self.silence_start_time.lock().is_some_and(|time| time.elapsed() >= self.timeout)
+    }
+
+    /// Returns the problems that the peer reports, or `None` once it is unresponsive.
+    async fn fetch_problems(&self) -> Option<Vec<Problem>> {
+        self.silence_start_time.lock().get_or_insert_with(Instant::now);
+        let mut request = pin!(self.drive.get_status());
+        // After a pause of the mount, the peer gets one more interval.
+        let mut is_overdue = false;
+        loop {
+            match tokio::time::timeout(STATUS_POLL_INTERVAL, &mut request).await {
+                Ok(result) => {
+                    *self.silence_start_time.lock() = None;
+                    return Some(result.map(|status| status.problems).unwrap_or_default());
+                }
+                Err(_) if is_overdue && self.is_unresponsive() => return None,
+                Err(_) => is_overdue = self.is_unresponsive(),
+            }
         }
     }
 
@@ -51,8 +95,7 @@ impl PeerView {
         if self.offline_start_time.lock().is_none() {
             tokio::time::sleep(STATUS_POLL_INTERVAL).await;
         }
-        loop {
-            let problems = self.drive.get_status().await.map(|status| status.problems).unwrap_or_default();
+        while let Some(problems) = self.fetch_problems().await {
             if !problems.iter().any(|problem| OFFLINE_PROBLEM_CODES.contains(&problem.code.as_str())) {
                 *self.offline_start_time.lock() = None;
             } else if self.offline_start_time.lock().get_or_insert_with(Instant::now).elapsed() >= MIN_OFFLINE_DURATION
@@ -70,6 +113,9 @@ impl PeerView {
     {
         let options = ReadOptions { timeout: self.timeout, ..options };
         match self.run_unless_offline(read(options)).await {
+            None if self.is_unresponsive() => {
+                Err(DriveError::Unavailable(format!("the peer has not answered for {:?}", self.timeout)))
+            }
             None | Some(Err(DriveError::CatchingUp(_))) => {
                 read(ReadOptions { consistency: Consistency::Offline, ..options }).await
             }
@@ -100,11 +146,15 @@ impl PeerView {
                     }
                     Err(_) => false,
                 };
-                if is_backward {
-                    self.drive.get_info(path, ReadOptions { min_version, ..options }).await
-                } else {
-                    result
+                if !is_backward {
+                    return result;
                 }
+                if options.consistency != Consistency::Offline
+                    && let Some(info) = self.detect_recovery(path, min_version).await
+                {
+                    return Ok(info);
+                }
+                self.drive.get_info(path, ReadOptions { min_version, ..options }).await
             }
         };
         let result = self.run_read(ReadOptions { prefer_pinned, ..ReadOptions::default() }, read).await;
@@ -117,6 +167,16 @@ impl PeerView {
             Err(_) => {}
         }
         result
+    }
+
+    /// Returns the version that a quorum has at `path` if it is below `min_version`, and removes that minimum. A recovery
+    /// of the drive has then undone the later versions.
+    async fn detect_recovery(&self, path: &DrivePath, min_version: u64) -> Option<VersionInfo> {
+        let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
+        let info = self.drive.get_info(path, options).await.ok().filter(|info| info.version < min_version)?;
+        self.min_versions.lock().remove(&path.fold());
+        self.bases.remove_undone_versions(&info.file_id, info.version);
+        Some(info)
     }
 
     /// As [`Self::get_info`], with `None` for a path that does not exist.

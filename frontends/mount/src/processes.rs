@@ -1,12 +1,17 @@
 //! What `/proc` tells about the process behind a request. FUSE itself gives only a thread ID.
 
+pub mod descriptors;
+
+use std::collections::HashSet;
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use fuser::INodeNo;
 use meshdrive_core::path::DrivePath;
-use procfs::ProcResult;
-use procfs::process::{FDPermissions, FDTarget, Process, StatFlags};
+use procfs::process::{Process, StatFlags};
+use procfs::{ProcError, ProcResult};
 use serde::{Deserialize, Serialize};
 
 /// Parts of `/proc` block while their process is in `execve`, which may in turn be waiting for this mount.
@@ -55,10 +60,26 @@ async fn query_proc<T: Default + Send + 'static>(query: impl FnOnce() -> ProcRes
     T::default()
 }
 
+/// Unlike `stat`, `status` does not block during `execve`. `procfs` rejects it if the kernel has truncated the program's
+/// name inside a character.
+fn read_process_id(thread_id: u32) -> ProcResult<i32> {
+    let status = std::fs::read(format!("/proc/{thread_id}/status"))?;
+    let process_id =
+        String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+    process_id.ok_or(ProcError::Incomplete(None))
+}
+
+/// Returns the ID of the process that runs the thread.
+pub async fn find_process_id(thread_id: u32) -> Option<i32> {
+    query_proc(move || read_process_id(thread_id).map(Some)).await
+}
+
 pub async fn identify_caller(thread_id: u32) -> Caller {
     query_proc(move || {
-        let status = Process::new(thread_id.cast_signed())?.status()?;
-        Ok(Caller { process: ProcessKey::read(status.tgid)?, is_git: status.name.split('-').next() == Some("git") })
+        let process_id = read_process_id(thread_id)?;
+        let stat = Process::new(process_id)?.stat()?;
+        let process = ProcessKey { process_id, start_time: stat.starttime };
+        Ok(Caller { process, is_git: stat.comm.split('-').next() == Some("git") })
     })
     .await
 }
@@ -101,7 +122,7 @@ pub async fn list_argument_names(process: ProcessKey) -> Vec<String> {
 /// Returns whether `process` has mapped a file whose name begins with `library_name`.
 pub async fn has_loaded_library(process: ProcessKey, library_name: &str) -> bool {
     let (maps_path, pattern) = (format!("/proc/{}/maps", process.process_id), format!("/{library_name}"));
-    query_proc(move || Ok(std::fs::read_to_string(maps_path)?.contains(&pattern))).await
+    query_proc(move || Ok(String::from_utf8_lossy(&std::fs::read(maps_path)?).contains(&pattern))).await
 }
 
 /// Returns whether no process is found to have a `flock` on an inode with one of `numbers` of the mount at
@@ -128,49 +149,32 @@ pub async fn are_inodes_unlocked(mount_point: PathBuf, numbers: Vec<INodeNo>) ->
     .await
 }
 
+/// Returns the working directories of all processes below `mount_point`, as the kernel names them. It omits those whose
+/// entry the kernel has dropped.
+pub async fn list_working_directories(mount_point: PathBuf) -> HashSet<DrivePath> {
+    query_proc(move || {
+        let read_path = |entry: std::fs::DirEntry| {
+            let target = std::fs::read_link(entry.path().join("cwd")).ok()?;
+            let text = target.strip_prefix(&mount_point).ok()?.to_str()?;
+            text.parse().ok().filter(|_| !text.is_empty() && !text.ends_with(" (deleted)"))
+        };
+        Ok(std::fs::read_dir("/proc")?.flatten().filter_map(read_path).collect())
+    })
+    .await
+}
+
 pub async fn has_ended(process: ProcessKey) -> bool {
     query_proc(move || Ok(!process.is_running())).await
 }
 
-/// Returns whether a signal is ending the thread.
+/// Returns whether a signal is ending the thread's process. A normal exit also signals the other threads.
 pub async fn is_killed(thread_id: u32) -> bool {
     query_proc(move || {
-        let flags = Process::new(thread_id.cast_signed())?.stat()?.flags;
-        Ok(flags & StatFlags::PF_SIGNALED.bits() != 0)
+        let stat = Process::new(thread_id.cast_signed())?.stat()?;
+        let has_signal = |status| ExitStatus::from_raw(status).signal().is_some();
+        Ok(stat.flags & StatFlags::PF_SIGNALED.bits() != 0 && stat.exit_code.is_none_or(has_signal))
     })
     .await
-}
-
-/// Returns whether `process` is known to have a writable descriptor of the file with one of `inode_numbers` on
-/// `mount_point`. During a rename, and after a colleague's, the kernel has another path than `path` for it.
-///
-/// Linux before 5.14 shows no inode numbers, so that only `path` identifies the file.
-pub async fn has_writable_descriptor(
-    process: ProcessKey,
-    mount_point: PathBuf,
-    path: &DrivePath,
-    inode_numbers: [INodeNo; 2],
-) -> bool {
-    let path = mount_point.join(path.as_str());
-    // The kernel adds the suffix once a lookup has found another inode at the path.
-    let mut unlinked_path = path.clone().into_os_string();
-    unlinked_path.push(" (deleted)");
-    query_proc(move || {
-        Ok(Process::new(process.process_id)?.fd()?.flatten().any(|descriptor| {
-            let FDTarget::Path(target) = &descriptor.target else { return false };
-            let has_inode =
-                || read_inode_number(process, descriptor.fd).is_some_and(|number| inode_numbers.contains(&number));
-            descriptor.mode().contains(FDPermissions::WRITE)
-                && (*target == path || *target == unlinked_path || target.starts_with(&mount_point) && has_inode())
-        }))
-    })
-    .await
-}
-
-/// Unlike `stat`, this sends no request to the mount.
-fn read_inode_number(process: ProcessKey, descriptor: i32) -> Option<INodeNo> {
-    let text = std::fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", process.process_id)).ok()?;
-    text.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok()).map(INodeNo)
 }
 
 #[cfg(test)]

@@ -13,22 +13,30 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::digest;
 use futures::TryStreamExt;
 use meshdrive_client::{HttpDrive, find_moved_path};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::interface::{Attributes, Body, DriveError, VersionInfo};
 use meshdrive_core::path::DrivePath;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use self::units::KeptUnit;
-use crate::draft::{Draft, create_body};
+use crate::draft::{Draft, create_body, split_into_blocks};
 use crate::encrypted_file::EncryptedFile;
+use crate::failed_saves::FailedSaves;
 
 const CONTENT_FILE: &str = "content-v2";
 /// Holds the encrypted JSON of an [`UnsavedEdit`].
 const RECORD_FILE: &str = "edit-v2";
 const RECORD_DOMAIN: &str = "unsaved record";
+/// Deleting this file makes room for a record on a full disk.
+const RESERVE_FILE: &str = "reserve";
+const RESERVE_BYTES: usize = 256 << 10;
+/// Missing ranges that are at most this far apart are fetched in one request.
+const MAX_SKIPPED_BYTES: u64 = 64 << 10;
 const COMPLETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A version of a file that exists only on this machine.
@@ -57,6 +65,15 @@ pub struct UnsavedEdit {
     /// The shapefile that this edit is one part of.
     #[serde(default)]
     pub(crate) unit: Option<KeptUnit>,
+    /// This save and the earlier ones of its draft. A version that one of them has created is a valid base.
+    #[serde(default)]
+    pub(crate) failed_saves: FailedSaves,
+    /// Whether a signal ended the program before it had written all content.
+    #[serde(default)]
+    pub(crate) is_interrupted: bool,
+    /// The SHA-256 hash of the content outside `missing_ranges`. An edit in format 2 has none.
+    #[serde(default)]
+    pub(crate) checksum: Option<Vec<u8>>,
 }
 
 impl UnsavedEdit {
@@ -90,17 +107,46 @@ impl UnsavedStore {
 
     /// Stores `edit` with the local bytes of `draft` durably. The other bytes are fetched in the background, so that
     /// the edit outlives the retention of its source.
-    pub(crate) fn add_edit(&self, mut edit: UnsavedEdit, draft: &Draft) -> io::Result<()> {
-        fs::create_dir(self.directory.join(&edit.id))?;
-        let content = self.open_content_file(&edit, true)?;
-        edit.missing_ranges = tokio::task::block_in_place(|| draft.copy_to(&content))?;
-        self.write_record(&edit, &content)?;
+    pub(crate) fn add_edit(&self, edit: UnsavedEdit, draft: &Draft) -> io::Result<()> {
+        self.store_edit(edit, |content| draft.copy_to(&content))
+    }
+
+    /// As [`Self::add_edit`], for a disk without room for a copy. [`Draft::move_to`] describes the effect on `draft`.
+    pub(crate) fn move_edit(&self, edit: UnsavedEdit, draft: &mut Draft) -> io::Result<()> {
+        let _ = fs::remove_file(self.directory.join(RESERVE_FILE));
+        self.store_edit(edit, |content| draft.move_to(content)).inspect(|()| self.reserve_space())
+    }
+
+    /// Creates the reserve file if the disk has room. Its random bytes occupy their size on a compressing file system too.
+    pub(crate) fn reserve_space(&self) {
+        let mut bytes = vec![0; RESERVE_BYTES];
+        rand::fill(&mut bytes[..]);
+        let _ = fs::write(self.directory.join(RESERVE_FILE), bytes);
+    }
+
+    /// `write_content` returns the ranges that it has not written.
+    fn store_edit(
+        &self,
+        mut edit: UnsavedEdit,
+        write_content: impl FnOnce(Arc<EncryptedFile>) -> io::Result<Vec<Range<u64>>>,
+    ) -> io::Result<()> {
+        let edit_directory = self.directory.join(&edit.id);
+        fs::create_dir(&edit_directory)?;
+        let result = tokio::task::block_in_place(|| {
+            let content = Arc::new(self.open_content_file(&edit, true)?);
+            edit.missing_ranges = write_content(Arc::clone(&content))?;
+            self.write_record(&mut edit, &content)
+        });
+        result.inspect_err(|_| drop(fs::remove_dir_all(&edit_directory)))?;
         self.complete_in_background(edit);
         Ok(())
     }
 
     /// Fetches the missing parts of `edit`, and tries again until that succeeds or the edit is removed.
     pub(crate) fn complete_in_background(&self, edit: UnsavedEdit) {
+        if edit.missing_ranges.is_empty() {
+            return;
+        }
         let store = self.clone();
         tokio::spawn(async move {
             while store.complete_content(&edit).await.is_err() && store.get_content_path(&edit).exists() {
@@ -124,9 +170,10 @@ impl UnsavedStore {
         Ok(serde_json::from_slice(&json.context("it is corrupt, or the key file was replaced")?)?)
     }
 
-    fn write_record(&self, edit: &UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
+    fn write_record(&self, edit: &mut UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
         let edit_directory = self.directory.join(&edit.id);
         tokio::task::block_in_place(|| {
+            edit.checksum = Some(compute_checksum(edit, content)?);
             content.sync_all()?;
             let record = tempfile::NamedTempFile::new_in(&edit_directory)?;
             fs::write(&record, self.key.seal_bytes(RECORD_DOMAIN, serde_json::to_vec(edit)?))?;
@@ -147,11 +194,20 @@ impl UnsavedStore {
         fs::read_dir(directory).into_iter().flatten().flatten().filter(|entry| has_record(entry.path())).count()
     }
 
-    /// Returns the edits, oldest first.
+    /// Returns the ID of each edit whose record cannot be read, with the cause.
+    pub fn list_damaged_edits(&self) -> Result<Vec<(String, anyhow::Error)>> {
+        let describe_damage = |path: &PathBuf| {
+            let error = self.read_record(path).err().filter(|_| path.exists())?;
+            let id = path.parent()?.file_name()?.to_string_lossy().into_owned();
+            let error = error.context(format!("cannot read the unsaved edit {id} in {}", path.display()));
+            Some((id, error))
+        };
+        Ok(self.list_record_paths()?.iter().filter_map(describe_damage).collect())
+    }
+
+    /// Returns the edits, oldest first, except those of [`Self::list_damaged_edits`].
     pub fn list_edits(&self) -> Result<Vec<UnsavedEdit>> {
-        let read_edit =
-            |path: &PathBuf| self.read_record(path).with_context(|| format!("cannot read {}", path.display()));
-        let mut edits = self.list_record_paths()?.iter().map(read_edit).collect::<Result<Vec<_>>>()?;
+        let mut edits = Vec::from_iter(self.list_record_paths()?.iter().filter_map(|path| self.read_record(path).ok()));
         edits.sort_by_key(|edit| edit.failed_ns);
         Ok(edits)
     }
@@ -170,9 +226,36 @@ impl UnsavedStore {
 
     pub(crate) async fn complete_content(&self, edit: &UnsavedEdit) -> Result<EncryptedFile> {
         let content = self.open_content_file(edit, false)?;
-        let Some(source) = edit.source.as_ref().filter(|_| !edit.missing_ranges.is_empty()) else { return Ok(content) };
-        let mut source = source.clone();
-        for range in &edit.missing_ranges {
+        if let Some(source) = edit.source.as_ref().filter(|_| !edit.missing_ranges.is_empty()) {
+            self.fetch_missing_ranges(edit, source.clone(), &content).await?;
+        }
+        if let Some(expected_checksum) = &edit.checksum {
+            let checksum = tokio::task::block_in_place(|| compute_checksum(edit, &content))?;
+            ensure!(checksum == *expected_checksum, "the content of the unsaved edit {} is damaged", edit.id);
+        }
+        if edit.source.is_some() && !edit.missing_ranges.is_empty() {
+            let file_id = edit.get_file_id().cloned();
+            let mut complete_edit = UnsavedEdit { missing_ranges: Vec::new(), source: None, file_id, ..edit.clone() };
+            self.write_record(&mut complete_edit, &content)?;
+        }
+        Ok(content)
+    }
+
+    async fn fetch_missing_ranges(
+        &self,
+        edit: &UnsavedEdit,
+        mut source: VersionInfo,
+        content: &EncryptedFile,
+    ) -> Result<()> {
+        let missing_ranges = RangeSet::from_iter(edit.missing_ranges.iter().cloned());
+        let mut request_ranges: Vec<Range<u64>> = Vec::new();
+        for range in missing_ranges.iter() {
+            match request_ranges.last_mut() {
+                Some(last) if range.start - last.end <= MAX_SKIPPED_BYTES => last.end = range.end,
+                _ => request_ranges.push(range.clone()),
+            }
+        }
+        for range in request_ranges {
             let mut blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;
             if matches!(blocks, Err(DriveError::NotFound { .. }))
                 && let Some(path) = find_moved_path(&self.drive, &source.file_id, &source.path, self.timeout).await
@@ -183,16 +266,15 @@ impl UnsavedStore {
             let mut blocks = blocks.with_context(|| format!("cannot fetch the unchanged parts of {}", source.path))?;
             let mut offset = range.start;
             while let Some(block) = blocks.try_next().await? {
-                content.fill_range(&block, offset)?;
-                offset += block.len() as u64;
+                let end_offset = offset + block.len() as u64;
+                for missing_range in missing_ranges.overlapping(offset..end_offset) {
+                    let (start, end) = (missing_range.start.max(offset), missing_range.end.min(end_offset));
+                    content.fill_range(&block[(start - offset) as usize..(end - offset) as usize], start)?;
+                }
+                offset = end_offset;
             }
         }
-        let file_id = edit.get_file_id().cloned();
-        self.write_record(
-            &UnsavedEdit { missing_ranges: Vec::new(), source: None, file_id, ..edit.clone() },
-            &content,
-        )?;
-        Ok(content)
+        Ok(())
     }
 
     /// Deletes the edit with `id`, which must come from [`UnsavedEdit::id`].
@@ -205,6 +287,15 @@ impl UnsavedStore {
 
 pub(crate) fn stream_content(content: Arc<EncryptedFile>, edit: &UnsavedEdit) -> Body {
     create_body(content, std::iter::once(0..edit.size).collect())
+}
+
+fn compute_checksum(edit: &UnsavedEdit, content: &EncryptedFile) -> io::Result<Vec<u8>> {
+    let (missing_ranges, whole_range) = (RangeSet::from_iter(edit.missing_ranges.iter().cloned()), 0..edit.size);
+    let mut context = digest::Context::new(&digest::SHA256);
+    for block in split_into_blocks(missing_ranges.gaps(&whole_range)) {
+        context.update(&content.read_range(block)?);
+    }
+    Ok(context.finish().as_ref().to_vec())
 }
 
 fn load_or_create_key(key_path: &Path) -> Result<SecretKey> {
@@ -245,6 +336,9 @@ mod tests {
             source: None,
             file_id: None,
             unit: None,
+            failed_saves: FailedSaves::default(),
+            is_interrupted: false,
+            checksum: None,
         }
     }
 
@@ -289,6 +383,25 @@ mod tests {
         let blocks: Vec<_> = store.read_partial_content(&partial_edit).unwrap().stream.try_collect().await.unwrap();
         assert_eq!(blocks.concat(), b"\0ecr\0\0");
         fs::remove_file(directory.path().join("key")).unwrap();
-        assert!(format!("{:#}", open_store(directory.path()).list_edits().unwrap_err()).contains("key file"));
+        let damaged_edits = open_store(directory.path()).list_damaged_edits().unwrap();
+        assert!(format!("{:#}", damaged_edits[0].1).contains("key file"));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn damaged_content_is_refused_and_a_damaged_record_hides_no_other_edit() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path());
+        let mut draft = Draft::new(tempfile::tempfile().unwrap(), 0);
+        draft.write_at(b"secret", 0).unwrap();
+        for (id, file_name) in [("content", CONTENT_FILE), ("record", RECORD_FILE)] {
+            store.add_edit(create_edit(id), &draft).unwrap();
+            let path = store.directory.join(id).join(file_name);
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[3] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+        assert_eq!(store.list_damaged_edits().unwrap()[0].0, "record");
+        let error = store.retry_unit(&store.list_edits().unwrap(), crate::RetryBase::Original).await.unwrap_err();
+        assert!(error.to_string().contains("is damaged"), "{error}");
     }
 }

@@ -47,6 +47,15 @@ impl Bases {
         self.iterate_etags().chain(last_change_etag).filter_map(|etag| parse_etag_version(etag)).max().unwrap_or(0)
     }
 
+    /// Removes the etags above `newest_version`, which a recovery of the drive has undone. The reader is stale until it
+    /// reads the file again.
+    pub fn remove_undone_versions(&mut self, newest_version: u64) {
+        let is_undone = |etag: &str| parse_etag_version(etag) > Some(newest_version);
+        self.read_etags.retain(|etag| !is_undone(etag));
+        self.has_read |= self.held_etag.take_if(|etag| is_undone(etag)).is_some();
+        self.own_changes.take_if(|(_, last_etag)| is_undone(last_etag));
+    }
+
     /// Returns the etag that the reader has read or saved last.
     pub fn get_last_etag(&self) -> Option<&String> {
         self.read_etags.last().or(self.held_etag.as_ref())
@@ -108,6 +117,23 @@ impl FileBases {
         let earlier_changes = self.user.own_changes.take().filter(|(_, last_etag)| last_etag == replaced_etag);
         let first_etag = earlier_changes.map_or_else(|| replaced_etag.to_owned(), |(first_etag, _)| first_etag);
         self.user.own_changes = Some((first_etag, saved_etag.to_owned()));
+    }
+
+    /// Gives each reader that does not know the file the bases that it has for `earlier`, the file that had the same path
+    /// before a directory above it was replaced. That does not apply if the user alone has written `current_etag`.
+    pub fn inherit_bases(&mut self, earlier: Self, current_etag: &str) {
+        let is_own_file = |(first_etag, last_etag): &(String, String)| {
+            parse_etag_version(first_etag) == Some(1) && last_etag == current_etag
+        };
+        if self.user.own_changes.as_ref().is_some_and(is_own_file) {
+            return;
+        }
+        for (bases, earlier_bases) in [(&mut self.user, earlier.user), (&mut self.program, earlier.program)] {
+            if *bases == Bases::default() {
+                let Bases { read_etags, held_etag, has_read, .. } = earlier_bases;
+                *bases = Bases { read_etags, held_etag, has_read, ..Bases::default() };
+            }
+        }
     }
 
     /// Makes the saves of the user's other programs count as a colleague's, if the program has a base of its own.

@@ -80,11 +80,19 @@ impl UnsavedStore {
         for (index, edit) in unit.iter().enumerate() {
             let base = if index > 0 && base != RetryBase::Original { RetryBase::Newest } else { base };
             self.check_retry(edit, unit.len()).await?;
+            ensure!(
+                !edit.is_interrupted || base != RetryBase::Original,
+                "the edit {} may be incomplete; export and check it, and save it with --force",
+                edit.id
+            );
             edits.push(self.rebase_edit(edit, base).await?);
         }
+        // With its own key, a failed save that was applied would be returned instead of replacing `base`.
+        let idempotency_key = (base == RetryBase::Original).then(|| edits[0].idempotency_key.clone());
+        let options = WriteOptions { idempotency_key, timeout: self.timeout, ..WriteOptions::default() };
         let result = match &edits[..] {
-            [edit] if edit.unit.is_none() => self.save_file(edit).await,
-            edits => self.save_file_set(edits).await,
+            [edit] if edit.unit.is_none() => self.save_file(edit, options).await,
+            edits => self.save_file_set(edits, options).await,
         };
         let versions = match result {
             // Each change has its own key, so the save that seemed to fail was applied.
@@ -126,9 +134,14 @@ impl UnsavedStore {
         {
             edit.path = path;
         }
-        edit.missing_ranges.clear();
+        // The content is complete and verified now.
+        (edit.missing_ranges, edit.checksum) = Default::default();
         edit.base_etag = match base {
-            RetryBase::Original => edit.base_etag,
+            RetryBase::Original if edit.failed_saves.is_empty() => edit.base_etag,
+            RetryBase::Original => {
+                let newest = self.find_version(&edit.path, None).await?;
+                newest.filter(|info| edit.failed_saves.has_created(info)).map(|info| info.etag).or(edit.base_etag)
+            }
             RetryBase::Newest => self.find_version(&edit.path, None).await?.map(|info| info.etag),
             RetryBase::Version(number) => self.find_version(&edit.path, Some(number)).await?.map(|info| info.etag),
         };
@@ -144,21 +157,9 @@ impl UnsavedStore {
         }
     }
 
-    fn create_options(&self, edit: &UnsavedEdit) -> WriteOptions {
-        WriteOptions {
-            idempotency_key: Some(edit.idempotency_key.clone()),
-            timeout: self.timeout,
-            ..WriteOptions::default()
-        }
-    }
-
-    async fn save_file(&self, edit: &UnsavedEdit) -> Result<Vec<VersionInfo>> {
+    async fn save_file(&self, edit: &UnsavedEdit, options: WriteOptions) -> Result<Vec<VersionInfo>> {
         let content = Arc::new(self.complete_content(edit).await?);
-        let options = WriteOptions {
-            base_etag: edit.base_etag.clone(),
-            attributes: edit.attributes,
-            ..self.create_options(edit)
-        };
+        let options = WriteOptions { base_etag: edit.base_etag.clone(), attributes: edit.attributes, ..options };
         let save = write_on_same_content(&self.drive, options, |options| {
             self.drive.write_file(&edit.path, WriteMode::Replace, stream_content(Arc::clone(&content), edit), options)
         });
@@ -166,7 +167,7 @@ impl UnsavedStore {
     }
 
     /// Saves `edits`, and deletes the spatial indexes that describe another state of their shapefile.
-    async fn save_file_set(&self, edits: &[UnsavedEdit]) -> Result<Vec<VersionInfo>> {
+    async fn save_file_set(&self, edits: &[UnsavedEdit], options: WriteOptions) -> Result<Vec<VersionInfo>> {
         let (mut contents, mut old_indexes) = (Vec::new(), Vec::new());
         for edit in edits {
             contents.push(Arc::new(self.complete_content(edit).await?));
@@ -178,7 +179,7 @@ impl UnsavedStore {
                 }
             }
         }
-        let save = retry_write(self.create_options(&edits[0]), |options| {
+        let save = retry_write(options, |options| {
             let create_part = |path: &DrivePath, base_etag, attributes, change, body| {
                 Ok(FileSetPart { path: path.clone(), base_etag, lease_epoch: None, attributes, change, body })
             };

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::Errno;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Attributes, Drive, FileKind, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Attributes, Drive, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::path::DrivePath;
 use rustix::fs::Mode;
 
-use super::saving::convert_metadata;
+use super::saving::{MAX_FILE_BYTES, convert_metadata};
 use super::{ContentChange, OpenFile, Volume, get_current_time};
 use crate::error::MountResult;
 use crate::inodes::{Inode, InodeState, Metadata, Writer};
-use crate::processes::identify_caller;
+use crate::processes::{Caller, identify_caller};
 
 /// The attributes that the drive stores. Owners and access times are not among them.
 #[derive(Clone, Copy)]
@@ -65,68 +66,130 @@ impl Volume {
         self.check_edit(inode).await?;
         let mut writer_slot = inode.writer.write().await;
         let InodeState { path, saved, metadata, is_detached, .. } = inode.get_state();
-        if changes.is_redundant(metadata) {
+        let is_local = writer_slot.is_some() || is_detached || path.is_root();
+        if changes.is_redundant(metadata) && (is_local || self.is_redundant_on_peer(&path, changes).await?) {
             Ok(())
-        } else if inode.is_sidecar() {
+        } else if inode.is_sidecar() || path.is_root() || is_detached && inode.is_directory() {
+            // The drive has no record for its root, but `tar` and `rsync` set the attributes of their destination.
             changes.apply_mode_and_time(inode);
             Ok(())
         } else if let Some(writer) = writer_slot.as_mut() {
-            self.change_through_writer(thread_id, inode, writer, changes).await
+            self.change_through_writer(thread_id, inode, file, writer, changes).await
         } else if is_detached {
             Err(Errno::ESTALE.into())
         } else if changes.size.is_some() {
             let mut writer = Writer::new(self.create_draft(metadata.size)?);
-            let result = self.change_through_writer(thread_id, inode, &mut writer, changes).await;
-            result.inspect_err(|_| inode.state.lock().metadata = metadata)
-        } else if path.is_root() {
-            // The drive has no record for its root, but `tar` and `rsync` set the attributes of their destination.
-            changes.apply_mode_and_time(inode);
-            Ok(())
+            self.save_with_draft(identify_caller(thread_id).await, inode, &mut writer, changes).await
         } else {
-            let base = saved.as_deref().filter(|saved| saved.kind == FileKind::File);
-            let attributes = Attributes { modified_ns: changes.modified_ns, mode: changes.mode, symlink: None };
-            let options = WriteOptions { attributes, ..self.create_write_options(base) };
-            let change = |options: WriteOptions| match base.filter(|base| base.size > 0) {
-                // An edit of no bytes gets its receipts beside the votes, and so takes one round trip less.
-                Some(base) => {
-                    let Metadata { mode, modified_ns, .. } = metadata;
-                    let (mode, modified_ns) =
-                        (changes.mode.unwrap_or(mode), changes.modified_ns.unwrap_or(modified_ns));
-                    let attributes = convert_metadata(Metadata { mode, modified_ns, ..metadata });
-                    let edit = WriteMode::Edit { ranges: Vec::new(), size: base.size };
-                    self.drive.write_file(&path, edit, Bytes::new().into(), WriteOptions { attributes, ..options })
-                }
-                None => self.drive.set_attributes(&path, options),
-            };
-            self.advance_inode(inode, retry_write(options, change).await?);
+            self.advance_inode(inode, self.save_mode_and_time(&path, saved.as_deref(), None, changes).await?);
             Ok(())
         }
     }
 
-    /// The change is saved with the file's `close`, or at once if no lease shows that a `close` is still to come.
+    /// The attributes of an inode can be older than a colleague's change.
+    async fn is_redundant_on_peer(&self, path: &DrivePath, changes: AttributeChanges) -> DriveResult<bool> {
+        if let AttributeChanges { size: None, mode: None, modified_ns: None } = changes {
+            return Ok(true);
+        }
+        Ok(self.peer_view.find_info(path).await?.is_some_and(|newest| changes.is_redundant(Metadata::from(&newest))))
+    }
+
+    /// Saves a version with the content of `saved`.
+    async fn save_mode_and_time(
+        &self,
+        path: &DrivePath,
+        saved: Option<&VersionInfo>,
+        lease_epoch: Option<u64>,
+        changes: AttributeChanges,
+    ) -> DriveResult<VersionInfo> {
+        let base = saved.filter(|saved| saved.kind == FileKind::File);
+        let attributes = Attributes { modified_ns: changes.modified_ns, mode: changes.mode, symlink: None };
+        let options = WriteOptions { attributes, lease_epoch, ..self.create_write_options(base) };
+        let change = |options: WriteOptions| match base.filter(|base| base.size > 0) {
+            // An edit of no bytes gets its receipts beside the votes, and so takes one round trip less.
+            Some(base) => {
+                let (mode, modified_ns) =
+                    (changes.mode.unwrap_or(base.mode), changes.modified_ns.unwrap_or(base.modified_ns));
+                let attributes = convert_metadata(Metadata { mode, modified_ns, ..Metadata::from(base) });
+                let edit = WriteMode::Edit { ranges: Vec::new(), size: base.size };
+                self.drive.write_file(path, edit, Bytes::new().into(), WriteOptions { attributes, ..options })
+            }
+            None => self.drive.set_attributes(path, options),
+        };
+        retry_write(options, change).await
+    }
+
+    /// The change is saved with the caller's `close`, or at once if no lease shows that such a `close` is still to come.
     async fn change_through_writer(
         &self,
         thread_id: u32,
         inode: &Inode,
+        file: Option<&OpenFile>,
         writer: &mut Writer,
         changes: AttributeChanges,
     ) -> MountResult<()> {
-        let caller = identify_caller(thread_id).await;
-        if let Some(size) = changes.size {
-            if !self.has_read_under_lease(caller, inode) {
-                self.begin_replacement(caller, inode, writer).await?;
-            }
-            self.edit_content(inode, writer, size, |draft| draft.set_size(size))?;
-        }
-        changes.apply_mode_and_time(inode);
         if let Some(database) = inode.get_database() {
+            changes.apply_mode_and_time(inode);
             return self.save_database_attributes(&database, writer).await;
         }
-        writer.mark_changed();
-        if writer.get_lease_epoch().is_some() || inode.is_edited_part() {
+        let caller = identify_caller(thread_id).await;
+        let (InodeState { path, saved, is_detached, .. }, lease_epoch) = (inode.get_state(), writer.get_lease_epoch());
+        let is_opened_by_caller = |other: &Arc<OpenFile>| {
+            other.is_writer && (other.inode.number, other.opener.process) == (inode.number, caller.process)
+        };
+        let has_later_close =
+            file.is_some() || saved.is_none() || self.open_files.lock().values().any(is_opened_by_caller);
+        if is_detached || inode.is_edited_part() || lease_epoch.is_some() && has_later_close {
+            if let Some(size) = changes.size {
+                self.check_resize(caller, inode, writer).await?;
+                self.edit_content(inode, writer, size, |draft| draft.set_size(size))?;
+            }
+            changes.apply_mode_and_time(inode);
+            writer.mark_changed();
+        } else if changes.size.is_none() && lease_epoch.is_some() && writer.has_changes() {
+            // The pending changes belong to another program, which has not completed them.
+            self.advance_base(inode, self.save_mode_and_time(&path, saved.as_deref(), lease_epoch, changes).await?);
+            changes.apply_mode_and_time(inode);
+        } else {
+            self.save_with_draft(caller, inode, writer, changes).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_resize(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
+        if self.has_read_under_lease(caller, inode) {
             Ok(())
         } else {
-            self.save_or_keep(caller, inode, writer).await
+            self.begin_replacement(caller, inode, writer).await
         }
+    }
+
+    /// Saves `changes` together with the pending changes of `writer`. A failure leaves both the draft and the inode as
+    /// they were, because the kernel keeps the old size.
+    async fn save_with_draft(
+        &self,
+        caller: Caller,
+        inode: &Inode,
+        writer: &mut Writer,
+        mut changes: AttributeChanges,
+    ) -> MountResult<()> {
+        let old_metadata = inode.state.lock().metadata;
+        let old_changes = (writer.draft.clone(), writer.change_key.clone(), writer.replacing_caller);
+        if let Some(size) = changes.size {
+            if size > MAX_FILE_BYTES {
+                return Err(Errno::EFBIG.into());
+            }
+            self.check_resize(caller, inode, writer).await?;
+            writer.draft = writer.draft.clone_with_size(size);
+            changes.modified_ns.get_or_insert_with(get_current_time);
+        }
+        changes.apply_mode_and_time(inode);
+        writer.mark_changed();
+        if let Err(error) = self.save_changes(caller, inode, writer).await {
+            (writer.draft, writer.change_key, writer.replacing_caller) = old_changes;
+            inode.state.lock().metadata = old_metadata;
+            return Err(error.into());
+        }
+        Ok(changes.size.map_or(Ok(()), |size| writer.draft.set_size(size))?)
     }
 }

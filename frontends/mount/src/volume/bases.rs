@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::{ConflictCopy, FileBases};
-use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, ReadOptions, VersionInfo};
+use meshdrive_core::codec::truncate_hash;
+use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
@@ -20,12 +21,37 @@ use crate::inodes::{Inode, Writer};
 use crate::processes::Caller;
 
 impl Volume {
-    pub(super) fn record_first_read(&self, file: &OpenFile) {
-        if !file.has_been_read.swap(true, Ordering::Relaxed)
+    pub(super) async fn record_read(&self, file: &OpenFile) {
+        // What a program has written over the saved version tells it nothing of that version.
+        if file.inode.writer.read().await.as_ref().is_none_or(|writer| writer.replacing_caller.is_none())
+            && !file.has_been_read.swap(true, Ordering::Relaxed)
             && let Some(version) = file.inode.get_saved_version()
         {
-            self.bases.update_bases(file.opener.process, &version.file_id, |bases| bases.record_read(&version.etag));
+            self.update_file_bases(file.opener, &version, |bases| bases.record_read(&version.etag));
         }
+    }
+
+    /// Returns the key of a second copy of a file's bases. It outlasts the replacement of a directory above `path`, which
+    /// gives the path another file ID.
+    fn create_path_key(&self, path: &DrivePath) -> String {
+        let digest = self.unsaved.key.derive_key("base path", &path.fold());
+        format!("path-{:032x}", u128::from_be_bytes(truncate_hash(*digest.as_bytes())))
+    }
+
+    fn update_file_bases(&self, caller: Caller, version: &VersionInfo, update: impl FnOnce(&mut FileBases)) {
+        let mut updated_bases = FileBases::default();
+        self.bases.update_bases(caller.process, &version.file_id, |bases| {
+            update(bases);
+            updated_bases.clone_from(bases);
+        });
+        self.bases.update_bases(caller.process, &self.create_path_key(&version.path), |bases| *bases = updated_bases);
+    }
+
+    /// Returns the bases by which a replacement or a removal of `current` by `caller` is judged.
+    pub(super) fn get_judged_bases(&self, caller: Caller, current: &VersionInfo) -> FileBases {
+        let mut bases = self.bases.get_bases(caller.process, &current.file_id);
+        bases.inherit_bases(self.bases.get_bases(caller.process, &self.create_path_key(&current.path)), &current.etag);
+        bases
     }
 
     /// Returns whether `file` may be read from the kernel's cache, which hides its reads from the mount.
@@ -47,7 +73,7 @@ impl Volume {
 
     /// Refuses to let `caller` replace `current` if its edit rests on older content.
     pub(super) async fn check_replacement(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
-        let bases = self.bases.get_bases(caller.process, &current.file_id);
+        let bases = self.get_judged_bases(caller, current);
         if is_repository_change(caller, &current.path) {
             bases.check_removal(&self.drive, current, self.timeout).await
         } else {
@@ -105,7 +131,10 @@ impl Volume {
                 result => result?.file_id,
             },
         };
-        let bases = self.bases.get_bases(caller.process, &file_id);
+        let bases = match current {
+            Some(current) => self.get_judged_bases(caller, current),
+            None => self.bases.get_bases(caller.process, &file_id),
+        };
         let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
         if let Some(etag) = self.get_loaded_etag(caller, &file_id).filter(|etag| bases.is_known_to_program(etag)) {
             verdict.record_load(&etag);
@@ -128,7 +157,7 @@ impl Volume {
     /// Returns the base with which a failed replacement of `current` is kept. If it may rest on an older version, a retry
     /// must be refused.
     pub(super) fn select_kept_base(&self, caller: Caller, current: &VersionInfo) -> String {
-        let bases = self.bases.get_bases(caller.process, &current.file_id);
+        let bases = self.get_judged_bases(caller, current);
         bases.find_older_base(&current.etag).unwrap_or(&current.etag).clone()
     }
 
@@ -142,7 +171,7 @@ impl Volume {
     ) {
         self.record_document_save(caller, version);
         let replaced_etag = replaced.map(|replaced| replaced.etag.as_str());
-        self.bases.update_bases(caller.process, &version.file_id, |bases| {
+        self.update_file_bases(caller, version, |bases| {
             if is_replacement || replaced_etag.is_none_or(|etag| bases.is_known_to_program(etag)) {
                 bases.record_save(replaced_etag, &version.etag);
             }
@@ -175,9 +204,18 @@ impl Volume {
         }
         let source_bases = self.bases.get_bases(caller.process, &moved.file_id);
         self.record_removal(caller, moved);
-        self.bases.update_bases(caller.process, &version.file_id, |bases| {
+        self.update_file_bases(caller, version, |bases| {
             bases.record_move(&source_bases, replaced.map(|replaced| replaced.etag.as_str()), &version.etag);
         });
+    }
+
+    /// Returns the write that turns `saved` into `draft`.
+    pub(super) fn create_write(&self, draft: &Draft, saved: Option<Arc<VersionInfo>>) -> (WriteMode, Body) {
+        if draft.has_too_many_ranges() {
+            (WriteMode::Replace, self.create_whole_body(NewContent { draft: Some(draft.clone()), saved }))
+        } else {
+            draft.create_write()
+        }
     }
 
     /// Streams all of `content`. The parts that only the saved version has are fetched from the peer.
@@ -193,11 +231,15 @@ impl Volume {
                     Some(draft) => draft.read_range(block.clone()).map_err(describe_error)?,
                     None => (vec![0; (block.end - block.start) as usize], vec![block.clone()]),
                 };
-                for range in missing_ranges {
+                if let (Some(first), Some(last)) = (missing_ranges.first(), missing_ranges.last()) {
                     let reader = reader.as_ref().ok_or(DriveError::StaleVersion(None))?;
-                    let start = (range.start - block.start) as usize;
-                    let bytes = reader.read_range(range, timeout).await?.try_collect::<Vec<_>>().await?.concat();
-                    buffer[start..start + bytes.len()].copy_from_slice(&bytes);
+                    let frames = reader.read_range(first.start..last.end, timeout).await?;
+                    let bytes = frames.try_collect::<Vec<_>>().await?.concat();
+                    for range in &missing_ranges {
+                        let get_indexes = |start: u64| (range.start - start) as usize..(range.end - start) as usize;
+                        let saved_bytes = bytes.get(get_indexes(first.start)).ok_or(DriveError::StaleVersion(None))?;
+                        buffer[get_indexes(block.start)].copy_from_slice(saved_bytes);
+                    }
                 }
                 Ok(Bytes::from(buffer))
             }

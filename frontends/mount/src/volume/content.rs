@@ -7,7 +7,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::Errno;
 use meshdrive_core::interface::{DriveError, VersionInfo};
-use rustix::fs::OFlags;
 
 use super::{OpenFile, Volume};
 use crate::draft::Draft;
@@ -42,10 +41,7 @@ impl Volume {
         if file.is_writer {
             self.check_edit_read(file).await?;
         }
-        // What a program has written over the saved version tells it nothing of that version.
-        if file.inode.writer.read().await.as_ref().is_none_or(|writer| writer.replacing_caller.is_none()) {
-            self.record_first_read(file);
-        }
+        self.record_read(file).await;
         let result = self.read_content(&file.inode, range).await;
         if let Some(database) = file.inode.get_database().filter(|_| result.is_err())
             && let Some(writer) = file.inode.writer.write().await.as_mut()
@@ -98,9 +94,13 @@ impl Volume {
         let edit_result = self.check_edit(&file.inode).await;
         let mut writer_slot = file.inode.writer.write().await;
         let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
-        if file.is_blind_write() {
+        // The search at a `close` cannot find every process that still has a descriptor.
+        if writer.lease.is_none() && !writer.has_changes() && !file.inode.is_edited_part() {
+            self.restore_lease(&file.inode, writer).await;
+        }
+        if file.is_blind_write(change, &writer.draft) {
             self.begin_replacement(file.opener, &file.inode, writer).await?;
-        } else if !file.flags.contains(OFlags::APPEND) {
+        } else if !file.is_append(offset, &writer.draft) {
             writer.updating_caller = Some(file.opener);
         }
         self.edit_content(&file.inode, writer, change.get_end_offset(), |draft| change.apply_to(draft))?;

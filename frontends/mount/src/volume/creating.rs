@@ -16,7 +16,7 @@ use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
-use super::{MAX_RECENT_CALLERS, OpenFile, Volume, create_metadata};
+use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Writer};
 use crate::lease_records::RecordedLease;
@@ -30,8 +30,11 @@ const UNCLAIMED_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Locked until the acquisition has ended. It is empty if the file exists, or once a creation has taken the result.
 type Acquisition = Arc<tokio::sync::Mutex<Option<MountResult<RecordedLease>>>>;
 
+/// The ID of a directory and a name in it. The directory may be renamed between the attempts.
+type EntryKey = (Option<String>, String);
+
 pub struct Creations {
-    acquisitions: Mutex<HashMap<DrivePath, Acquisition>>,
+    acquisitions: Mutex<HashMap<EntryKey, Acquisition>>,
     /// The threads that got `ESTALE` since their last creation, with the directory and the acquisition that they wait
     /// for. The kernel repeats a call only once.
     repeating_threads: Mutex<LruCache<u32, Option<(INodeNo, Acquisition)>>>,
@@ -55,12 +58,24 @@ impl Creations {
     }
 }
 
+fn create_entry_key(directory: &Inode, path: &DrivePath) -> EntryKey {
+    (directory.get_directory_id(), path.iterate_names().next_back().unwrap_or_default().to_owned())
+}
+
 impl Volume {
     /// Starts to acquire the lease of `path`, and returns the error that makes the kernel repeat its creation.
-    fn begin_acquisition(&self, thread_id: u32, caller: Caller, parent: INodeNo, path: DrivePath) -> MountError {
+    fn begin_acquisition(
+        &self,
+        thread_id: u32,
+        caller: Caller,
+        directory: &Inode,
+        path: DrivePath,
+        rename_guard: RenameGuard,
+    ) -> MountError {
+        let (parent, key) = (directory.number, create_entry_key(directory, &path));
         let (volume, acquisition) = (self.get_shared(), Acquisition::default());
         let mut guard = Arc::clone(&acquisition).try_lock_owned().expect("nobody else has the new mutex");
-        self.creations.acquisitions.lock().insert(path.clone(), Arc::clone(&acquisition));
+        self.creations.acquisitions.lock().insert(key.clone(), Arc::clone(&acquisition));
         self.creations.repeating_threads.lock().insert(thread_id, Some((parent, Arc::clone(&acquisition))));
         tokio::spawn(async move {
             match volume.acquire_lease_to_create(caller, &path).await {
@@ -70,14 +85,16 @@ impl Volume {
                     volume.listed_versions.lock().invalidate_all();
                     lease.release_lease().await;
                 }
+                // The directory was moved, and the repetition has its new path.
+                Err(MountError::Posix(Errno::ESTALE)) => {}
                 result => *guard = Some(result),
             }
-            drop(guard);
+            drop((guard, rename_guard));
             tokio::time::sleep(UNCLAIMED_LEASE_TIMEOUT).await;
             acquisition.lock().await.take();
             let mut acquisitions = volume.creations.acquisitions.lock();
-            if acquisitions.get(&path).is_some_and(|current| Arc::ptr_eq(current, &acquisition)) {
-                acquisitions.remove(&path);
+            if acquisitions.get(&key).is_some_and(|current| Arc::ptr_eq(current, &acquisition)) {
+                acquisitions.remove(&key);
             }
         });
         // If the path names no directory on the mount, the kernel's check of permissions is the request that waits.
@@ -88,8 +105,8 @@ impl Volume {
     }
 
     /// Returns the result of the acquisition that any thread has begun for `path`.
-    async fn take_acquisition(&self, path: &DrivePath) -> Option<MountResult<RecordedLease>> {
-        let acquisition = self.creations.acquisitions.lock().remove(path)?;
+    async fn take_acquisition(&self, directory: &Inode, path: &DrivePath) -> Option<MountResult<RecordedLease>> {
+        let acquisition = self.creations.acquisitions.lock().remove(&create_entry_key(directory, path))?;
         acquisition.lock().await.take()
     }
 
@@ -120,7 +137,9 @@ impl Volume {
         path: DrivePath,
         mode: u32,
         flags: OFlags,
+        rename_guard: RenameGuard,
     ) -> MountResult<(Arc<Inode>, FileHandle)> {
+        let directory = self.get_inode(parent)?;
         let is_repetition = self.creations.repeating_threads.lock().remove(&thread_id).is_some();
         if let Some(created) = self.create_sidecar(thread_id, &path, mode, flags).await? {
             return Ok(created);
@@ -129,13 +148,17 @@ impl Volume {
             return Ok(created);
         }
         let opener = identify_caller(thread_id).await;
-        let lease = match self.take_earlier_lease(thread_id, &path).map(Ok).or(self.take_acquisition(&path).await) {
+        let lease = match self
+            .take_earlier_lease(thread_id, &path)
+            .map(Ok)
+            .or(self.take_acquisition(&directory, &path).await)
+        {
             Some(result) => result?,
             // The next attempt may find that such a name belongs to a unit.
             None if is_repetition || PartName::parse(&path).is_some() || Sidecar::parse_path(&path).is_some() => {
                 self.acquire_lease_to_create(opener, &path).await?
             }
-            None => return Err(self.begin_acquisition(thread_id, opener, parent, path)),
+            None => return Err(self.begin_acquisition(thread_id, opener, &directory, path, rename_guard)),
         };
         let mut writer = Box::new(Writer::new(self.create_draft(0)?));
         let exists = lease.grant.etag.is_some();
@@ -152,16 +175,10 @@ impl Volume {
         writer.replacing_caller = Some(opener);
         writer.mark_changed();
         let inode = self.inodes.lock().insert_inode(path, create_metadata(FileKind::File, mode));
+        inode.state.lock().reserved_file_id = writer.get_file_id(None);
         *inode.writer.write().await = Some(writer);
         self.last_created_files.lock().insert(opener.process, Arc::downgrade(&inode));
-        let file = OpenFile {
-            inode: Arc::clone(&inode),
-            opener,
-            flags,
-            is_writer: true,
-            is_layer: false,
-            has_been_read: true.into(),
-        };
+        let file = OpenFile::from_creation(Arc::clone(&inode), opener, flags);
         Ok((inode, self.register_open_file(file)))
     }
 }

@@ -97,7 +97,8 @@ impl Volume {
     }
 
     pub async fn remove_directory(&self, path: &DrivePath) -> MountResult<()> {
-        if !self.list_new_files(path).is_empty() {
+        let directory = self.inodes.lock().find_entry(path);
+        if directory.is_some_and(|directory| !self.list_new_files(&directory).is_empty()) {
             return Err(Errno::ENOTEMPTY.into());
         }
         match retry_write(self.create_write_options(None), |options| self.drive.remove_directory(path, options)).await {

@@ -50,8 +50,7 @@ impl Volume {
         base: Option<&VersionInfo>,
     ) -> DriveResult<RecordedLease> {
         let acquisition = self.lease_records.acquire_lease(path, self.create_write_options(base));
-        let result = self.peer_view.run_unless_offline(acquisition).await;
-        result.unwrap_or_else(|| Err(DriveError::Unavailable("the peer is offline".to_owned())))
+        self.peer_view.run_online(acquisition).await
     }
 
     pub(super) fn hold_lease(&self, writer: &mut Writer, lease: RecordedLease) {
@@ -144,9 +143,11 @@ impl Volume {
 
     /// Records that a colleague's move has put the file of `inode` at `path`. The kernel knows it under its old name.
     pub(super) fn update_path(&self, inode: &Inode, path: DrivePath) {
-        if inode.get_path() != path {
-            self.inodes.lock().unlink_path(inode);
-            inode.state.lock().set_path(path);
+        let mut inodes = self.inodes.lock();
+        match inodes.get_inode(inode.number) {
+            _ if inode.get_path() == path => {}
+            Ok(inode) => inodes.update_path(&inode, path),
+            Err(_) => inode.state.lock().set_path(path),
         }
     }
 

@@ -58,16 +58,15 @@ impl Volume {
     /// Passes entries from `offset` to `add_entry` until it returns false. It gets none at the end of the directory.
     pub async fn read_directory(
         &self,
-        directory: &Inode,
+        directory: &Arc<Inode>,
         handle: FileHandle,
         offset: u64,
         mut add_entry: impl FnMut(ListedEntry) -> bool,
     ) -> MountResult<()> {
-        let path = &directory.get_path();
         let listing = self.open_directories.lock().get_listing(handle).ok_or(Errno::EBADF)?;
         let mut listing = listing.lock().await;
         if offset == 0 || offset < listing.page_offset || listing.page.is_empty() && listing.page_offset == 0 {
-            let new_files = self.list_new_files(path);
+            let new_files = self.list_new_files(directory);
             let mut page = vec![(".".to_owned(), FileType::Directory), ("..".to_owned(), FileType::Directory)];
             page.extend(new_files.iter().map(|name| (name.clone(), FileType::RegularFile)));
             *listing = DirectoryListing { page, new_files, ..DirectoryListing::default() };
@@ -83,8 +82,8 @@ impl Volume {
             && let Some(request) = listing.next_page.clone()
         {
             let request_time = Instant::now();
-            let page = self.peer_view.list_directory(path, request).await?;
-            self.listed_versions.lock().insert_page(path, &page.entries, request_time);
+            let (path, page) = self.list_page(directory, request).await?;
+            self.listed_versions.lock().insert_page(&path, &page.entries, request_time);
             listing.page_offset += listing.page.len() as u64;
             listing.next_page = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
             listing.page.clear();
@@ -94,9 +93,10 @@ impl Volume {
             if listing.next_page.is_some() {
                 listing.entries = (entries.len() < MAX_LISTED_ENTRIES).then_some(entries);
             } else if entries.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT {
-                self.metadata_cache.lock().complete_listing((directory.number, path), handle, entries);
+                self.metadata_cache.lock().complete_listing((directory.number, &path), handle, entries);
             }
         }
+        let path = directory.get_path();
         let entries = listing.page.iter().skip((offset - listing.page_offset) as usize);
         for ((name, file_type), next_offset) in entries.zip(offset + 1..) {
             let inode = path.join(name).ok().and_then(|path| self.inodes.lock().find_inode(&path));
@@ -134,14 +134,16 @@ impl Volume {
     }
 
     /// Returns the names in `directory` of the files that exist only on this mount.
-    pub(super) fn list_new_files(&self, directory: &DrivePath) -> Vec<String> {
+    pub(super) fn list_new_files(&self, directory: &Inode) -> Vec<String> {
+        let (directory_id, directory) = (directory.get_directory_id().unwrap_or_default(), &directory.get_path());
         let mut inodes = self.list_open_inodes(|state| {
             state.saved.is_none()
+                && state.may_be_entry_of(&directory_id)
                 && state.database_role.as_ref().is_none_or(|role| matches!(role, DatabaseRole::Main(_)))
         });
         inodes.extend(self.list_sidecars());
         let get_name = |path: DrivePath| {
-            path.split_last().filter(|(parent, _)| parent == directory).map(|(_, name)| name.to_owned())
+            path.split_last().filter(|(parent, _)| parent.fold() == directory.fold()).map(|(_, name)| name.to_owned())
         };
         inodes.iter().filter_map(|inode| get_name(inode.get_path())).collect()
     }

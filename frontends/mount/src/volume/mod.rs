@@ -2,12 +2,14 @@
 
 mod attributes;
 mod bases;
+mod closing;
 mod content;
 mod creating;
 mod databases;
 mod entries;
 mod leases;
 mod listing;
+mod moved_directories;
 mod open_directories;
 mod opening;
 mod qgis;
@@ -15,11 +17,12 @@ mod renaming;
 mod saving;
 mod shapefiles;
 mod watching;
+mod working_directories;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -31,6 +34,7 @@ use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, Versio
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
 pub use self::attributes::AttributeChanges;
 use self::content::ContentChange;
@@ -44,6 +48,7 @@ use self::watching::Watch;
 use crate::UnsavedStore;
 use crate::base_store::BaseStore;
 use crate::block_cache::BlockCache;
+use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::database::Database;
 use crate::inodes::{Inode, InodeTable, Metadata};
@@ -53,6 +58,7 @@ use crate::listed_versions::ListedVersions;
 use crate::locks::LockTable;
 use crate::metadata_cache::MetadataCache;
 use crate::peer_view::PeerView;
+use crate::processes::descriptors::read_last_process_id;
 use crate::processes::{Caller, ProcessKey, may_be_renaming};
 use crate::recent_drafts::RecentDrafts;
 
@@ -71,18 +77,52 @@ pub struct OpenFile {
     /// Whether QGIS has opened it to load a layer. It then holds no lease.
     pub is_layer: bool,
     pub has_been_read: AtomicBool,
+    /// The process ID that the kernel had allocated last when the file was opened for writing.
+    last_process_id: Option<u32>,
+    /// The other processes than `opener` that have changed the file through this handle and not closed it.
+    writing_processes: Mutex<HashSet<i32>>,
+    last_writing_thread: AtomicU32,
 }
 
 impl OpenFile {
-    pub fn is_writable(&self) -> bool {
-        self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+    fn new(inode: Arc<Inode>, opener: Caller, flags: OFlags) -> Self {
+        Self {
+            inode,
+            opener,
+            flags,
+            is_writer: false,
+            is_layer: false,
+            has_been_read: false.into(),
+            last_process_id: flags.intersects(OFlags::WRONLY | OFlags::RDWR).then(read_last_process_id).flatten(),
+            writing_processes: Mutex::default(),
+            last_writing_thread: opener.process.process_id.cast_unsigned().into(),
+        }
     }
 
-    /// Returns whether a write overwrites content that this handle has not read.
-    pub fn is_blind_write(&self) -> bool {
-        !self.has_been_read.load(Ordering::Relaxed) && !self.flags.contains(OFlags::APPEND)
+    /// Describes the `open` that has created the file, whose content the opener therefore knows.
+    fn from_creation(inode: Arc<Inode>, opener: Caller, flags: OFlags) -> Self {
+        Self { is_writer: true, has_been_read: true.into(), ..Self::new(inode, opener, flags) }
+    }
+
+    /// Linux truncates a file also through a read-only `open`.
+    pub fn is_writable(&self) -> bool {
+        self.flags.intersects(OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC)
+    }
+
+    /// Returns whether a write at `offset` adds to the end of `draft`. `fcntl` can clear `O_APPEND` after the `open`.
+    fn is_append(&self, offset: u64, draft: &Draft) -> bool {
+        self.flags.contains(OFlags::APPEND) && offset >= draft.get_size()
+    }
+
+    /// Returns whether `change` of `draft` overwrites content that this handle has not read.
+    fn is_blind_write(&self, change: ContentChange, draft: &Draft) -> bool {
+        !self.has_been_read.load(Ordering::Relaxed)
+            && !matches!(change, ContentChange::Write { offset, .. } if self.is_append(offset, draft))
     }
 }
+
+/// Prevents this mount from renaming a directory.
+pub type RenameGuard = Arc<OwnedRwLockReadGuard<()>>;
 
 type OpenFiles = HashMap<FileHandle, Arc<OpenFile>>;
 
@@ -120,8 +160,9 @@ pub struct Volume {
     /// It is locked before `inodes`.
     open_directories: Mutex<OpenDirectories>,
     next_handle: AtomicU64,
-    /// Renames alone lock several inodes. That of a directory excludes all others, which rules out a deadlock.
-    rename_lock: tokio::sync::RwLock<()>,
+    /// The rename of a directory holds it exclusively, and each other change of a name and each `open` for writing
+    /// shares it. So no such call uses an outdated path, and no two calls lock several inodes in opposite orders.
+    pub rename_lock: Arc<RwLock<()>>,
     /// The threads whose `open` the kernel is repeating.
     reopening_threads: Mutex<LruCache<u32, Reopening>>,
     pub creations: Creations,
@@ -205,7 +246,7 @@ impl Volume {
     }
 
     /// Returns the inode that the thread sees at `path`, with one more reference.
-    pub async fn look_up_entry(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
+    async fn look_up_entry(&self, thread_id: u32, path: DrivePath) -> MountResult<Arc<Inode>> {
         match (self.look_up_database_file(thread_id, &path).await, PartName::parse(&path)) {
             (Some(result), _) => result,
             (None, Some(name)) => self.look_up_part(thread_id, path, &name).await,
@@ -247,6 +288,10 @@ impl Volume {
     }
 
     async fn resolve_path(&self, path: &DrivePath, prefer_pinned: bool) -> DriveResult<Arc<Inode>> {
+        let linked_inode = self.inodes.lock().find_inode(path);
+        if let Some(inode) = linked_inode {
+            self.unlink_if_superseded(&inode).await;
+        }
         if let Some(inode) = self.inodes.lock().resolve_local_change(path) {
             return Ok(inode);
         }
@@ -268,6 +313,17 @@ impl Volume {
         Ok(inodes.resolve_version(path.clone(), result?))
     }
 
+    /// A writer that has lost its lease must not hide a colleague's save behind its pending changes.
+    async fn unlink_if_superseded(&self, inode: &Inode) {
+        if inode.has_unleased_changes()
+            && let Ok(newest) = self.peer_view.find_info(&inode.get_path()).await
+            && inode.has_unleased_changes()
+            && newest.map(|newest| newest.etag) != inode.get_saved_version().map(|saved| saved.etag.clone())
+        {
+            self.inodes.lock().unlink_path(inode);
+        }
+    }
+
     pub async fn describe_lease_holder(&self, path: &DrivePath) -> MountResult<String> {
         let holder = self.drive.get_lease_holder(path, self.timeout).await?.ok_or(Errno::ENODATA)?;
         Ok(format!("{} on {}", holder.member, holder.peer))
@@ -283,14 +339,24 @@ impl Volume {
 
     /// Records that this mount saved `version` as the successor of the inode's version.
     fn advance_inode(&self, inode: &Inode, version: VersionInfo) {
+        self.record_own_version(inode, &version);
+        inode.set_saved_version(version);
+    }
+
+    /// As [`Self::advance_inode`], for an inode whose size and times are those of pending changes.
+    fn advance_base(&self, inode: &Inode, version: VersionInfo) {
+        self.record_own_version(inode, &version);
+        inode.state.lock().saved = Some(Arc::new(version));
+    }
+
+    fn record_own_version(&self, inode: &Inode, version: &VersionInfo) {
         if let Some(old_version) = inode.get_saved_version().filter(|_| version.kind == FileKind::File) {
             let record_change = |bases: &mut FileBases| bases.record_own_change(&old_version.etag, &version.etag);
             self.bases.update_user_bases(&version.file_id, record_change);
         }
         self.listed_versions.lock().invalidate_all();
         self.invalidate_listing_of(&version.path);
-        self.peer_view.record_version(&version);
-        inode.set_saved_version(version);
+        self.peer_view.record_version(version);
     }
 }
 

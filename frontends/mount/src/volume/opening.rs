@@ -1,9 +1,10 @@
-//! Opening and closing files.
+//! Opening files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use fuser::{Errno, FileHandle, INodeNo, LockOwner};
+use fuser::{Errno, FileHandle, INodeNo};
 use meshdrive_client::shapefile::{MAIN_PART, PartName};
 use meshdrive_core::interface::DriveError;
 use meshdrive_core::path::DrivePath;
@@ -11,11 +12,11 @@ use rustix::fs::OFlags;
 
 use super::leases::is_lease_on_version;
 use super::qgis::is_layer_opening;
-use super::{OpenFile, Volume};
+use super::{OpenFile, Volume, get_current_time};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState, Writer};
 use crate::lease_records::RecordedLease;
-use crate::processes::{has_writable_descriptor, identify_caller};
+use crate::processes::identify_caller;
 
 /// The repeated `open` follows its lookup at once. A later one is a new call, and checks the version itself.
 const MAX_REOPENING_DELAY: Duration = Duration::from_secs(1);
@@ -75,14 +76,7 @@ impl Volume {
     pub async fn open_file(&self, thread_id: u32, inode: Arc<Inode>, flags: OFlags) -> MountResult<FileHandle> {
         let opener = identify_caller(thread_id).await;
         let is_layer = is_layer_opening(opener, &inode.get_path(), flags).await;
-        let mut file = OpenFile {
-            inode: Arc::clone(&inode),
-            opener,
-            flags,
-            is_writer: false,
-            is_layer,
-            has_been_read: false.into(),
-        };
+        let mut file = OpenFile { is_layer, ..OpenFile::new(Arc::clone(&inode), opener, flags) };
         if inode.is_sidecar() {
             return self.open_sidecar(file).await;
         }
@@ -90,6 +84,8 @@ impl Volume {
         // A database takes its lease for each write transaction instead.
         let is_database = self.is_database_opening(&file).await;
         file.is_writer = file.is_writable() && !is_database;
+        // The rename of a directory must find the handle.
+        let rename_guard = if file.is_writer { Some(self.rename_lock.read().await) } else { None };
         if file.is_writer {
             file = match self.open_part_for_writing(thread_id, file).await? {
                 Ok(handle) => return Ok(handle),
@@ -100,8 +96,13 @@ impl Volume {
             self.invalidate_listing_of(&inode.get_path());
             return Err(self.request_reopening(thread_id, None));
         }
+        // The kernel answers each read of an empty file itself.
+        if !flags.intersects(OFlags::WRONLY | OFlags::TRUNC) && inode.state.lock().metadata.size == 0 {
+            self.record_read(&file).await;
+        }
         self.record_document_load(&file).await;
         let handle = self.register_open_file(file);
+        drop(rename_guard);
         if is_database {
             let attachment = self.attach_database(&inode, opener).await;
             let database = attachment.inspect_err(|_| drop(self.open_files.lock().remove(&handle)))?;
@@ -127,16 +128,40 @@ impl Volume {
     }
 
     async fn is_newest_version(&self, inode: &Inode) -> MountResult<bool> {
+        self.unlink_if_superseded(inode).await;
         let is_linked = self.inodes.lock().is_linked(inode);
         if !is_linked || inode.is_being_changed() {
             return Ok(is_linked);
         }
+        let earlier_version = inode.get_saved_version();
         let newest = self.peer_view.find_info(&inode.get_path()).await?;
-        Ok(inode.get_saved_version().zip(newest).is_some_and(|(saved, newest)| saved.etag == newest.etag))
+        let Some((saved, newest)) = inode.get_saved_version().zip(newest) else { return Ok(false) };
+        let is_undone = saved.file_id == newest.file_id && saved.version >= newest.version && saved.etag != newest.etag;
+        // A lookup keeps an inode that is ahead of the peer, but only a recovery of the drive lasts beyond this request.
+        if is_undone && earlier_version.as_ref() == Some(&saved) && !inode.is_being_changed() {
+            self.inodes.lock().unlink_path(inode);
+        }
+        Ok(saved.etag == newest.etag)
     }
 
     async fn open_for_writing(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
-        let mut writer_slot = file.inode.writer.write().await;
+        let inode = &file.inode;
+        inode.opening_count.fetch_add(1, Ordering::SeqCst);
+        let mut writer_slot = inode.writer.write().await;
+        inode.state.lock().is_awaiting_lease = writer_slot.as_ref().is_none_or(|writer| !writer.is_active());
+        let result = self.add_writer(thread_id, file, &mut writer_slot).await;
+        // The lock passes to the next `open` without being free in between.
+        let is_last_opening = inode.opening_count.fetch_sub(1, Ordering::SeqCst) == 1;
+        inode.state.lock().is_awaiting_lease &= result.is_err() && !is_last_opening;
+        result
+    }
+
+    async fn add_writer(
+        &self,
+        thread_id: u32,
+        file: &OpenFile,
+        writer_slot: &mut Option<Box<Writer>>,
+    ) -> MountResult<()> {
         let metadata = file.inode.get_state().metadata;
         if !self.inodes.lock().is_linked(&file.inode) {
             return Err(self.request_reopening(thread_id, None));
@@ -185,6 +210,7 @@ impl Volume {
                 return Err(Errno::EBUSY.into());
             }
             self.hold_lease(writer, lease);
+            file.inode.state.lock().is_awaiting_lease = false;
         }
         self.reopening_threads.lock().remove(&thread_id);
         if file.flags.contains(OFlags::TRUNC) {
@@ -211,105 +237,17 @@ impl Volume {
     /// Fails with `EROFS` if the drive is unreachable. Shells ignore an error of `close`, and on this one editors fall
     /// back to reading.
     pub(super) async fn acquire_new_lease(&self, path: &DrivePath) -> MountResult<RecordedLease> {
-        self.acquire_lease(path, None).await.map_err(|error| {
+        let directory = path.split_last().and_then(|(parent, _)| self.inodes.lock().find_directory(&parent));
+        let request_time_ns = get_current_time();
+        let lease = self.acquire_lease(path, None).await.map_err(|error| {
             let errno = match error {
                 DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::OutcomeUnknown => Errno::EROFS,
                 DriveError::LeaseHeld(_) => Errno::EBUSY,
                 error => return error.into(),
             };
             tracing::warn!("{:?} cannot be opened for writing: {error}", path.as_str());
-            errno.into()
-        })
-    }
-
-    /// Handles the `close` of one descriptor.
-    ///
-    /// A shell's `>` closes a duplicate before anything is written, and each child process closes what it inherited.
-    /// Saving then would publish an empty or partial version, so the save waits for the opener's last descriptor.
-    pub async fn flush_file(&self, thread_id: u32, file: &OpenFile, owner: LockOwner) -> MountResult<()> {
-        if file.inode.is_database_file() {
-            return self.flush_database_file(thread_id, file, owner).await;
-        }
-        if !file.is_writer {
-            return Ok(());
-        }
-        if file.inode.is_edited_part() {
-            return self.flush_part(thread_id, file).await;
-        }
-        let is_still_open = self.is_still_open(file).await;
-        let mut writer_slot = file.inode.writer.write().await;
-        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
-        let is_only_handle = writer.handle_count - writer.layer_handle_count <= usize::from(!file.is_layer);
-        // Another layer of the same file does not delay the save of a commit.
-        if is_only_handle && is_still_open && !file.is_layer {
-            return Ok(());
-        }
-        // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
-        if is_only_handle {
-            self.save_and_release(file.opener, &file.inode, writer).await
-        } else {
-            self.save_or_keep(file.opener, &file.inode, writer).await
-        }
-    }
-
-    /// Returns whether the opener of `file` has a writable descriptor of it besides one that it is closing.
-    pub(super) async fn is_still_open(&self, file: &OpenFile) -> bool {
-        let (path, numbers) = (file.inode.get_path(), [file.inode.number, file.inode.serial_number]);
-        has_writable_descriptor(file.opener.process, self.mount_point.clone(), &path, numbers).await
-    }
-
-    /// A unit of several files is saved by the call that completes its state, and not by the `fsync` of one of them.
-    pub async fn sync_file(&self, file: &OpenFile) -> MountResult<()> {
-        if file.inode.is_sidecar() {
-            return Ok(());
-        }
-        if file.inode.is_edited_part() {
-            return self.check_edit(&file.inode).await;
-        }
-        if let Some(writer) = file.inode.writer.write().await.as_mut() {
-            if let Some(database) = file.inode.get_database() {
-                return self.sync_database(&database, file, writer).await;
-            }
-            self.save_or_keep(file.opener, &file.inode, writer).await?;
-            self.restore_lease(&file.inode, writer).await;
-        }
-        Ok(())
-    }
-
-    /// Handles the end of the last descriptor and memory mapping of a handle.
-    pub async fn release_file(&self, handle: FileHandle) -> MountResult<()> {
-        let Some(file) = self.open_files.lock().remove(&handle) else { return Ok(()) };
-        if !file.is_writer && file.inode.get_database().is_none() {
-            return Ok(());
-        }
-        let part_result = self.release_part_handle(handle, &file.inode).await;
-        self.release_handle(&file).await.and(part_result)
-    }
-
-    async fn release_handle(&self, file: &OpenFile) -> MountResult<()> {
-        let mut writer_slot = file.inode.writer.write().await;
-        if let Some(database) = file.inode.get_database() {
-            return self.release_database_file(&database, file, &mut writer_slot).await;
-        }
-        if !file.is_writer {
-            return Ok(());
-        }
-        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
-        writer.handle_count -= 1;
-        writer.layer_handle_count -= usize::from(file.is_layer);
-        if writer.has_only_layer_handles() {
-            self.release_lease(writer).await;
-        }
-        let Some(mut writer) = writer_slot.take_if(|writer| writer.handle_count == 0) else { return Ok(()) };
-        // Changes that are already kept were reported as failed, and so are not saved now.
-        let result =
-            if writer.is_kept() { Ok(()) } else { self.save_and_release(file.opener, &file.inode, &mut writer).await };
-        if writer.has_changes() {
-            self.inodes.lock().detach_inode(&file.inode);
-        }
-        self.release_lease(&mut writer).await;
-        // Handles that still read the detached inode keep seeing its unsaved content.
-        *writer_slot = Some(writer).filter(|writer| writer.has_changes());
-        result
+            MountError::from(errno)
+        })?;
+        self.check_lease_directory(lease, directory, request_time_ns).await
     }
 }

@@ -8,18 +8,19 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::future::OptionFuture;
 use meshdrive_client::{generate_idempotency_key, retry_write};
-use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo};
+use meshdrive_core::interface::{Attributes, Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
 use super::Volume;
 use super::qgis::is_layer;
-use super::saving::{NewContent, describe_edit};
+use super::saving::{NewContent, convert_metadata, describe_edit};
 use crate::UnsavedEdit;
 use crate::error::MountResult;
-use crate::inodes::Inode;
+use crate::inodes::{Inode, InodeState};
 use crate::processes::{Caller, identify_caller};
 
 impl Volume {
+    /// The caller holds the rename lock, exclusively for a directory.
     pub async fn rename_entry(
         &self,
         thread_id: u32,
@@ -39,7 +40,6 @@ impl Volume {
         let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await } else { None };
         let kind = source.state.lock().metadata.kind;
         if kind == FileKind::File {
-            let _rename_guard = self.rename_lock.read().await;
             let caller = identify_caller(thread_id).await;
             for path in [&from, &to] {
                 self.remove_snapshot(caller.process, path);
@@ -49,11 +49,30 @@ impl Volume {
             }
             return self.rename_file(caller, &source, to, target.as_deref(), may_replace).await;
         }
-        if target.is_some() {
-            self.remove_directory(&to).await?;
+        let info = self.peer_view.get_info(&source.get_path(), false).await?;
+        if info.directory_id != source.get_directory_id() {
+            return Err(Errno::ESTALE.into());
         }
-        let _rename_guard = self.rename_lock.write().await;
-        self.rename_directory(&source, to).await
+        // A move cannot replace a directory, so the empty target is removed first, and created again after a failure.
+        let Some(target) = target else { return self.rename_directory(&source, info.etag, to).await };
+        self.remove_directory(&to).await?;
+        let result = self.rename_directory(&source, info.etag, to).await;
+        if result.is_err() {
+            self.restore_directory(&target).await;
+        }
+        result
+    }
+
+    async fn restore_directory(&self, directory: &Arc<Inode>) {
+        let InodeState { path, metadata, .. } = directory.get_state();
+        let attributes = Attributes { symlink: None, ..convert_metadata(metadata) };
+        let options = WriteOptions { attributes, ..self.create_write_options(None) };
+        match retry_write(options, |options| self.drive.create_directory(&path, options)).await {
+            Ok(_) => self.inodes.lock().move_inode(directory, path),
+            Err(error) => {
+                tracing::warn!("a failed rename has removed the empty directory {:?}: {error}", path.as_str())
+            }
+        }
     }
 
     /// The table alone is not enough: it may still hold the inode of a file that a colleague deleted.
@@ -137,7 +156,7 @@ impl Volume {
         self.peer_view.record_version(&version);
         source.set_saved_version(version);
         self.inodes.lock().move_inode(source, to);
-        target.inspect(|target| target.state.lock().is_replaced = true);
+        target.inspect(|target| self.inodes.lock().detach_inode(target));
         if let Some(writer) = target_writer {
             self.release_lease(writer).await;
         }
@@ -163,9 +182,8 @@ impl Volume {
     }
 
     /// Reads, saves and leases go by path, so those of the files below the directory pause during the move.
-    async fn rename_directory(&self, source: &Arc<Inode>, to: DrivePath) -> MountResult<()> {
+    async fn rename_directory(&self, source: &Arc<Inode>, etag: String, to: DrivePath) -> MountResult<()> {
         let from = source.get_path();
-        let from_etag = Some(self.peer_view.get_info(&from, false).await?.etag);
         let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from));
         let mut writer_slots = Vec::new();
         for inode in &open_inodes {
@@ -175,10 +193,12 @@ impl Volume {
             }
             writer_slots.push(writer_slot);
         }
-        let request = MoveRequest { from, to, from_etag, ..MoveRequest::default() };
+        let request = MoveRequest { from, to, from_etag: Some(etag), ..MoveRequest::default() };
         let result = self.commit_move(&request).await.map(|version| {
             source.set_saved_version(version);
-            self.inodes.lock().move_tree(source, &request.to);
+            let mut inodes = self.inodes.lock();
+            inodes.move_tree(source, &request.to);
+            inodes.move_inode(source, request.to.clone());
         });
         for (inode, mut writer_slot) in open_inodes.iter().zip(writer_slots) {
             if let Some(writer) = writer_slot.as_mut() {
@@ -194,13 +214,15 @@ impl Volume {
 
     /// Refuses to let a process delete `current` or rename it away, if that process has read only older content.
     pub(super) async fn check_removal(&self, caller: Caller, current: &VersionInfo) -> MountResult<()> {
-        let bases = self.bases.get_bases(caller.process, &current.file_id);
+        let bases = self.get_judged_bases(caller, current);
         let Err(error) = bases.check_removal(&self.drive, current, self.timeout).await else { return Ok(()) };
         let last_created = self.last_created_files.lock().get(&caller.process).and_then(|inode| inode.upgrade());
         let get_directory = |path: &DrivePath| path.split_last().map(|(directory, _)| directory.fold());
         let temporary_file = last_created.filter(|inode| {
             let state = inode.get_state();
-            !state.is_detached && get_directory(&state.path) == get_directory(&current.path)
+            !state.is_detached
+                && get_directory(&state.path) == get_directory(&current.path)
+                && may_be_temporary_file(&state.path, &current.path)
         });
         if let Some(temporary_file) = temporary_file {
             self.keep_temporary_file(caller, &temporary_file, current, &error)?;
@@ -230,4 +252,18 @@ impl Volume {
         temporary_file.state.lock().kept_etag = Some(content.etag.clone());
         Ok(())
     }
+}
+
+/// Returns whether the name of `path` suggests that the file is written in order to replace `original_path`.
+fn may_be_temporary_file(path: &DrivePath, original_path: &DrivePath) -> bool {
+    let [name, original_name] =
+        [path, original_path].map(|path| path.iterate_names().next_back().unwrap_or_default().to_lowercase());
+    let Some((_, extension)) = name.rsplit_once('.') else { return true };
+    let (original_stem, original_extension) = original_name.rsplit_once('.').unwrap_or((&original_name, ""));
+    name != original_name
+        && (name.contains(&original_name)
+            || name.contains(original_stem) && extension == original_extension
+            || name.starts_with(['.', '~', '#'])
+            || name.starts_with("tmp")
+            || ["tmp", "temp", "new", "part", "$$$"].contains(&extension))
 }

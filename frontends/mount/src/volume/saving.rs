@@ -6,17 +6,18 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::FutureExt;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Attributes, Drive, DriveResult, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{Attributes, Drive, DriveError, DriveResult, VersionInfo, WriteOptions};
 
 use super::{Volume, get_current_time};
 use crate::UnsavedEdit;
 use crate::draft::Draft;
 use crate::error::MountResult;
+use crate::failed_saves::FailedSaves;
 use crate::inodes::{Inode, InodeState, Metadata, Writer};
 use crate::processes::Caller;
 
 /// The drive stores a hole as zeros, so a larger `truncate` is refused at once instead of uploading for days.
-const MAX_FILE_BYTES: u64 = 1 << 40;
+pub(super) const MAX_FILE_BYTES: u64 = 1 << 40;
 
 /// The content of a save: `draft` over `saved`, or either alone.
 #[derive(Clone)]
@@ -47,6 +48,9 @@ pub fn describe_edit(state: InodeState, idempotency_key: String, reason: String)
         missing_ranges: Vec::new(),
         file_id: state.saved.as_ref().map(|saved| saved.file_id.clone()),
         unit: None,
+        failed_saves: FailedSaves::default(),
+        is_interrupted: false,
+        checksum: None,
         source: state.saved.map(Arc::unwrap_or_clone),
     }
 }
@@ -80,12 +84,24 @@ impl Volume {
     pub(super) async fn save_or_keep(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
         let Err(error) = self.save_changes(caller, inode, writer).await else { return Ok(()) };
         if let Some(change_key) = writer.change_key.clone().filter(|_| !writer.is_kept()) {
+            let modified_ns = inode.state.lock().metadata.modified_ns;
             let mut edit = describe_edit(inode.get_state(), change_key, error.to_string());
             edit.file_id = writer.get_file_id(edit.source.as_ref());
             if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
                 edit.base_etag = Some(self.select_kept_base(caller, current));
             }
-            self.keep_edit(&edit, &writer.draft)?;
+            writer.failed_saves.record_attempt(&self.lease_records.own_peer, edit.size, modified_ns);
+            (edit.failed_saves, edit.is_interrupted) = (writer.failed_saves.clone(), writer.is_interrupted());
+            match self.keep_edit(&edit, &writer.draft) {
+                Err(error) if writer.is_closing && is_disk_full(&error) => {
+                    self.unsaved.move_edit(edit.clone(), &mut writer.draft).inspect_err(|_| {
+                        writer.discard_changes();
+                        self.inodes.lock().detach_inode(inode);
+                    })?;
+                    log_kept_edit(&edit);
+                }
+                result => result?,
+            }
             self.replace_kept_edit(writer, Some(edit));
         }
         Err(error.into())
@@ -117,11 +133,17 @@ impl Volume {
         if !writer.has_changes() || state.is_detached {
             return Ok(());
         }
+        if writer.is_interrupted() {
+            return Err(DriveError::Unavailable("a signal ended the program while it overwrote the file".to_owned()));
+        }
         let version = loop {
             match self.save_draft(&state, writer).await {
                 Ok(version) => break version,
                 Err(error) => {
-                    let result = self.prepare_retry(error, &mut state.path, state.saved.as_deref(), writer).await;
+                    let result = match self.rebase_on_failed_save(caller, inode, writer, &error).await {
+                        true => Ok(()),
+                        false => self.prepare_retry(error, &mut state.path, state.saved.as_deref(), writer).await,
+                    };
                     self.update_path(inode, state.path.clone());
                     match result {
                         Err(error) if writer.has_only_layer_handles() => {
@@ -142,6 +164,42 @@ impl Volume {
         Ok(())
     }
 
+    /// Makes the newest version the base of the draft, and returns true, if a failed save of that draft has created it
+    /// and so has caused `error`.
+    async fn rebase_on_failed_save(
+        &self,
+        caller: Caller,
+        inode: &Inode,
+        writer: &mut Writer,
+        error: &DriveError,
+    ) -> bool {
+        use DriveError::{PreconditionRequired, StaleLease, StaleVersion};
+        if writer.failed_saves.is_empty() || !matches!(error, PreconditionRequired(_) | StaleLease(_) | StaleVersion(_))
+        {
+            return false;
+        }
+        let InodeState { path, saved, .. } = inode.get_state();
+        let Ok(newest) = self.read_latest_info(&path).await else { return false };
+        let is_own_version = writer.failed_saves.has_created(&newest)
+            && writer.get_file_id(saved.as_deref()).is_none_or(|file_id| file_id == newest.file_id)
+            && saved.as_ref().is_none_or(|saved| saved.version < newest.version);
+        if is_own_version {
+            // The write of `unsaved retry` supersedes an expired lease. The new base alone then protects the next save.
+            writer.lease.take_if(|(lease, _)| lease.grant.lease_epoch != newest.lease_epoch);
+            self.advance_base(inode, newest.clone());
+            let replacing_caller = writer.replacing_caller;
+            self.record_save(replacing_caller.unwrap_or(caller), saved.as_deref(), &newest, replacing_caller.is_some());
+            // A lookup may have given that version an inode of its own.
+            let mut inodes = self.inodes.lock();
+            if inodes.find_inode(&path).is_none_or(|linked| !linked.is_being_changed())
+                && let Ok(inode) = inodes.get_inode(inode.number)
+            {
+                inodes.move_inode(&inode, path);
+            }
+        }
+        is_own_version
+    }
+
     /// Records that the draft of `writer` was saved in place of `replaced`, as `version`.
     pub(super) fn record_saved_draft(
         &self,
@@ -152,7 +210,7 @@ impl Volume {
         writer: &mut Writer,
     ) {
         writer.draft.mark_saved();
-        (writer.change_key, writer.updating_caller) = (None, None);
+        (writer.change_key, writer.updating_caller, writer.failed_saves) = Default::default();
         self.recent_drafts.insert_draft(inode.number, writer.draft.clone());
         self.advance_inode(inode, version.clone());
         let replacing_caller = writer.replacing_caller.take();
@@ -177,7 +235,7 @@ impl Volume {
         let save = retry_write(options, |options| match &conflict_copy {
             Some(copy) => copy.save_with_file(&self.drive, self.create_whole_body(content.clone()), options).boxed(),
             None => {
-                let (mode, body) = writer.draft.create_write();
+                let (mode, body) = self.create_write(&writer.draft, state.saved.clone());
                 self.drive.write_file(&state.path, mode, body, options)
             }
         });
@@ -186,7 +244,15 @@ impl Volume {
 
     pub(super) fn keep_edit(&self, edit: &UnsavedEdit, draft: &Draft) -> io::Result<()> {
         self.unsaved.add_edit(edit.clone(), draft)?;
-        tracing::warn!("{:?} was not saved; `meshdrive unsaved` lists it as {}", edit.path.as_str(), edit.id);
+        log_kept_edit(edit);
         Ok(())
     }
+}
+
+fn log_kept_edit(edit: &UnsavedEdit) {
+    tracing::warn!("{:?} was not saved; `meshdrive unsaved` lists it as {}", edit.path.as_str(), edit.id);
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -28,6 +28,8 @@ pub struct Watch {
     can_expire_entries: AtomicBool,
     last_use_time: Mutex<Option<Instant>>,
     start_request: Notify,
+    /// Signals that a directory which the kernel knows may have been moved.
+    pub(super) directory_change: Notify,
 }
 
 impl Watch {
@@ -116,6 +118,7 @@ impl Volume {
         if directories.is_empty() {
             return;
         }
+        self.watch.directory_change.notify_one();
         // Another directory may have taken the path, and no event names the entries below it.
         self.listed_versions.lock().invalidate_all();
         self.metadata_cache.lock().advance_epoch();
@@ -125,7 +128,10 @@ impl Volume {
             self.kernel_entries.expire_entry(inode.number);
         }
         for directory in directories.into_iter().filter(|_| version.kind == FileKind::Directory && !version.deleted) {
-            let is_older = |saved: &VersionInfo| saved.file_id == version.file_id && saved.version < version.version;
+            let is_older = |saved: &VersionInfo| {
+                (&saved.file_id, &saved.directory_id) == (&version.file_id, &version.directory_id)
+                    && saved.version < version.version
+            };
             if !directory.is_being_changed() && directory.get_saved_version().is_some_and(|saved| is_older(&saved)) {
                 directory.set_saved_version(version.clone());
             }
@@ -175,6 +181,7 @@ impl Volume {
             && epoch == cache.get_epoch()
             && writer_slot.is_none()
             && inodes.is_linked(inode)
+            && inodes.get_inode(parent).is_ok_and(|parent| inodes.is_linked(&parent))
             && inode.get_saved_version().is_some_and(|saved| is_current(&saved));
         if is_granted {
             self.kernel_entries.insert_entry(inode.number, parent, name.to_owned());

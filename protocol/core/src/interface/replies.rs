@@ -37,6 +37,9 @@ pub struct VersionInfo {
     pub deleted: bool,
     /// File or directory.
     pub kind: FileKind,
+    /// The ID of a directory, which a move keeps. The `file_id` of each of its entries begins with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_id: Option<String>,
     /// The lease epoch under which it was saved.
     pub lease_epoch: u64,
     /// The version of the drive key that seals it.
@@ -86,6 +89,9 @@ pub struct DirectoryEntry {
     /// As in a version object.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub content_id: Option<String>,
+    /// As in a version object.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_id: Option<String>,
     /// The exposed version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,

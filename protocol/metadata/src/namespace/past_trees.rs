@@ -271,6 +271,7 @@ impl Namespace {
             etag: available.then_some(info.etag),
             file_id: info.file_id,
             content_id: info.content_id.filter(|_| available),
+            directory_id: info.directory_id,
             member: info.member,
             peer: info.peer,
             saved_ns: info.saved_ns,

@@ -251,6 +251,7 @@ impl Namespace {
             content_id: entry.content.as_ref().map(|content| hex::encode(&content.root.id.0[..16])),
             deleted: version.is_tombstone(),
             kind: if entry.kind == EntryKind::Directory { FileKind::Directory } else { FileKind::File },
+            directory_id: version.get_directory_id().map(|directory_id| directory_id.to_string()),
             lease_epoch: entry.lease_epoch,
             key_version: entry.manifest.key_version,
             member,

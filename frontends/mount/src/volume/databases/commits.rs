@@ -75,7 +75,9 @@ impl Volume {
         if !database.state.lock().has_active_journal {
             self.begin_change(database, &main, writer).await?;
         }
-        if let Some(file) = file.filter(|file| !database.is_connection(file) && file.is_blind_write()) {
+        if let Some(file) =
+            file.filter(|file| !database.is_connection(file) && file.is_blind_write(change, &writer.draft))
+        {
             self.begin_replacement(file.opener, &main, writer).await?;
         }
         self.edit_content(&main, writer, change.get_end_offset(), |draft| change.apply_to(draft))?;

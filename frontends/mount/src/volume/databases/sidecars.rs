@@ -109,14 +109,7 @@ impl Volume {
         database.state.lock().connected_processes.insert(opener.process);
         self.record_database_thread(thread_id, &database);
         let inode = self.inodes.lock().add_reference(inode);
-        let file = OpenFile {
-            inode: Arc::clone(&inode),
-            opener,
-            flags,
-            is_writer: false,
-            is_layer: false,
-            has_been_read: true.into(),
-        };
+        let file = OpenFile { is_writer: false, ..OpenFile::from_creation(Arc::clone(&inode), opener, flags) };
         Ok(Some((inode, self.register_open_file(file))))
     }
 

@@ -275,8 +275,7 @@ impl Volume {
         writer.replacing_caller = Some(opener);
         writer.mark_changed();
         let file_inode = self.inodes.lock().add_reference(Arc::clone(&inode));
-        let file =
-            OpenFile { inode: file_inode, opener, flags, is_writer: true, is_layer: false, has_been_read: true.into() };
+        let file = OpenFile::from_creation(file_inode, opener, flags);
         Ok(Some((Arc::clone(&inode), self.register_part_handle(edit, name.index, file, writer))))
     }
 

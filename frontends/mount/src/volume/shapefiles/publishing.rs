@@ -60,10 +60,15 @@ impl PartUpdate {
         Ok(directory.join(own_path.split_last().unwrap_or_default().1)?)
     }
 
-    fn create_part(&self, main_path: &DrivePath, lease_epoch: Option<u64>) -> DriveResult<FileSetPart> {
+    fn create_part(
+        &self,
+        volume: &Volume,
+        main_path: &DrivePath,
+        lease_epoch: Option<u64>,
+    ) -> DriveResult<FileSetPart> {
         let (change, attributes, body) = match (&self.action, &self.base) {
             (PartAction::Write { inode, draft, .. }, _) => {
-                let (mode, body) = draft.create_write();
+                let (mode, body) = volume.create_write(draft, inode.get_saved_version());
                 let change = match mode {
                     WriteMode::Edit { ranges, size } => {
                         PartChange::Edit { ranges: ranges.iter().map(|range| [range.start, range.end]).collect(), size }
@@ -248,7 +253,8 @@ impl Volume {
             };
             let copies = &copies;
             let save = retry_write(options, |options| async move {
-                let mut parts = Vec::from_iter(updates.iter().map(|update| update.create_part(main_path, lease_epoch)));
+                let mut parts =
+                    Vec::from_iter(updates.iter().map(|update| update.create_part(self, main_path, lease_epoch)));
                 for copy in copies {
                     parts.push(Ok(copy.create_part(&self.drive, self.timeout).await?));
                 }

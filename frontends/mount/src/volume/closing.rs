@@ -1,0 +1,150 @@
+//! `close` and `fsync`: which of them save a file, and which end its lease.
+
+use std::sync::atomic::Ordering;
+
+use fuser::{Errno, FileHandle, LockOwner};
+
+use super::{OpenFile, Volume};
+use crate::error::MountResult;
+use crate::inodes::Writer;
+use crate::processes::descriptors::DescriptorTarget;
+use crate::processes::{find_process_id, is_killed};
+
+impl OpenFile {
+    /// Records that the thread changes the file through this handle.
+    pub async fn record_writing_thread(&self, thread_id: u32) {
+        if self.last_writing_thread.load(Ordering::Relaxed) != thread_id
+            && let Some(process_id) = find_process_id(thread_id).await
+        {
+            self.writing_processes.lock().insert(process_id);
+            self.last_writing_thread.store(thread_id, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Volume {
+    /// Handles the `close` of one descriptor.
+    ///
+    /// A shell's `>` closes a duplicate before anything is written, and each child process closes what it inherited.
+    /// Saving then would publish an empty or partial version, so a save needs the last descriptor of the opener or of a
+    /// process that has written.
+    pub async fn flush_file(&self, thread_id: u32, file: &OpenFile, owner: LockOwner) -> MountResult<()> {
+        if file.inode.is_database_file() {
+            return self.flush_database_file(thread_id, file, owner).await;
+        }
+        if !file.is_writer {
+            return Ok(());
+        }
+        if file.inode.is_edited_part() {
+            return self.flush_part(thread_id, file).await;
+        }
+        let opener_id = file.opener.process.process_id;
+        let closer_id = find_process_id(thread_id).await.filter(|_| opener_id != 0).unwrap_or(opener_id);
+        if closer_id != opener_id && !file.writing_processes.lock().contains(&closer_id) {
+            return Ok(());
+        }
+        let is_open_in_closer = self.create_descriptor_target(file).find_in_process(closer_id).await;
+        let is_still_open = is_open_in_closer
+            || closer_id != opener_id && self.is_still_open(file).await
+            || self.is_inherited(file).await;
+        if !is_open_in_closer {
+            file.writing_processes.lock().remove(&closer_id);
+            file.last_writing_thread.store(opener_id.cast_unsigned(), Ordering::Relaxed);
+        }
+        let mut writer_slot = file.inode.writer.write().await;
+        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+        let is_only_handle = writer.handle_count - writer.layer_handle_count <= usize::from(!file.is_layer);
+        // Another layer of the same file does not delay the save of a commit.
+        if is_only_handle && is_open_in_closer && !file.is_layer {
+            return Ok(());
+        }
+        record_interruption(thread_id, file, writer).await;
+        // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
+        if is_only_handle && (!is_still_open || file.is_layer) {
+            self.save_and_release(file.opener, &file.inode, writer).await
+        } else {
+            self.save_or_keep(file.opener, &file.inode, writer).await
+        }
+    }
+
+    fn create_descriptor_target(&self, file: &OpenFile) -> DescriptorTarget {
+        DescriptorTarget::new(&self.mount_point, &file.inode.get_path(), [file.inode.number, file.inode.serial_number])
+    }
+
+    /// Returns whether the opener of `file` has a writable descriptor of it besides one that it is closing.
+    pub(super) async fn is_still_open(&self, file: &OpenFile) -> bool {
+        self.create_descriptor_target(file).find_in_process(file.opener.process.process_id).await
+    }
+
+    async fn is_inherited(&self, file: &OpenFile) -> bool {
+        let Some(last_process_id) = file.last_process_id else { return false };
+        self.create_descriptor_target(file).find_in_later_processes(last_process_id).await
+    }
+
+    /// A unit of several files is saved by the call that completes its state, and not by the `fsync` of one of them.
+    pub async fn sync_file(&self, file: &OpenFile) -> MountResult<()> {
+        if file.inode.is_sidecar() {
+            return Ok(());
+        }
+        if file.inode.is_edited_part() {
+            return self.check_edit(&file.inode).await;
+        }
+        if let Some(writer) = file.inode.writer.write().await.as_mut() {
+            if let Some(database) = file.inode.get_database() {
+                return self.sync_database(&database, file, writer).await;
+            }
+            self.save_or_keep(file.opener, &file.inode, writer).await?;
+            self.restore_lease(&file.inode, writer).await;
+        }
+        Ok(())
+    }
+
+    /// Handles the end of the last descriptor and memory mapping of a handle.
+    pub async fn release_file(&self, handle: FileHandle) -> MountResult<()> {
+        let Some(file) = self.open_files.lock().remove(&handle) else { return Ok(()) };
+        if !file.is_writer && file.inode.get_database().is_none() {
+            return Ok(());
+        }
+        let part_result = self.release_part_handle(handle, &file.inode).await;
+        self.release_handle(&file).await.and(part_result)
+    }
+
+    async fn release_handle(&self, file: &OpenFile) -> MountResult<()> {
+        let mut writer_slot = file.inode.writer.write().await;
+        if let Some(database) = file.inode.get_database() {
+            return self.release_database_file(&database, file, &mut writer_slot).await;
+        }
+        if !file.is_writer {
+            return Ok(());
+        }
+        let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
+        writer.handle_count -= 1;
+        writer.layer_handle_count -= usize::from(file.is_layer);
+        if writer.has_only_layer_handles() {
+            self.release_lease(writer).await;
+        }
+        let Some(mut writer) = writer_slot.take_if(|writer| writer.handle_count == 0) else { return Ok(()) };
+        // Changes that are already kept were reported as failed, and so are not saved now.
+        let result =
+            if writer.is_kept() { Ok(()) } else { self.save_and_release(file.opener, &file.inode, &mut writer).await };
+        if writer.has_changes() {
+            self.inodes.lock().detach_inode(&file.inode);
+        }
+        self.release_lease(&mut writer).await;
+        // Handles that still read the detached inode keep seeing its unsaved content.
+        *writer_slot = Some(writer).filter(|writer| writer.has_changes());
+        result
+    }
+}
+
+/// Prevents the save of a partial overwrite, if a signal is ending the thread. What it has appended is saved.
+async fn record_interruption(thread_id: u32, file: &OpenFile, writer: &mut Writer) {
+    let saved_size = file.inode.get_saved_version().map_or(0, |saved| saved.size);
+    if writer.has_changes()
+        && !writer.is_kept()
+        && writer.draft.is_overwriting(saved_size)
+        && is_killed(thread_id).await
+    {
+        writer.interrupted_key.clone_from(&writer.change_key);
+    }
+}

@@ -1,0 +1,169 @@
+//! Keeps each call in the directory that the kernel names, after that directory was moved.
+//!
+//! A working directory or a descriptor names a directory by its inode, while the drive is addressed by paths. So a
+//! directory's inode has the directory's ID, and each answer is checked against that ID. After a mismatch the inode gets
+//! the directory's new path, or the call fails.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::{Errno, INodeNo};
+use meshdrive_client::retry_write;
+use meshdrive_core::interface::{
+    Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo,
+};
+use meshdrive_core::path::DrivePath;
+
+use super::{Volume, get_current_time};
+use crate::error::{MountError, MountResult};
+use crate::inodes::Inode;
+use crate::lease_records::RecordedLease;
+
+/// A call fails with `ESTALE` if its directory is at another path after each of these attempts.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+fn is_missing(error: &DriveError) -> bool {
+    matches!(error, DriveError::NotFound { .. } | DriveError::PathConflict(_))
+}
+
+impl Volume {
+    /// Returns the inode that the thread sees as `name` in the directory `parent`, with one more reference.
+    pub async fn look_up_child(&self, thread_id: u32, parent: INodeNo, name: &OsStr) -> MountResult<Arc<Inode>> {
+        let directory = self.get_inode(parent)?;
+        let directory_id = directory.get_directory_id().unwrap_or_default();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let path = directory.get_path();
+            match self.look_up_entry(thread_id, path.join(name.to_str().ok_or(Errno::EILSEQ)?)?).await {
+                Ok(inode) if !inode.state.lock().may_be_entry_of(&directory_id) => {
+                    let has_moved = self.follow_directory(&directory, &path).await;
+                    let mut inodes = self.inodes.lock();
+                    // The inode or the cached listing then belongs to an earlier directory at this path.
+                    if matches!(has_moved, Ok(false)) {
+                        inodes.unlink_path(&inode);
+                        self.listed_versions.lock().invalidate_all();
+                        let spellings = inodes.list_spellings(&path);
+                        spellings.iter().for_each(|other| self.metadata_cache.lock().remove_listing(other.number));
+                    }
+                    inodes.remove_references(inode.number, 1);
+                    has_moved?;
+                }
+                Err(MountError::Drive(error))
+                    if is_missing(&error) && self.follow_directory(&directory, &path).await? => {}
+                result => return result,
+            }
+        }
+        Err(Errno::ESTALE.into())
+    }
+
+    /// Returns a page of the entries of `directory`, and the path at which they were found.
+    pub(super) async fn list_page(
+        &self,
+        directory: &Arc<Inode>,
+        request: PageRequest,
+    ) -> MountResult<(DrivePath, DirectoryPage)> {
+        let directory_id = directory.get_directory_id().unwrap_or_default();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let path = directory.get_path();
+            let result = self.peer_view.list_directory(&path, request.clone()).await;
+            let first_entry = result.as_ref().ok().and_then(|page| page.entries.first());
+            let is_own_page = first_entry.map(|entry| entry.file_id.starts_with(&directory_id));
+            let is_other_error = result.as_ref().is_err_and(|error| !is_missing(error));
+            if is_own_page == Some(true)
+                || is_other_error
+                || !self.follow_directory(directory, &path).await? && is_own_page.is_none()
+            {
+                return Ok((path, result?));
+            }
+        }
+        Err(Errno::ESTALE.into())
+    }
+
+    /// Updates the path of `directory` before a change in it. A change that neither an etag nor a lease ties to the
+    /// directory needs [`Consistency::Latest`]. During an outage the change itself reports the error.
+    pub async fn update_directory_path(&self, directory: &Arc<Inode>, consistency: Consistency) -> MountResult<()> {
+        let path = directory.get_path();
+        if self.is_directory_at(directory, &path, consistency).await == Ok(false) {
+            self.locate_directory(directory, &path).await?;
+        }
+        Ok(())
+    }
+
+    /// Updates the path of `directory`, and returns whether it differs from `path`.
+    async fn follow_directory(&self, directory: &Arc<Inode>, path: &DrivePath) -> MountResult<bool> {
+        if directory.get_path() == *path && !self.is_directory_at(directory, path, Consistency::Local).await? {
+            self.locate_directory(directory, path).await?;
+        }
+        Ok(directory.get_path() != *path)
+    }
+
+    pub(super) async fn is_directory_at(
+        &self,
+        directory: &Inode,
+        path: &DrivePath,
+        consistency: Consistency,
+    ) -> DriveResult<bool> {
+        let Some(directory_id) = directory.get_directory_id() else { return Ok(true) };
+        let result = match consistency {
+            Consistency::Latest => self.read_latest_info(path).await,
+            _ => self.peer_view.get_info(path, false).await,
+        };
+        match result {
+            Err(error) if is_missing(&error) => Ok(false),
+            result => Ok(result?.directory_id == Some(directory_id)),
+        }
+    }
+
+    pub(super) async fn read_latest_info(&self, path: &DrivePath) -> DriveResult<VersionInfo> {
+        let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
+        self.peer_view.run_online(self.drive.get_info(path, options)).await
+    }
+
+    /// Asks a quorum for the path of `directory`, which is not at `old_path`. A removed directory keeps its last path
+    /// until another entry takes it.
+    pub(super) async fn locate_directory(&self, directory: &Arc<Inode>, old_path: &DrivePath) -> MountResult<()> {
+        // A file ID is a directory ID and a name hash of the same length. The file need not exist.
+        let file_id = directory.get_directory_id().unwrap_or_default().repeat(2);
+        let path = match self.peer_view.run_online(self.drive.locate_file(&file_id, self.timeout)).await {
+            Err(DriveError::NotFound { .. }) => return Err(Errno::ESTALE.into()),
+            result => result?,
+        };
+        let mut inodes = self.inodes.lock();
+        if directory.get_path() == *old_path && path.fold() != old_path.fold() {
+            inodes.move_tree(directory, &path);
+            self.trigger_lookup(&path);
+        }
+        Ok(())
+    }
+
+    /// Returns `lease`, unless a move that this peer had not seen has put it in another directory than `directory`.
+    /// The kernel repeats the call after `ESTALE`.
+    pub(super) async fn check_lease_directory(
+        &self,
+        lease: RecordedLease,
+        directory: Option<Arc<Inode>>,
+        request_time_ns: i64,
+    ) -> MountResult<RecordedLease> {
+        let is_other_directory = |directory: &Arc<Inode>| {
+            directory.get_directory_id().is_some_and(|directory_id| !lease.grant.file_id.starts_with(&directory_id))
+        };
+        let Some(directory) = directory.filter(is_other_directory) else { return Ok(lease) };
+        lease.release_lease().await;
+        self.remove_created_parents(lease.path.clone(), request_time_ns..=get_current_time()).await;
+        self.locate_directory(&directory, &directory.get_path()).await?;
+        Err(Errno::ESTALE.into())
+    }
+
+    /// Removes the directories above `path` that an acquisition has created during `time_range`, if they are empty.
+    async fn remove_created_parents(&self, mut path: DrivePath, time_range: std::ops::RangeInclusive<i64>) {
+        while let Some((parent, _)) = path.split_last()
+            && let Ok(info) = self.read_latest_info(&parent).await
+            && info.peer == self.lease_records.own_peer
+            && time_range.contains(&info.saved_ns)
+            && retry_write(self.create_write_options(None), |options| self.drive.remove_directory(&parent, options))
+                .await
+                .is_ok()
+        {
+            path = parent;
+        }
+    }
+}
