@@ -103,10 +103,11 @@ async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments)
     let config = directory.config.clone();
     let server = ApiServer::bind(&directory.path, config.api, &directory.api_token).await?;
     let webdav_key = directory.identity.derive_grant_seed().derive_key("webdav", &());
+    let data_directory = directory.path.clone();
     let node = Node::start(directory).await?;
     tracing::info!(peer = config.name, listen = %config.listen, api = config.api.map(tracing::field::display), "started");
     let router = create_router(Backend { drive: node.clone(), administration: node.clone() })
-        .merge(meshdrive_http::webdav::create_router(node.clone(), node.get_database(), webdav_key));
+        .merge(meshdrive_http::webdav::create_router(node.clone(), node.get_database(), webdav_key, &data_directory));
     let read_stdin_to_end = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
     tokio::select! {
         never = server.serve(router) => match never {},

@@ -102,3 +102,14 @@ async fn quota_properties_give_the_space_of_the_drive() {
     assert!(matches!(numbers[..], [(1..), 0]) && !reply.contains("Not Found"), "{reply}");
     assert!(!client.expect_status(207, "PROPFIND ", &[("depth", "0")], "").await.text.contains("quota"));
 }
+
+#[tokio::test]
+async fn refused_move_keeps_the_directory_that_it_would_replace() {
+    let drive = TestDrive::start_fleet().await;
+    for path in ["source", "tree/file"] {
+        drive.append_as_colleague(path, "content").await;
+    }
+    drive.get_colleague().acquire_lease("source", TEST_TIMEOUT).await.unwrap();
+    drive.create_client("explorer").expect_status(423, "MOVE source", &[("destination", "/dav/tree")], "").await;
+    assert_eq!(drive.read_latest("tree/file").await, Some((1, "content".into())));
+}

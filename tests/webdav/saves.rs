@@ -261,3 +261,40 @@ async fn own_save_without_a_reply_does_not_make_the_client_stale() {
         retry_until_ok(TEST_TIMEOUT, repeat_save).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn save_whose_base_was_lost_with_the_state_keeps_the_colleagues_version() {
+    let drive = TestDrive::start_fleet().await;
+    let (editor, laptop) = (drive.create_client("editor"), drive.get_laptop());
+    for (path, is_restored) in [("restored", true), ("wiped", false)] {
+        laptop.snapshot_disk().unwrap();
+        laptop.start().unwrap();
+        laptop.wait_until_ready().await.unwrap();
+        for (text, is_read) in [("first", true), (" ben", false)] {
+            for path in [path, &format!("{path}-current")] {
+                drive.append_as_colleague(path, text).await;
+                editor.expect_status(200, &format!("{} {path}", if is_read { "GET" } else { "HEAD" }), &[], "").await;
+            }
+        }
+        if is_restored { laptop.restore_disk() } else { laptop.wipe_disk() }.unwrap();
+        laptop.start().unwrap();
+        laptop.wait_until_ready().await.unwrap();
+        editor.expect_status(204, &format!("PUT {path}"), &[], "ana first").await;
+        editor.expect_status(204, &format!("PUT {path}"), &[], "rewritten").await;
+        editor.expect_status(204, &format!("PUT {path}-current"), &[], "ana first ben").await;
+    }
+    assert_eq!(list_conflict_copies(&drive).await, ["restored (version 2 by ops)", "wiped (version 2 by ops)"]);
+}
+
+#[tokio::test]
+async fn delayed_save_of_an_abandoned_version_keeps_the_later_one() {
+    let drive = TestDrive::start_fleet().await;
+    let editor = drive.create_client("editor");
+    for text in ["first", " ben"] {
+        drive.append_as_colleague("plan", text).await;
+        editor.expect_status(200, "GET plan", &[], "").await;
+    }
+    editor.expect_status(204, "PUT plan", &[], "first ben second").await;
+    editor.expect_status(204, "PUT plan", &[], "first delayed").await;
+    assert_eq!(drive.read_latest("plan (version 3 by user-0)").await, Some((1, "first ben second".into())));
+}

@@ -3,10 +3,12 @@
 //! Each value is stored by path and by file ID. After a directory is moved, the second row applies to the file at its new
 //! path, and the first one to whichever file gets the old path.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::http::{HeaderMap, header};
+use jiff::Timestamp;
 use meshdrive_client::{Bases, FileBases};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
@@ -17,11 +19,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::api::parse_basic_credentials;
+use crate::webdav::base_sequence::BaseSequence;
 use crate::webdav::path_table::PathTable;
 
 const BASES: Table = Table(112);
-/// Stands for the version that a converted row had as its base before a reload. No history has it.
-const UNKNOWN_ETAG: &str = "\"unknown\"";
+/// Stands for a base that is not known, such as that of a converted row before a reload. No history has it.
+pub(crate) const UNKNOWN_ETAG: &str = "\"unknown\"";
 
 /// One user's program, identified by the user name and by the product name in `User-Agent`, which survives upgrades.
 ///
@@ -59,6 +62,16 @@ pub(crate) struct ClientBases {
     /// Whether the client has removed the file, or was told that it does not exist, since it last read or saved it.
     pub(crate) is_reported_missing: bool,
     pub(crate) pending_save: Option<PendingSave>,
+    pub(crate) last_save: Option<LastSave>,
+}
+
+/// The client's last successful save.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LastSave {
+    pub(crate) etag: String,
+    pub(crate) time_ns: i64,
+    /// An older version than the replaced one that the client had read. An edit of it may still be in transit.
+    pub(crate) abandoned_etag: Option<String>,
 }
 
 /// Identifies the version that a save creates, in case its result is never recorded.
@@ -77,6 +90,7 @@ struct Row {
     file_id: Option<String>,
     is_reported_missing: bool,
     pending_save: Option<PendingSave>,
+    last_save: Option<LastSave>,
 }
 
 /// A client's row as earlier releases stored it. It is converted when it is read, and deleted by the next update.
@@ -101,12 +115,15 @@ impl OpenedVersionV1 {
 
 pub(crate) struct BaseStore {
     table: PathTable,
+    pub(crate) sequence: BaseSequence,
     update_lock: Mutex<()>,
 }
 
 impl BaseStore {
-    pub(crate) fn open(database: Arc<dyn Database>, key: SecretKey) -> Self {
-        Self { table: PathTable::open(database, BASES, key), update_lock: Mutex::new(()) }
+    pub(crate) fn open(database: Arc<dyn Database>, key: SecretKey, sequence_path: PathBuf) -> Self {
+        let table = PathTable::open(database, BASES, key);
+        let sequence = BaseSequence::open(&table, sequence_path, Timestamp::now().as_nanosecond() as i64);
+        Self { table, sequence, update_lock: Mutex::new(()) }
     }
 
     /// `file_id` is that of the file at `path`, if there is one.
@@ -148,10 +165,13 @@ impl BaseStore {
         if new_bases == old_bases && !is_new_path() {
             return false;
         }
-        let ClientBases { bases, is_reported_missing, pending_save } = new_bases;
+        let ClientBases { bases, is_reported_missing, pending_save, last_save } = new_bases;
         let rows = [
             (client.user_id, Row { bases: bases.user, ..Row::default() }),
-            (client.program_id, Row { bases: bases.program, file_id: None, is_reported_missing, pending_save }),
+            (
+                client.program_id,
+                Row { bases: bases.program, file_id: None, is_reported_missing, pending_save, last_save },
+            ),
         ];
         for ((id, row), old_file_id) in rows.into_iter().zip(old_file_ids) {
             let row = Row { file_id: file_id.map(str::to_owned).or(old_file_id), ..row };
@@ -165,7 +185,7 @@ impl BaseStore {
     }
 
     pub(crate) async fn sync_rows(&self) -> DriveResult<()> {
-        self.table.sync_rows().await
+        self.sequence.sync_table(&self.table).await
     }
 
     /// Records that `client` has moved the directory `source`. It may create its files again, but replace no others.
@@ -184,6 +204,7 @@ fn merge_rows([user, program]: &[Row; 2]) -> ClientBases {
         bases: FileBases { user: user.bases.clone(), program: program.bases.clone() },
         is_reported_missing: program.is_reported_missing,
         pending_save: program.pending_save.clone(),
+        last_save: program.last_save.clone(),
     }
 }
 
@@ -214,7 +235,7 @@ mod tests {
     #[test]
     fn version_1_rows_keep_their_base_and_their_pending_conflict_copy() {
         let simulation = Simulation::new(1);
-        let store = BaseStore::open(simulation.start_peer(PeerId(0)).database, SecretKey::generate());
+        let store = BaseStore::open(simulation.start_peer(PeerId(0)).database, SecretKey::generate(), PathBuf::new());
         let (client, path) = (create_client("editor", ""), "plan".parse().unwrap());
         for (refused_etag, expected_older_base) in [("2", None), ("1", Some(UNKNOWN_ETAG))] {
             // The fields of the old row, with its refusal's time as seconds and nanoseconds.

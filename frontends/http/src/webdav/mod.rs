@@ -3,6 +3,7 @@
 //! A write takes its base version from the path's current version, once `saving` has judged that the edit rests on it,
 //! and its lease from `locks`.
 
+mod base_sequence;
 mod base_store;
 mod conditions;
 mod errors;
@@ -18,6 +19,7 @@ mod saving;
 mod urls;
 mod xml;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
@@ -38,6 +40,7 @@ use self::rclone::RcloneViews;
 use self::request::{DavRequest, parse_request};
 use crate::api::WEBDAV_PREFIX;
 
+const SEQUENCE_FILE: &str = "webdav-sequence";
 const ALLOWED_METHODS: &str = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK";
 
 struct WebDav {
@@ -51,10 +54,16 @@ struct WebDav {
 /// Builds the routes under `/dav`. They check no token: [`crate::api::ApiServer`] adds that for TCP.
 ///
 /// `database` keeps the versions that clients have read, and the properties that they have set, encrypted under `key`.
-pub fn create_router(drive: Arc<dyn Drive>, database: Arc<dyn Database>, key: SecretKey) -> Router {
+/// A file in `data_directory` shows when it has lost some.
+pub fn create_router(
+    drive: Arc<dyn Drive>,
+    database: Arc<dyn Database>,
+    key: SecretKey,
+    data_directory: &Path,
+) -> Router {
     let service = WebDav {
         locks: Arc::new(LockTable::new(drive.clone())),
-        bases: BaseStore::open(database.clone(), key.clone()),
+        bases: BaseStore::open(database.clone(), key.clone(), data_directory.join(SEQUENCE_FILE)),
         dead_properties: PathTable::open(database, DEAD_PROPERTIES, key),
         rclone_views: RcloneViews::new(),
         drive,

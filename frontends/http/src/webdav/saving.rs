@@ -1,13 +1,20 @@
 //! Applies the rule of [`meshdrive_client::FileBases`] to the reads, saves and removals of clients.
 
 use jiff::Timestamp;
-use meshdrive_client::{ConflictCopy, FileBases};
-use meshdrive_core::interface::{Body, DEFAULT_TIMEOUT, DriveError, DriveResult, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_client::{ConflictCopy, FileBases, Verdict};
+use meshdrive_core::interface::{
+    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+};
 
 use crate::webdav::WebDav;
-use crate::webdav::base_store::{ClientBases, PendingSave};
+use crate::webdav::base_store::{ClientBases, LastSave, PendingSave, UNKNOWN_ETAG};
 use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
+
+/// For this long after bases were lost, a client may still be editing a version that it read before.
+const LOST_BASE_PERIOD_NS: i64 = 30 * 86_400 * 1_000_000_000;
+/// The longest time for which a proxy or a network is assumed to delay a request.
+const MAX_REQUEST_DELAY_NS: i64 = 600 * 1_000_000_000;
 
 impl WebDav {
     /// Saves `body` as the file `target`, whose locks the caller has checked.
@@ -18,8 +25,10 @@ impl WebDav {
         mut body: Body,
         mut options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
+        let mut has_conflict_copy = false;
         let save = async {
             let conflict_copy = self.judge_save(request, target, &mut body).await?;
+            has_conflict_copy = conflict_copy.is_some();
             // A client's time has whole seconds. The nanoseconds identify the save.
             let now = Timestamp::now();
             let modified_ns = match options.attributes.modified_ns {
@@ -37,7 +46,11 @@ impl WebDav {
             }
         };
         let saved = save.await.inspect_err(|error| self.record_refusal(request, error))?;
-        self.update_durably(request, &saved, |known| record_own_save(known, &saved)).await;
+        self.update_durably(request, &saved, |known| {
+            record_last_save(known, target.info.as_ref().filter(|_| !has_conflict_copy), &saved);
+            record_own_save(known, &saved);
+        })
+        .await;
         Ok(saved)
     }
 
@@ -51,6 +64,7 @@ impl WebDav {
                         && pending.base_version.is_none_or(|version| version + 1 == current.version)
                 });
                 if is_own_save {
+                    record_last_save(known, None, current);
                     record_own_save(known, current);
                 }
             });
@@ -75,7 +89,38 @@ impl WebDav {
             return Err(DriveError::StaleVersion(None));
         }
         let verdict = known.bases.judge_save(&*self.drive, &target.path, target.info.as_ref(), DEFAULT_TIMEOUT).await?;
+        let copy = verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
+        let Some(current) = target.info.as_ref().filter(|_| copy.is_none()) else { return Ok(copy) };
+        let verdict = self.judge_unrecorded_bases(&known, current).await?;
         verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await
+    }
+
+    /// Considers the bases that `known` no longer has: that of a delayed request, and those lost with the peer's state.
+    async fn judge_unrecorded_bases(&self, known: &ClientBases, current: &VersionInfo) -> DriveResult<Verdict> {
+        let now_ns = Timestamp::now().as_nanosecond() as i64;
+        if let Some(LastSave { etag, time_ns, abandoned_etag: Some(abandoned_etag) }) = &known.last_save
+            && *etag == current.etag
+            && now_ns - time_ns < MAX_REQUEST_DELAY_NS
+        {
+            return Ok(Verdict::new(current.clone(), Vec::new(), vec![abandoned_etag.clone()]));
+        }
+        let is_base_lost = self.bases.sequence.get_loss_time().is_some_and(|loss_ns| {
+            now_ns - loss_ns < LOST_BASE_PERIOD_NS && known.last_save.as_ref().is_none_or(|save| save.time_ns < loss_ns)
+        });
+        if !is_base_lost || current.version == 1 {
+            return Ok(Verdict::default());
+        }
+        // An edit that has the last change rests on the newest version.
+        let options = ReadOptions { version: Some(current.version - 1), ..ReadOptions::default() };
+        let previous_etag = match self.drive.get_info(&current.path, options).await {
+            Err(DriveError::NotFound { .. }) => UNKNOWN_ETAG.to_owned(),
+            result => result?.etag,
+        };
+        let mut verdict = Verdict::new(current.clone(), vec![previous_etag], Vec::new());
+        if known.bases.is_known_to_program(&current.etag) {
+            verdict.record_load(&current.etag);
+        }
+        Ok(verdict)
     }
 
     /// Refuses to delete `resource` or move it away if the client has read only older content.
@@ -111,7 +156,12 @@ impl WebDav {
         .await;
     }
 
-    async fn update_durably(&self, request: &DavRequest, info: &VersionInfo, update: impl FnOnce(&mut ClientBases)) {
+    pub(crate) async fn update_durably(
+        &self,
+        request: &DavRequest,
+        info: &VersionInfo,
+        update: impl FnOnce(&mut ClientBases),
+    ) {
         if self.bases.update_bases(&request.client, &info.path, Some(&info.file_id), update) {
             self.sync_bases().await;
         }
@@ -149,6 +199,14 @@ impl WebDav {
             });
         }
     }
+}
+
+/// Call it before the bases are updated. `replaced` is `None` if a conflict copy keeps that version.
+pub(crate) fn record_last_save(known: &mut ClientBases, replaced: Option<&VersionInfo>, saved: &VersionInfo) {
+    let program_bases = FileBases { program: known.bases.program.clone(), ..FileBases::default() };
+    let abandoned_etag = replaced.and_then(|replaced| program_bases.find_older_base(&replaced.etag)).cloned();
+    let time_ns = Timestamp::now().as_nanosecond() as i64;
+    known.last_save = Some(LastSave { etag: saved.etag.clone(), time_ns, abandoned_etag });
 }
 
 fn record_own_save(known: &mut ClientBases, saved: &VersionInfo) {

@@ -4,7 +4,8 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    Attributes, Body, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo, WriteOptions,
+    Attributes, Body, Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -12,6 +13,7 @@ use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::request::DavRequest;
+use crate::webdav::saving::record_last_save;
 
 /// The checked operands of a `COPY` or `MOVE`.
 struct Transfer {
@@ -57,11 +59,14 @@ impl WebDav {
         let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, &source).bases);
         self.move_local_state(request, &source, Some(&destination.path)).await;
         if !source.is_directory() {
-            self.record_change(request, &saved, |bases| match is_new_file {
-                true => bases.record_move(&source_bases, Some(&saved.etag), &saved.etag),
-                false => {
-                    *bases = source_bases;
-                    bases.record_own_change(&moved.etag, &saved.etag);
+            self.update_durably(request, &saved, |known| {
+                known.is_reported_missing = false;
+                if is_new_file {
+                    record_last_save(known, destination.info.as_ref(), &saved);
+                    known.bases.record_move(&source_bases, Some(&saved.etag), &saved.etag);
+                } else {
+                    known.bases = source_bases;
+                    known.bases.record_own_change(&moved.etag, &saved.etag);
                 }
             })
             .await;
@@ -109,6 +114,22 @@ impl WebDav {
         Body { stream: stream::once(open).try_flatten().boxed(), length: Some(size) }
     }
 
+    /// Asks a quorum whether the transfer of `source` would be refused, which must not happen after a deletion.
+    async fn confirm_source(&self, request: &DavRequest, source: &Resource, is_move: bool) -> DriveResult<()> {
+        let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
+        let current = self.drive.get_info(&source.path, options).await?;
+        if current.etag != source.get_existing()?.etag {
+            return Err(DriveError::StaleVersion(Some(Box::new(current))));
+        }
+        if is_move
+            && self.create_write_options(request, source).lease_epoch.is_none()
+            && let Some(holder) = self.drive.get_lease_holder(&source.path, DEFAULT_TIMEOUT).await?
+        {
+            return Err(DriveError::LeaseHeld(holder));
+        }
+        Ok(())
+    }
+
     /// Checks every precondition, then deletes a destination that the transfer cannot replace in one step.
     async fn prepare_transfer(&self, request: &DavRequest, is_move: bool) -> DavResult<Transfer> {
         let path = request.get_destination()?;
@@ -139,6 +160,7 @@ impl WebDav {
         self.check_writable(request, &destination).await?;
         let success_status = destination.get_write_status();
         if destination.info.is_some() && (source.is_directory() || destination.is_directory()) {
+            self.confirm_source(request, &source, is_move).await?;
             self.remove_resource(request, &destination).await?;
             destination.info = None;
         }

@@ -1,0 +1,72 @@
+//! Detects that the stored base versions were deleted, or replaced by an older copy.
+//!
+//! Their table counts its syncs, and so does a file outside the state directory. The file is written last.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use meshdrive_core::interface::DriveResult;
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::webdav::path_table::PathTable;
+
+const ROW_SUFFIX: &[u8] = b"sequence";
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct SequenceRow {
+    sync_count: u64,
+    loss_time_ns: Option<i64>,
+}
+
+pub(crate) struct BaseSequence {
+    file_path: PathBuf,
+    row: Mutex<SequenceRow>,
+    /// The count in the file.
+    written_count: Mutex<u64>,
+}
+
+impl BaseSequence {
+    pub(crate) fn open(table: &PathTable, file_path: PathBuf, now_ns: i64) -> Self {
+        let mut row: SequenceRow = table.get_row(&DrivePath::ROOT, ROW_SUFFIX).unwrap_or_default();
+        let bytes = fs::read(&file_path).unwrap_or_default();
+        let written_count = bytes.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
+        if written_count > row.sync_count {
+            row = SequenceRow { sync_count: written_count, loss_time_ns: Some(now_ns) };
+            table.put_row(&DrivePath::ROOT, ROW_SUFFIX, &row);
+        }
+        Self { file_path, row: Mutex::new(row), written_count: Mutex::new(written_count) }
+    }
+
+    /// Returns when rows were last found missing.
+    pub(crate) fn get_loss_time(&self) -> Option<i64> {
+        self.row.lock().loss_time_ns
+    }
+
+    /// Makes the rows of `table` durable, and counts that.
+    pub(crate) async fn sync_table(&self, table: &PathTable) -> DriveResult<()> {
+        let sync_count = {
+            let mut row = self.row.lock();
+            row.sync_count = row.sync_count.saturating_add(1);
+            table.put_row(&DrivePath::ROOT, ROW_SUFFIX, &*row);
+            row.sync_count
+        };
+        table.sync_rows().await?;
+        if let Err(error) = self.write_count(sync_count) {
+            tracing::warn!(%error, path = %self.file_path.display(), "cannot write the count of WebDAV's syncs");
+        }
+        Ok(())
+    }
+
+    fn write_count(&self, sync_count: u64) -> io::Result<()> {
+        let mut written_count = self.written_count.lock();
+        if sync_count > *written_count {
+            let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.file_path)?;
+            file.write_all(&sync_count.to_be_bytes())?;
+            *written_count = sync_count;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+# WebDAV took a lost base for "never read"
+
+Found by model-run independent testing.
+
+**Symptom.** After `state/` was wiped or restored, a stale save got 204.
+
+**Cause.** The bases are in `state/`, and a missing row meant that the client had not read the file.
+
+**Fix.** A counter outside `state/` reveals the loss. For 30 days, a client's first save of a file is compared with the previous version, and leaves a conflict copy unless it has the last change. A refusal would block clients that never read, such as `rclone sync`. A restore of the whole data directory is not detected.
+
+**Cost.** Conflict copies after such a loss, and one unsynced write for each sync of the bases.
+
+**Test.** `save_whose_base_was_lost_with_the_state_keeps_the_colleagues_version`.
