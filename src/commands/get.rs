@@ -20,6 +20,7 @@ use crate::session::Session;
 use crate::terminal::format_size;
 use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::canonicalize_parent;
+use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::LocalDirectories;
 use crate::transfer::download::Downloader;
 use crate::transfer::local_tree::DirectoryAttributes;
@@ -143,8 +144,12 @@ async fn download_tree(
             }
         })
     });
+    let retries = CongestionRetries::new(downloader.session.timeout);
     let operations = entries.map(async |entry| match entry? {
-        Some((listed, local_path)) => downloader.download_if_changed(&listed, &local_path).await.context(listed.path),
+        Some((listed, local_path)) => {
+            let download = async || downloader.download_if_changed(&listed, &local_path).await;
+            retries.run_transfer(download).await.context(listed.path)
+        }
         None => Ok(Outcome::Directory),
     });
     let mut failures = Failures::new(downloader.session.format);

@@ -1,6 +1,7 @@
 //! Copying files between the local file system and the drive.
 
 pub mod batch;
+pub mod congestion;
 pub mod copy_origin;
 pub mod directory_modes;
 pub mod download;

@@ -191,3 +191,44 @@ async fn put_does_not_copy_a_mounted_drive_into_itself() -> Result<()> {
     assert_eq!(ana.run_script(script).await?, "notes\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn get_keeps_an_edit_that_is_saved_while_it_checks_the_copy() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    // The sparse file takes a while to hash.
+    ana.run_script("truncate -s 300M scan; meshdrive put scan; echo 2 | meshdrive put --force - scan; echo edit > new")
+        .await?;
+    let (mut get, path) = (ana.spawn_command("meshdrive get scan")?, ana.get_path("scan").canonicalize()?);
+    let descriptor_directory = format!("/proc/{}/fd", get.child.id().unwrap_or_default());
+    let is_copy_open = || {
+        let mut descriptors = std::fs::read_dir(&descriptor_directory).into_iter().flatten().flatten();
+        descriptors.any(|descriptor| descriptor.path().read_link().is_ok_and(|target| target == path))
+    };
+    while !is_copy_open() && get.child.try_wait()?.is_none() {
+        tokio::task::yield_now().await;
+    }
+    std::fs::rename(ana.get_path("new"), &path)?;
+    get.wait_for_exit_code().await?;
+    assert_contains(&ana.run_script("head -c 5 scan*").await?, &["edit"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn forced_put_saves_a_file_that_only_the_cache_has() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; head -c 3000000 /dev/urandom > job/scan; meshdrive put -r job; meshdrive pin job")
+        .await?;
+    for server in &fleet.peers[..4] {
+        server.terminate()?;
+        std::fs::remove_dir_all(server.get_state_directory().join("chunks"))?;
+    }
+    fleet.peers[..4].iter().try_for_each(|server| server.start())?;
+    ana.retry_script("meshdrive put -r --force job").await?;
+    fleet.peers[4].kill()?;
+    ben.retry_script(&format!(
+        "meshdrive cat --consistency latest job/scan | cmp - '{}'",
+        ana.get_path("job/scan").display()
+    ))
+    .await
+    .map(drop)
+}

@@ -15,6 +15,7 @@ use crate::commands::remove::forget_bases;
 use crate::failure::Failures;
 use crate::session::allow_missing;
 use crate::transfer::batch::{BatchOptions, Outcome};
+use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::upload_directory;
 use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
 use crate::transfer::upload::units::group_units;
@@ -70,12 +71,13 @@ impl TreeUpload<'_> {
                 entry => other_entries.push(entry),
             }
         }
+        let retries = CongestionRetries::new(session.timeout);
         let save_unit = async |items: Vec<UploadItem>| {
-            let result = match &items[..] {
+            let save = async || match &items[..] {
                 [item] => self.save_file(item).await,
                 items => self.uploader.upload_unit_if_changed(items).await,
             };
-            result.context(items[0].remote_path.clone())
+            retries.run_transfer(save).await.context(items[0].remote_path.clone())
         };
         let save_entry = async |entry: Result<LocalEntry>| match entry? {
             LocalEntry::File(item) => self.save_file(&item).await.context(item.remote_path),
