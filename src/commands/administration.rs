@@ -96,6 +96,11 @@ pub async fn run_ticket_command(session: &Session, command: TicketCommand) -> Re
 pub async fn show_or_change_settings(session: &Session, arguments: SettingsArguments) -> Result<()> {
     let [retention_seconds, repair_delay_seconds] =
         [arguments.retention, arguments.repair_delay].map(|value| Some(value?.as_secs()));
+    if retention_seconds.is_some() && !arguments.force {
+        // An empty change commits nothing, but brings the peer's roster up to date with a quorum.
+        let empty_change = SettingsChange::Drive { retention_seconds: None, repair_delay_seconds: None };
+        session.drive.change_settings(empty_change, session.timeout).await?;
+    }
     let current_seconds = session.drive.get_settings().await?.retention_seconds;
     if let Some(seconds) = retention_seconds.filter(|&seconds| seconds < current_seconds && !arguments.force) {
         return Err(create_usage_error(format!(

@@ -1,5 +1,7 @@
 //! Tickets, settings, purges, the audit trail, recovery keys and the wording of errors.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use meshdrive_testbed::{Fleet, Peer, retry_until_ok};
 use serde_json::Value;
@@ -127,4 +129,43 @@ async fn errors_of_an_outage_name_the_outcome_and_the_remedy() -> Result<()> {
     check_errors(server, "meshdrive status").await?;
     server.kill()?;
     check_errors(laptop, "you are offline").await
+}
+
+#[tokio::test]
+async fn purge_covers_the_same_bytes_under_an_older_key() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 1)).await?;
+    let admin = &fleet.peers[0];
+    let run_as_admin = async |command: &str| run_meshdrive(&admin.data_directory, command).await;
+    let first = admin.client.create("plan", "secret").with_timeout(TIMEOUT).await?;
+    admin.client.overwrite("plan", &first.etag, "public").with_timeout(TIMEOUT).await?;
+    for command in ["peer remove laptop-0", "restore plan 1"] {
+        run_as_admin(command).await?;
+    }
+    assert_error_contains(run_as_admin("purge plan 3").await, "newest");
+    assert_eq!(run_as_admin("cat --version 1 plan").await?, "secret");
+    for command in ["rm plan", "purge plan 3", "purge plan 3"] {
+        run_as_admin(command).await?;
+    }
+    assert_error_contains(run_as_admin("cat --version 1 plan").await, "purged");
+    assert_eq!(run_as_admin("cat --version 2 plan").await?, "public");
+    Ok(())
+}
+
+#[tokio::test]
+async fn peer_with_an_old_roster_does_not_shorten_the_retention_without_force() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(5, 0)).await?;
+    let (late_peer, others) = fleet.peers.split_last().context("the fleet has no peer")?;
+    late_peer.kill()?;
+    run_meshdrive(&others[0].data_directory, "settings --retention 365d").await?;
+    others.iter().try_for_each(Peer::pause)?;
+    late_peer.start()?;
+    retry_until_ok(TIMEOUT, || run_meshdrive(&late_peer.data_directory, "settings")).await?;
+    let resume_others = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        others.iter().try_for_each(Peer::resume)
+    };
+    let (result, resumed) =
+        tokio::join!(run_meshdrive(&late_peer.data_directory, "settings --retention 90d"), resume_others);
+    assert_error_contains(result, "--force");
+    resumed
 }

@@ -10,7 +10,7 @@ mod start_time;
 mod walk;
 
 pub use self::changes::{ChangeFilter, list_changes, stream_history};
-pub use self::comparison::hash_content;
+pub use self::comparison::{hash_content, list_earlier_encryptions};
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
 pub use self::restores::{find_time_before_deletion, plan_deletion, plan_restore};
 pub use self::search::{NamePattern, search_tree};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use meshdrive_client::trees::list_earlier_encryptions;
 use meshdrive_client::wire::{EmptyReply, PageQuery, PurgeRequest, TicketList};
 use meshdrive_core::interface::{AuditPage, DriveSettings, PageRequest, SettingsChange};
 
@@ -82,6 +83,12 @@ pub async fn purge_version(
     Parsed(timeout): Parsed<Duration>,
     JsonBody(request): JsonBody<PurgeRequest>,
 ) -> ApiResult<Json<EmptyReply>> {
-    backend.administration.purge_version(&request.path, request.version, timeout).await?;
+    let PurgeRequest { path, version } = request;
+    // The requested version is last, because a repeated call must still be able to compare the others with it.
+    for version in
+        list_earlier_encryptions(&*backend.drive, &path, version, timeout).await?.into_iter().chain([version])
+    {
+        backend.administration.purge_version(&path, version, timeout).await?;
+    }
     Ok(Json(EmptyReply {}))
 }
