@@ -1,5 +1,6 @@
 //! `sync`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -59,6 +60,16 @@ pub fn parse_exclusion(text: &str) -> Result<DrivePath> {
     Ok(path)
 }
 
+/// Returns the keys of `exclusions`. One that begins with one of `local_paths` also counts as an absolute path.
+fn list_excluded_keys(exclusions: &[DrivePath], local_paths: &[PathBuf]) -> Vec<String> {
+    let mut keys = BTreeSet::from_iter(exclusions.iter().map(DrivePath::fold));
+    for root in local_paths.iter().filter_map(|path| parse_exclusion(path.to_str()?).ok()) {
+        let prefix = format!("{}/", root.fold());
+        keys.extend(exclusions.iter().filter_map(|path| path.fold().strip_prefix(&prefix).map(str::to_owned)));
+    }
+    keys.into_iter().collect()
+}
+
 /// Resolves the symbolic links in the existing part of `path`, so that a missing directory keeps its identifier.
 pub fn resolve_local_root(path: &Path) -> Result<PathBuf> {
     let path = std::path::absolute(path)?;
@@ -105,11 +116,10 @@ async fn wait_for_peer(session: &Session) -> Result<(Status, String)> {
 
 pub async fn synchronize_directory(session: &Session, arguments: SyncArguments) -> Result<()> {
     let SyncArguments { local, path, once, exclude, confirm, restore, stop_on_stdin_close, batch } = arguments;
-    let roots = Roots {
-        local: resolve_local_root(&local)?,
-        remote: path,
-        excluded_keys: exclude.iter().map(DrivePath::fold).collect(),
-    };
+    let local_paths = [resolve_local_root(&local)?, std::path::absolute(&local)?];
+    let excluded_keys = list_excluded_keys(&exclude, &local_paths);
+    let [local, _] = local_paths;
+    let roots = Roots { local, remote: path, excluded_keys };
     check_local_root(&session.location, &roots.local)?;
     let mut answer = confirm.then_some(Answer::Confirm).or(restore.then_some(Answer::Restore));
     let mut stdin_end =

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::ancestors::Ancestor;
 use super::roots::Roots;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -23,9 +24,12 @@ const MAX_LEASE_COUNT: usize = 1000;
 
 /// Dropping it releases the lease.
 struct HeldLease {
-    base_etag: watch::Sender<Option<String>>,
+    base: watch::Sender<LeaseBase>,
     epoch: Arc<Mutex<Option<u64>>>,
 }
+
+/// The etag of the recorded version, and the directory of the file.
+type LeaseBase = (Option<String>, Ancestor);
 
 pub struct HeldLeases {
     drive: HttpDrive,
@@ -53,7 +57,13 @@ impl HeldLeases {
     }
 
     /// Acquires and releases leases. A unit keeps its lease while `is_being_saved` is true of one of its keys.
-    pub fn update_leases(&mut self, tree: &Tree, locked_keys: &BTreeSet<Key>, is_being_saved: impl Fn(&str) -> bool) {
+    pub fn update_leases(
+        &mut self,
+        tree: &Tree,
+        root_entry_id: Option<&str>,
+        locked_keys: &BTreeSet<Key>,
+        is_being_saved: impl Fn(&str) -> bool,
+    ) {
         while self.tasks.try_join_next().is_some() {}
         let candidate_keys = std::mem::take(&mut self.candidate_keys);
         let keys = candidate_keys.iter().chain(locked_keys).chain(self.leases.keys());
@@ -68,29 +78,30 @@ impl HeldLeases {
                 locked_keys.contains(key) || is_file && get_state() == Some(OpenState::OpenForWriting)
             };
             if unit.iter().any(is_written) {
-                self.hold_lease(tree, &unit[0]);
+                self.hold_lease(tree, root_entry_id, &unit[0]);
             } else if !unit.iter().any(|key| is_being_saved(key)) {
                 self.leases.remove(&unit[0]);
             }
         }
     }
 
-    fn hold_lease(&mut self, tree: &Tree, key: &Key) {
+    fn hold_lease(&mut self, tree: &Tree, root_entry_id: Option<&str>, key: &Key) {
+        let Ok(ancestor) = Ancestor::find(&self.roots, tree, key, root_entry_id) else { return };
         let base_etag = tree.get_node(key).record.as_ref().map(|record| record.remote.etag.clone());
         let parent = split_key(key).0;
         // An acquisition would create a missing directory, which may be the destination of a rename.
         let has_parent = parent.is_empty() || tree.get_node(parent).match_kind(Kind::Directory) == [true; 3];
         if let Some(lease) = self.leases.get(key) {
-            lease.base_etag.send_replace(base_etag);
+            lease.base.send_replace((base_etag, ancestor));
         } else if has_parent
             && self.leases.len() < MAX_LEASE_COUNT
             && let Ok(path) = self.roots.get_remote_path(tree, key)
         {
-            let lease = HeldLease { base_etag: watch::Sender::new(base_etag), epoch: Arc::default() };
+            let lease = HeldLease { base: watch::Sender::new((base_etag, ancestor)), epoch: Arc::default() };
             self.tasks.spawn(keep_lease(
                 self.drive.clone(),
                 path,
-                lease.base_etag.subscribe(),
+                lease.base.subscribe(),
                 lease.epoch.clone(),
                 self.timeout,
             ));
@@ -106,20 +117,27 @@ impl HeldLeases {
     }
 }
 
-/// Holds the lease of `path` until the sender of `base_etag` is dropped. An edit of an older version will be refused,
+/// Holds the lease of `path` until the sender of `base` is dropped. An edit of an older version will be refused,
 /// so it gets no lease.
 async fn keep_lease(
     drive: HttpDrive,
     path: DrivePath,
-    base_etag: watch::Receiver<Option<String>>,
+    base: watch::Receiver<LeaseBase>,
     epoch: Arc<Mutex<Option<u64>>>,
     timeout: Duration,
 ) {
-    let mut receiver = base_etag.clone();
+    let mut receiver = base.clone();
     let mut end_of_writing = std::pin::pin!(async move { while receiver.changed().await.is_ok() {} });
     loop {
-        let options = WriteOptions { base_etag: base_etag.borrow().clone(), timeout, ..WriteOptions::default() };
-        let lease = Lease::acquire_with_options(&drive, &path, DEFAULT_LEASE_TTL, options).await.ok();
+        let (base_etag, ancestor) = base.borrow().clone();
+        let acquire_lease = async {
+            if base_etag.is_none() {
+                ancestor.confirm_location(&drive, timeout).await.ok()?;
+            }
+            let options = WriteOptions { base_etag, timeout, ..WriteOptions::default() };
+            Lease::acquire_with_options(&drive, &path, DEFAULT_LEASE_TTL, options).await.ok()
+        };
+        let lease = acquire_lease.await;
         *epoch.lock() = lease.as_ref().map(|lease| lease.grant.lease_epoch);
         let next_attempt = async {
             match &lease {

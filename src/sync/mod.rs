@@ -3,8 +3,10 @@
 //! [`meshdrive_client::sync`] makes the decisions. The [`engine`] observes both sides for it, and runs each action as
 //! a job of the [`executor`].
 
+mod ancestors;
 mod delays;
 pub mod engine;
+mod exclusions;
 mod executor;
 mod held_leases;
 mod lease_holders;
@@ -24,6 +26,8 @@ use meshdrive_core::interface::VersionInfo;
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::escape_name;
 
+use self::ancestors::Ancestor;
+
 /// One key of an action, as the planner saw it.
 #[derive(Clone)]
 pub struct Part {
@@ -32,6 +36,7 @@ pub struct Part {
     pub local_path: PathBuf,
     pub remote_path: DrivePath,
     pub lease_epoch: Option<u64>,
+    pub ancestor: Ancestor,
 }
 
 impl Part {
@@ -72,6 +77,7 @@ impl Part {
     /// Returns the current record, or an empty one, with `remote` as its base.
     fn rebase_record(&self, remote: RemoteEntry) -> Record {
         let remote = RemoteEntry { name: self.get_name().to_owned(), ..remote };
-        Record { remote, ..self.node.record.clone().unwrap_or_default() }
+        let (replaceable_contents, destination) = Default::default();
+        Record { remote, replaceable_contents, destination, ..self.node.record.clone().unwrap_or_default() }
     }
 }

@@ -10,6 +10,7 @@ use meshdrive_client::sync::keys::{Key, get_descendant_range, iterate_ancestors,
 use meshdrive_client::sync::{Kind, LocalEntry, Stamp, Tree};
 use meshdrive_platform::{escape_name, unescape_name};
 
+use super::exclusions::Exclusions;
 use super::local_entries::{inspect_path, is_missing};
 use super::roots::{Roots, get_name};
 use crate::transfer::local_tree::list_drive_mount_points;
@@ -26,6 +27,7 @@ pub enum Depth {
 pub struct Scanner {
     roots: Arc<Roots>,
     secrets: Arc<Secrets>,
+    pub exclusions: Exclusions,
     mount_points: Vec<PathBuf>,
     lock_keys: BTreeSet<Key>,
     /// The directories in which a scan has seen a temporary file.
@@ -41,9 +43,9 @@ fn is_local_directory(tree: &Tree, key: &str) -> bool {
 }
 
 impl Scanner {
-    pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>) -> Self {
+    pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>, exclusions: Exclusions) -> Self {
         let (mount_points, lock_keys, partial_directories, problems, changed_keys) = Default::default();
-        Self { roots, secrets, mount_points, lock_keys, partial_directories, problems, changed_keys }
+        Self { roots, secrets, exclusions, mount_points, lock_keys, partial_directories, problems, changed_keys }
     }
 
     /// Reads every directory. It fails only if the root is unreadable.
@@ -87,6 +89,7 @@ impl Scanner {
         let known_names =
             [node.local.as_ref().map(|local| &local.name), node.record.as_ref().map(|record| &record.remote.name)];
         if self.roots.is_excluded(&key) {
+            self.exclusions.record_entry(&key, &path);
             self.lock_keys.remove(&key);
             if LockName::parse(split_key(&key).1).is_some() && path.symlink_metadata().is_ok() {
                 self.lock_keys.insert(key);
@@ -128,6 +131,7 @@ impl Scanner {
                 continue;
             };
             let key = join_key(directory, &name);
+            self.exclusions.record_entry(&key, &path.join(&local_name));
             if !self.roots.is_excluded(&key) {
                 spellings.entry(key).or_default().push(name);
             } else if LockName::parse(split_key(&key).1).is_some() {
@@ -153,6 +157,11 @@ impl Scanner {
     fn observe_entry(&mut self, tree: &mut Tree, key: Key, name: &str, path: &Path, depth: Depth) {
         let create_entry = |(kind, stamp)| LocalEntry { name: name.to_owned(), kind, stamp };
         let result = inspect_path(path).and_then(|state| {
+            if let Some(excluded_key) = state.and_then(|(_, stamp)| self.exclusions.find_excluded_key(stamp.identity)) {
+                return Err(io::Error::other(format!(
+                    "it was excluded as {excluded_key} before a rename; change that --exclude option, or remove it to save this"
+                )));
+            }
             let is_changed = self.set_entry(tree, key.clone(), state.map(create_entry));
             if is_local_directory(tree, &key) && (is_changed || depth == Depth::AllDirectories) {
                 self.scan_directory(tree, &key, path, Depth::AllDirectories)?;

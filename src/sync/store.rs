@@ -3,7 +3,7 @@
 //! A power loss may undo the newest commits. Older records are safe: they can cause a needless conflict copy, but no
 //! overwrite. So the files are synced before their records are written, and the records need no sync.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use meshdrive_client::open_local_database;
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{ContentHash, Identity, Node, Record, RemoteEntry, Tree};
+use meshdrive_client::sync::{ContentHash, Identity, Node, Record, RemoteEntry, Tree, Update};
 use meshdrive_platform::{create_private_directory, try_lock_file};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::roots::Roots;
@@ -26,6 +27,7 @@ const SCHEMA: &str = "
         key TEXT NOT NULL, base_etag TEXT NOT NULL, kind INTEGER NOT NULL, content TEXT NOT NULL,
         PRIMARY KEY (key, base_etag, kind, content)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS exclusions (id INTEGER PRIMARY KEY, identities TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS root_state (id INTEGER PRIMARY KEY, state TEXT NOT NULL)";
 const ANSWER_FILE_NAME: &str = "answer";
 
@@ -112,9 +114,25 @@ impl Store {
         fs::remove_file(path).ok().map(|()| answer)
     }
 
-    pub fn load_root_state(&self) -> Result<RootState> {
-        let text = self.connection.lock().query_row("SELECT state FROM root_state", [], |row| row.get::<_, String>(0));
+    /// Returns the JSON value that `query` selects, or the default if there is no row.
+    fn load_value<T: Default + DeserializeOwned>(&self, query: &str, values: impl rusqlite::Params) -> Result<T> {
+        let text = self.connection.lock().query_row(query, values, |row| row.get::<_, String>(0));
         Ok(text.optional()?.map(|text| serde_json::from_str(&text)).transpose()?.unwrap_or_default())
+    }
+
+    pub fn load_exclusions(&self) -> Result<BTreeMap<Key, Vec<Identity>>> {
+        self.load_value("SELECT identities FROM exclusions", [])
+    }
+
+    pub fn save_exclusions(&self, identities: &BTreeMap<Key, Vec<Identity>>) -> Result<()> {
+        self.connection
+            .lock()
+            .execute("REPLACE INTO exclusions VALUES (0, ?)", [serde_json::to_string(identities)?])?;
+        Ok(())
+    }
+
+    pub fn load_root_state(&self) -> Result<RootState> {
+        self.load_value("SELECT state FROM root_state", [])
     }
 
     pub fn save_root_state(&self, state: &RootState) -> Result<()> {
@@ -146,8 +164,10 @@ impl Store {
                 }
                 None => transaction.prepare_cached("DELETE FROM records WHERE key = ?")?.execute([key])?,
             };
-            let statement = "DELETE FROM intents WHERE key = ? AND base_etag != ?";
-            transaction.prepare_cached(statement)?.execute([key, get_base_etag(node)])?;
+            // A record is the result of a pull, or has the contents of an unfinished one.
+            let statement = "DELETE FROM intents WHERE key = ?1 AND (base_etag != ?2 OR ?2 != '' AND kind = ?3)";
+            let values = params![key, get_base_etag(node), IntentKind::Replaceable as u8];
+            transaction.prepare_cached(statement)?.execute(values)?;
         }
         transaction.commit().context("cannot write the synchronization state")
     }
@@ -178,6 +198,24 @@ impl Store {
     ) -> Result<bool> {
         let values = params![key, get_base_etag(node), kind as u8, serde_json::to_string(&content)?];
         Ok(self.connection.lock().prepare_cached(statement)?.execute(values)? > 0)
+    }
+
+    /// Copies the intents of the pulls of `key` that did not finish into its record, so that they move with it.
+    pub fn record_unfinished_pull(&self, tree: &mut Tree, key: &str) -> Result<()> {
+        let node = tree.get_node(key);
+        let mut contents = self.list_intents(key, node, IntentKind::Replaceable)?;
+        if let Some(mut record) = node.record.clone().filter(|_| !contents.is_empty()) {
+            contents.retain(|content| !record.replaceable_contents.contains(content));
+            record.replaceable_contents.extend(contents);
+            tree.apply_update(Update::Record(key.to_owned(), Some(record)));
+        }
+        Ok(())
+    }
+
+    pub fn list_unfinished_pull_keys(&self) -> Result<Vec<Key>> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare("SELECT DISTINCT key FROM intents WHERE kind = ?")?;
+        statement.query_and_then([IntentKind::Replaceable as u8], |row| Ok(row.get(0)?))?.collect()
     }
 
     pub fn list_local_moves(&self) -> Result<Vec<LocalMove>> {

@@ -185,6 +185,101 @@ async fn pause_lasts_if_the_deleted_files_return_with_other_content() -> Result<
     Ok(())
 }
 
+/// Returns each file of `jobs/north` on the drive with its lines, as `path:line`.
+async fn read_drive_lines(user: &User) -> Result<String> {
+    let script = "cd $(mktemp -d -p .); meshdrive get -r --consistency latest jobs/north copy > log; cd copy";
+    user.run_script(&format!("{script}; grep -r . | LC_ALL=C sort")).await
+}
+
+#[tokio::test]
+async fn changes_follow_a_renamed_directory_and_spare_a_new_one_of_its_name() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "mkdir job site; echo old > job/old; echo template > site/form").await?;
+    let script = "for name in job site; do meshdrive mv jobs/north/$name jobs/north/old-$name; done
+        echo new | meshdrive put - jobs/north/job/new; echo template | meshdrive put - jobs/north/site/form";
+    ben.run_script(script).await?;
+    edit_and_sync(&ana, "mv job done; echo filled > site/form").await?;
+    assert_eq!(read_drive_lines(&ben).await?, "done/old:old\njob/new:new\nold-site/form:filled\nsite/form:template\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn edit_follows_the_rename_of_its_own_file_among_equal_ones() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "touch -d 2026-01-01 a b c d").await?;
+    ben.run_script("for name in a b c; do meshdrive mv jobs/north/$name jobs/north/site-$name; done").await?;
+    ben.run_script("meshdrive rm jobs/north/d").await?;
+    edit_and_expect_refusal(&ana, "for name in a b d; do echo $name > $name; done").await?;
+    let lines = read_drive_lines(&ben).await?;
+    assert!(lines.starts_with("d (conflict by ") && lines.ends_with("):d\nsite-a:a\nsite-b:b\n"), "{lines}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn interrupted_pull_is_not_saved_as_a_local_change() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "mkdir job; echo first | tee job/deleted job/replaced").await?;
+    // The restored records and the intents are what a kill between a replacement and its record leaves.
+    let state_directory = ana.run_script("dirname $(find . -name state.sqlite -path '*/sync/*')").await?;
+    let state = rusqlite::Connection::open(ana.get_path(&format!("{}/state.sqlite", state_directory.trim())))?;
+    state.execute_batch(
+        "CREATE TABLE old_records AS SELECT * FROM records; CREATE TABLE old_intents AS SELECT * FROM intents;
+        CREATE TRIGGER keep_intent AFTER INSERT ON intents BEGIN
+            INSERT INTO old_intents VALUES (new.key, new.base_etag, new.kind, new.content);
+        END",
+    )?;
+    ben.run_script("meshdrive mv jobs/north/job away; echo other | meshdrive put - jobs/north/job/replaced").await?;
+    ana.run_script(SYNC).await?;
+    state.execute_batch(
+        "DROP TRIGGER keep_intent; REPLACE INTO records SELECT * FROM old_records;
+        REPLACE INTO intents SELECT * FROM old_intents",
+    )?;
+    ben.run_script("meshdrive mv jobs/north/job other; meshdrive mv away jobs/north/job").await?;
+    ana.run_script(SYNC).await?;
+    assert_eq!(read_drive_lines(&ben).await?, "job/deleted:first\njob/replaced:first\n");
+    edit_and_sync(&ana, "grep first job/replaced; rm job/deleted").await?;
+    assert_eq!(read_drive_lines(&ben).await?, "job/replaced:first\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn other_directory_at_the_path_on_the_drive_pauses() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "echo first > notes").await?;
+    ben.run_script("meshdrive mv jobs/north jobs/old; meshdrive mkdir jobs/north").await?;
+    assert_contains(&edit_and_expect_refusal(&ana, "test -e notes").await?, &["was deleted or moved on the drive"]);
+    assert_contains(&ana.run_script(&format!("cat work/notes; {SYNC} --restore")).await?, &["first", "1 file saved"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn excluded_directory_stays_private_after_a_rename_and_in_the_printed_command() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let sync = format!("{SYNC} --exclude job/private --exclude $PWD/work/keys");
+    ana.run_script("mkdir -p work/job/private; cd work; echo secret | tee keys job/private/pay > job/levels").await?;
+    ana.run_script(&format!("echo levels > work/job/levels; {sync}")).await?;
+    ben.run_script("meshdrive mv jobs/north/job jobs/north/done").await?;
+    assert_contains(&ana.run_failing_script(&sync, 1).await?, &["was excluded as job/private"]);
+    ana.run_script(&format!("mv work/done/private work/hidden; {sync} --exclude hidden")).await?;
+    assert_eq!(read_drive_lines(&ben).await?, "done/levels:levels\n");
+    let errors = ana.run_failing_script(&format!("mv work away; {sync}"), 3).await?;
+    assert_contains(&errors, &["--exclude=job/private --exclude=keys"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn rename_does_not_split_a_shapefile_whose_lease_a_colleague_holds() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "echo base | tee roads.shp roads.shx roads.dbf").await?;
+    let mut lock = ben.spawn_command("meshdrive lock jobs/north/roads.shp -- sh -c 'echo acquired; cat'")?;
+    lock.read_until("acquired").await?;
+    for script in ["mv roads.dbf tracks.dbf", "mv roads.shp tracks.shp; mv roads.shx tracks.shx"] {
+        edit_and_expect_refusal(&ana, script).await?;
+        assert_contains(&read_drive_lines(&ben).await?, &["roads.shp:base", "roads.shx:base", "roads.dbf:base"]);
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn hot_journal_that_is_stored_with_its_database_is_rolled_back() -> Result<()> {
     let (_fleet, ana, _) = launch_drive().await?;

@@ -102,3 +102,16 @@ async fn work_without_a_peer_arrives_by_itself_and_a_pause_takes_its_answer() ->
     ana.run_script(&format!("{SYNC} --restore")).await?;
     ana.retry_script(&format!("diff -r work unmounted; {compare_trees}")).await.map(drop)
 }
+
+#[tokio::test]
+async fn new_file_does_not_create_a_moved_directory_again() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let _process = start_sync(&ana).await?;
+    ana.run_script("echo first > work/levels").await?;
+    wait_for_status(&ana, "1 file saved, 0 pending").await?;
+    ben.run_script("meshdrive mv north south").await?;
+    ana.run_script("echo new > work/notes; echo ana > work/notes.dwl").await?;
+    wait_for_status(&ana, "north is paused").await?;
+    assert_eq!(ana.run_script("cat work/levels; meshdrive ls --consistency latest /").await?, "first\nsouth/\n");
+    Ok(())
+}

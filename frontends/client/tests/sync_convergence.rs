@@ -199,6 +199,7 @@ impl Model {
             base: self.tree.get_node(key).record.as_ref().map(|record| record.hash),
             remote: self.get_content(REMOTE, key),
             sent: self.list_sent_contents(key),
+            replaceable: self.tree.get_node(key).record.clone().unwrap_or_default().replaceable_contents,
             ..PartContents::default()
         };
         let parts = Vec::from_iter(keys.iter().map(describe_part));
@@ -382,4 +383,27 @@ fn new_directory_is_not_created_before_its_listing() {
     model.tree.apply_listing("", 0, Vec::from_iter(model.describe_remote("new")));
     let plan = plan_actions(&model.tree, &Schedule { busy_keys: &BTreeSet::new(), is_delayed: &|_| false });
     assert_eq!(plan.actions, []);
+}
+
+#[test]
+fn entries_of_a_directory_that_left_the_drive_wait_for_its_delay() {
+    let mut model = create_model_with_directory();
+    model.remove_entries(REMOTE, "old");
+    model.observe_sides(1.0);
+    let plan = plan_actions(&model.tree, &Schedule { busy_keys: &BTreeSet::new(), is_delayed: &|key| key == "old" });
+    assert_eq!(plan.actions, []);
+}
+
+#[test]
+fn file_that_an_unfinished_pull_removed_returns_after_two_renames() {
+    let mut model = create_model_with_directory();
+    let record = model.tree.get_node("old/file").record.clone().unwrap();
+    model
+        .tree
+        .apply_update(Update::Record("old/file".into(), Some(Record { replaceable_contents: vec![None], ..record })));
+    model.remove_entries(LOCAL, "old/file");
+    model.move_entry(REMOTE, "old", "remote");
+    model.move_entry(LOCAL, "old", "local");
+    model.assert_convergence(0);
+    assert_eq!(model.get_content(REMOTE, "local/file"), Some(0));
 }

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use super::Engine;
 use crate::sync::Part;
+use crate::sync::ancestors::Ancestor;
 use crate::sync::delays::RetryPolicy;
 use crate::sync::executor::{Effects, Interruption, recover_database};
 use crate::sync::local_entries::is_missing;
@@ -95,6 +96,7 @@ impl Engine {
                 local_path: self.roots.get_local_path(&self.tree, key),
                 remote_path: self.roots.get_remote_path(&self.tree, key)?,
                 lease_epoch: self.held_leases.get_epoch(key),
+                ancestor: Ancestor::find(&self.roots, &self.tree, key, self.root_entry_id.as_deref())?,
             })
         };
         action.get_keys().iter().map(create_part).collect()
@@ -110,7 +112,7 @@ impl Engine {
         {
             if let Action::RecoverDatabase(_) = action {
                 // On this thread, so that no scan opens its files.
-                self.finish_job((action, recover_database(&parts)));
+                self.finish_job((action, recover_database(&parts)))?;
                 continue;
             }
             let executor = self.executor.clone();
@@ -129,12 +131,15 @@ impl Engine {
         }
     }
 
-    pub(super) fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) {
+    pub(super) fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) -> Result<()> {
         match result {
             Ok(Effects { updates, notices, created_paths }) => {
                 self.delays.failures.remove(&action.get_keys()[0]);
                 for update in updates {
-                    if let Update::Record(_, Some(record)) = &update {
+                    if let Update::Record(key, Some(record)) = &update {
+                        if !key.contains('/') {
+                            self.root_entry_id.get_or_insert_with(|| record.remote.file_id.clone());
+                        }
                         self.move_hints.add_record(record);
                     }
                     self.tree.apply_update(update);
@@ -148,13 +153,19 @@ impl Engine {
                     self.scanner.refresh_path(&mut self.tree, &path, Depth::AllDirectories);
                 }
             }
-            Err(error) => self.handle_failure(&action, classify_error(error)),
+            Err(error) => {
+                for key in action.get_keys() {
+                    self.executor.store.record_unfinished_pull(&mut self.tree, key)?;
+                }
+                self.handle_failure(&action, classify_error(error));
+            }
         }
         for key in action.get_keys() {
             self.jobs.busy_keys.remove(key);
             self.scanner.refresh_key(&mut self.tree, key);
         }
         self.needs_plan = true;
+        Ok(())
     }
 
     fn handle_failure(&mut self, action: &Action, error: anyhow::Error) {

@@ -21,6 +21,7 @@ use self::jobs::Jobs;
 use self::observations::{Listings, MoveHints};
 use self::pauses::Pauses;
 use super::delays::Delays;
+use super::exclusions::Exclusions;
 use super::executor::{Executor, recover_local_move};
 use super::held_leases::HeldLeases;
 use super::lease_holders::LeaseHolders;
@@ -60,6 +61,8 @@ pub struct Engine {
     format: OutputFormat,
     executor: Arc<Executor>,
     tree: Tree,
+    /// The `file_id` of an entry directly below the root. It identifies the directory that the records describe.
+    root_entry_id: Option<String>,
     scanner: Scanner,
     watcher: Option<Watcher>,
     change_signal: Arc<Notify>,
@@ -92,7 +95,11 @@ impl Engine {
         let (drive, timeout, records) = (session.drive.clone(), session.timeout, store.load_records()?);
         let excluded_keys =
             Vec::from_iter(records.iter().map(|(key, _)| key).filter(|key| roots.is_excluded(key)).cloned());
+        let root_entry_id =
+            records.iter().find(|(key, _)| !key.contains('/')).map(|(_, record)| record.remote.file_id.clone());
+        let exclusions = Exclusions::new(&roots.excluded_keys, store.load_exclusions()?);
         let mut tree = Tree::new(records);
+        store.list_unfinished_pull_keys()?.iter().try_for_each(|key| store.record_unfinished_pull(&mut tree, key))?;
         store.list_local_moves()?.into_iter().for_each(|local_move| recover_local_move(&mut tree, local_move));
         // Without records, a directory that is included again is merged, and nothing in it is deleted.
         excluded_keys.into_iter().for_each(|key| tree.apply_update(Update::Record(key, None)));
@@ -103,7 +110,8 @@ impl Engine {
             is_single_pass,
             format: session.format,
             tree,
-            scanner: Scanner::new(roots.clone(), secrets.clone()),
+            root_entry_id,
+            scanner: Scanner::new(roots.clone(), secrets.clone(), exclusions),
             watcher: None,
             change_signal: Arc::default(),
             next_scan_time: None,
@@ -167,7 +175,7 @@ impl Engine {
             tokio::select! {
                 Some(event) = events.recv() => self.handle_remote_event(event),
                 Some(listing) = self.listings.tasks.join_next() => self.finish_listing(listing?)?,
-                Some(job) = self.jobs.tasks.join_next() => self.finish_job(job?),
+                Some(job) = self.jobs.tasks.join_next() => self.finish_job(job?)?,
                 Some(_) = self.jobs.recovery.join_next() => self.needs_plan = true,
                 Some(key) = self.lease_holders.receive_answer() => self.handle_lease_change(&key)?,
                 () = change_signal.notified(), if !self.needs_plan => self.needs_plan = true,
@@ -197,7 +205,12 @@ impl Engine {
             let is_being_saved = |key: &str| self.jobs.busy_keys.contains(key) || self.delays.is_changing(key);
             let open_paths = self.watcher.iter().flat_map(Watcher::take_open_paths);
             self.held_leases.candidate_keys.extend(open_paths.filter_map(|path| self.roots.find_local_key(&path)));
-            self.held_leases.update_leases(&self.tree, &self.locked_keys, is_being_saved);
+            self.held_leases.update_leases(
+                &self.tree,
+                self.root_entry_id.as_deref(),
+                &self.locked_keys,
+                is_being_saved,
+            );
             self.record_loaded_documents();
             self.lease_holders.start_due_queries(&self.tree);
             self.retry_unavailable_files();
@@ -230,6 +243,9 @@ impl Engine {
 
     fn plan_jobs(&mut self) -> Result<()> {
         self.observe_local_changes();
+        if std::mem::take(&mut self.scanner.exclusions.is_changed) {
+            self.executor.store.save_exclusions(&self.scanner.exclusions.identities)?;
+        }
         self.restore_remote_root();
         let now = Instant::now();
         self.delays.remove_ended(&self.tree, now);

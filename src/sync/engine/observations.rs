@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Engine;
+use crate::sync::ancestors::{Ancestor, have_same_directory};
 use crate::sync::delays::STEP_DELAY;
 use crate::sync::executor::{Executor, Interruption};
 use crate::sync::local_entries::{read_accessed_ns, read_stamp};
@@ -95,7 +96,28 @@ async fn list_directory(
     }
 }
 
+/// Fails with [`DriveError::NotFound`] if the directory at `path` is not the one that had the entry with `entry_id`.
+async fn list_root(
+    executor: &Executor,
+    path: DrivePath,
+    consistency: Consistency,
+    entry_id: Option<String>,
+) -> Result<Vec<DirectoryEntry>> {
+    let entries = list_directory(executor, path.clone(), consistency, entry_id.is_none()).await?;
+    if !entries.first().zip(entry_id.as_ref()).is_some_and(|(entry, id)| have_same_directory(&entry.file_id, id)) {
+        Ancestor::Root { path, entry_id }.confirm_location(&executor.drive, executor.timeout).await?;
+    }
+    Ok(entries)
+}
+
 impl Engine {
+    /// Returns whether a version with `file_id` at `key` shows that a directory above it was replaced.
+    fn is_in_other_directory(&self, key: &str, file_id: &str) -> bool {
+        let known_id = self.tree.get_node(key).remote.as_ref().map(|remote| &remote.file_id);
+        let known_id = known_id.or(self.root_entry_id.as_ref().filter(|_| !key.contains('/')));
+        known_id.is_some_and(|known_id| !have_same_directory(known_id, file_id))
+    }
+
     /// Scans the local directory if it is another than before, or if a scan is due.
     pub(super) fn check_local_root(&mut self) {
         let identity = read_stamp(&self.roots.local).ok().map(|stamp| stamp.identity);
@@ -178,6 +200,9 @@ impl Engine {
                 if self.lease_holders.holders.contains_key(&key) {
                     self.lease_holders.request_query(key.clone());
                 }
+                if self.is_in_other_directory(&key, &info.file_id) {
+                    self.tree.invalidate_ancestor_listings(&key);
+                }
                 self.tree.apply_update(Update::Version(key.clone(), *info));
                 let node = self.tree.get_node(&key);
                 let may_be_move = match &node.remote {
@@ -231,13 +256,19 @@ impl Engine {
         for key in Vec::from_iter(unlisted_keys.iter().filter(is_due).take(free_count).cloned()) {
             // A single pass gets no events, so it asks a quorum.
             let consistency = if self.is_single_pass { Consistency::Latest } else { Consistency::Local };
-            let may_create = key.is_empty() && self.tree.get_recorded_file_count() == 0;
+            let root_entry_id = self.root_entry_id.clone();
             let (path, sequence_number) =
                 (self.roots.get_remote_path(&self.tree, &key), self.tree.get_sequence_number());
             let executor = self.executor.clone();
             started_keys.insert(key.clone());
             tasks.spawn(async move {
-                let result = async { list_directory(&executor, path?, consistency, may_create).await }.await;
+                let list_entries = async {
+                    match key.as_str() {
+                        "" => list_root(&executor, path?, consistency, root_entry_id).await,
+                        _ => list_directory(&executor, path?, consistency, false).await,
+                    }
+                };
+                let result = list_entries.await;
                 Listing { key, sequence_number, result }
             });
         }

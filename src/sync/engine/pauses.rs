@@ -67,6 +67,7 @@ impl Engine {
     /// Without records the two sides are merged, and nothing is deleted or overwritten.
     fn remove_all_records(&mut self) {
         self.cancel_queued_jobs();
+        self.root_entry_id = None;
         let keys =
             self.tree.iterate_descendants("").filter(|(_, node)| node.record.is_some()).map(|(key, _)| key.clone());
         Vec::from_iter(keys).into_iter().for_each(|key| self.tree.apply_update(Update::Record(key, None)));
@@ -116,7 +117,8 @@ impl Engine {
     /// Returns why changes wait, and what the user can do.
     pub(super) fn describe_pause(&self) -> Option<String> {
         let (local_path, remote_path) = (self.roots.local.to_string_lossy(), format!("/{}", self.roots.remote));
-        let command = format!("meshdrive sync {} {}", quote_argument(&local_path), quote_argument(&remote_path));
+        let mut command = format!("meshdrive sync {} {}", quote_argument(&local_path), quote_argument(&remote_path));
+        command.extend(self.roots.excluded_keys.iter().map(|key| format!(" --exclude={}", quote_argument(key))));
         if let Some(error) = &self.pauses.root_error {
             Some(format!(
                 "cannot read {local_path}: {error}. Put the directory back, or fetch it again: {command} --restore"
@@ -126,10 +128,16 @@ impl Engine {
                 "{remote_path} was deleted or moved on the drive. Synchronize its new path, or save it again: {command} --restore"
             ))
         } else if self.pauses.guard.is_paused() {
-            let [deletions, overwrites] =
-                self.pauses.guard.count_held_changes().map(|count| format_count(count as u64, "file"));
+            // The pause of an earlier process has no counts until the first plan.
+            let changes = match self.pauses.guard.count_held_changes() {
+                [0, 0] => "delete or overwrite many files".to_owned(),
+                counts => {
+                    let [deletions, overwrites] = counts.map(|count| format_count(count as u64, "file"));
+                    format!("delete {deletions} and overwrite {overwrites}")
+                }
+            };
             Some(format!(
-                "{local_path} would delete {deletions} and overwrite {overwrites} on the drive. Allow that with `{command} --confirm`, or fetch the drive's files again with --restore"
+                "{local_path} would {changes} on the drive. Allow that with `{command} --confirm`, or fetch the drive's files again with --restore"
             ))
         } else {
             None

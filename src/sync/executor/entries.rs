@@ -5,8 +5,9 @@ use std::{fs, slice};
 
 use anyhow::{Context, Result, ensure};
 use meshdrive_client::retry_write;
+use meshdrive_client::shapefile::{MAIN_PART, PartName};
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Kind, Record, RemoteEntry, Tree, Update};
+use meshdrive_client::sync::{Destination, Kind, Record, RemoteEntry, Tree, Update};
 use meshdrive_core::interface::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
 use meshdrive_platform::{escape_name, rename_file, rename_no_replace, sync_directory};
 
@@ -19,6 +20,7 @@ use crate::sync::store::{IntentKind, LocalMove};
 
 /// Returns the updates that give the key `to` the records of `from`. `record` is that of the entry itself.
 fn move_records(from: &Key, to: &Key, record: Record) -> Vec<Update> {
+    let record = Record { destination: Destination::Unknown, ..record };
     let mut updates = vec![Update::Record(from.clone(), None), Update::Record(to.clone(), Some(record))];
     updates.extend((from != to).then(|| Update::MovedRecords(from.clone(), to.clone())));
     updates
@@ -35,11 +37,6 @@ pub fn recover_local_move(tree: &mut Tree, LocalMove { from, to, new_path, base 
     }
 }
 
-pub fn record_move(from: &Part, to: &Part) -> Result<Effects> {
-    let (record, remote) = from.node.record.clone().zip(to.node.remote.clone()).context("the entry is unknown")?;
-    Ok(Effects { updates: move_records(&from.key, &to.key, Record { remote, ..record }), ..Effects::default() })
-}
-
 pub fn remove_record(part: &Part) -> Effects {
     let is_deletion_refused = part.node.match_kind(Kind::File) == [false, true, true];
     let notices = Vec::from_iter(is_deletion_refused.then(|| Notice::new(Change::RefusedDeletion, part)));
@@ -47,10 +44,29 @@ pub fn remove_record(part: &Part) -> Effects {
 }
 
 impl Executor {
+    pub(super) async fn record_move(&self, from: &Part, to: &Part) -> Result<Effects> {
+        if let Some(effects) = self.refute_rename(from, to).await? {
+            return Ok(effects);
+        }
+        let (record, remote) = from.node.record.clone().zip(to.node.remote.clone()).context("the entry is unknown")?;
+        Ok(Effects { updates: move_records(&from.key, &to.key, Record { remote, ..record }), ..Effects::default() })
+    }
+
+    /// Fails if `part` belongs to a shapefile whose lease a colleague holds. The drive checks only the moved file's.
+    async fn check_shapefile_lease(&self, part: &Part) -> Result<()> {
+        if let Some(name) = PartName::parse(&part.remote_path).filter(|name| name.index != MAIN_PART)
+            && let Some(holder) = self.drive.get_lease_holder(&name.create_path(MAIN_PART), self.timeout).await?
+        {
+            ensure!(holder.member == self.member, DriveError::LeaseHeld(holder));
+        }
+        Ok(())
+    }
+
     pub(super) async fn move_remote_entry(&self, from: &Part, to: &Part) -> Result<Effects> {
         let record = from.node.record.as_ref().context("the source has no record")?;
         let is_present = from.key == to.key || read_stamp(&to.local_path)?.identity == record.stamp.identity;
         ensure!(is_present, Interruption::LocalChange);
+        tokio::try_join!(self.confirm_ancestor(to), self.check_shapefile_lease(from), self.check_shapefile_lease(to))?;
         let request = MoveRequest {
             from: from.remote_path.clone(),
             to: to.remote_path.clone(),
@@ -79,6 +95,10 @@ impl Executor {
                 self.confirm_version(from, Consistency::Latest),
                 self.confirm_version(to, Consistency::Local)
             )?;
+            self.confirm_ancestor(from).await?;
+            if let Some(effects) = self.refute_rename(from, to).await? {
+                return Ok(effects);
+            }
             base = moved.map_or(base, RemoteEntry::from);
         }
         let new_path = to.local_path.with_file_name(escape_name(&remote.name));
@@ -135,6 +155,7 @@ impl Executor {
         let remote = match part.node.remote.clone() {
             Some(remote) => remote,
             None => {
+                self.confirm_ancestor(part).await?;
                 let create = |options| self.drive.create_directory(&part.remote_path, options);
                 let created = retry_write(self.create_write_options(part), create).await?;
                 effects.updates.push(part.create_observation(Some(created.clone())));
@@ -150,6 +171,7 @@ impl Executor {
         check_local_parts(slice::from_ref(part), Sharing::Readers)?;
         if part.node.match_kind(Kind::Directory)[0] {
             self.confirm_version(part, Consistency::Latest).await?;
+            self.confirm_ancestor(part).await?;
             match fs::remove_dir(&part.local_path) {
                 Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
                 result => result?,

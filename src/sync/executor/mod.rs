@@ -1,5 +1,6 @@
 //! Performs actions. Each checks that both sides are still as the planner saw them.
 
+mod destinations;
 mod entries;
 mod pull;
 mod push;
@@ -69,7 +70,7 @@ impl Executor {
             Action::Pull(_) => self.pull_unit(parts).await,
             Action::MoveRemote(_) => self.move_remote_entry(&parts[0], &parts[1]).await,
             Action::MoveLocal(_) => self.move_local_entry(&parts[0], &parts[1]).await,
-            Action::MoveRecords(_) => entries::record_move(&parts[0], &parts[1]),
+            Action::MoveRecords(_) => self.record_move(&parts[0], &parts[1]).await,
             Action::RenameConflict(_) => self.rename_conflict(&parts[0]),
             Action::CreateDirectory(_) => self.create_directory(&parts[0]).await,
             Action::RemoveDirectory(_) => self.remove_directory(&parts[0]).await,
@@ -90,6 +91,11 @@ impl Executor {
         let is_expected = info.as_ref().map(|info| info.etag.clone()) == part.get_remote_etag();
         ensure!(is_expected, Interruption::RemoteChange(vec![part.create_observation(info)]));
         Ok(info)
+    }
+
+    /// Must precede the creation of `part` on the drive, and follow the observation that the drive has deleted it.
+    async fn confirm_ancestor(&self, part: &Part) -> Result<()> {
+        Ok(part.ancestor.confirm_location(&self.drive, self.timeout).await?)
     }
 
     /// Returns a label that gives each of `parts` an unused name for a refused edit.

@@ -94,6 +94,9 @@ impl Executor {
             acquire_transfer_slot(parts.iter().filter_map(|part| Some(part.node.remote.as_ref()?.size)).sum()).await;
         // The events of a transaction's parts arrive one at a time. A second reading of all shows whether any is missing.
         let versions = try_join_all(parts.iter().map(|part| self.find_version(part, parts.len() > 1))).await?;
+        if parts.iter().any(|part| part.node.record.is_some() && !part.node.has_recorded_file_id()) {
+            self.confirm_ancestor(&parts[0]).await?;
+        }
         let mut downloads =
             try_join_all(parts.iter().zip(versions).map(|(part, version)| self.compare_contents(part, version)))
                 .await?;
@@ -164,7 +167,9 @@ impl Executor {
             None => (None, None),
         };
         let sent = self.store.list_intents(&part.key, &part.node, IntentKind::Sent)?;
-        let replaceable = self.store.list_intents(&part.key, &part.node, IntentKind::Replaceable)?;
+        let mut replaceable = self.store.list_intents(&part.key, &part.node, IntentKind::Replaceable)?;
+        replaceable.extend(record.iter().flat_map(|record| &record.replaceable_contents));
+        let is_other_file = record.is_some() && version.is_some() && !part.node.has_recorded_file_id();
         Ok(Download {
             part,
             version,
@@ -173,6 +178,7 @@ impl Executor {
                 has_new_stamp: part.node.has_local_change(),
                 base,
                 remote,
+                is_other_file,
                 sent,
                 replaceable,
             },

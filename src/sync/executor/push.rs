@@ -153,6 +153,10 @@ impl Executor {
         if parts.len() == PART_COUNT && !changed.is_empty() {
             self.check_shapefile(&parts[..RECORD_PART_COUNT]).await?;
         }
+        // The base version of any part proves that the directory is still at its path.
+        if !changed.is_empty() && changed.iter().all(|snapshot| snapshot.part.node.remote.is_none()) {
+            self.confirm_ancestor(&parts[0]).await?;
+        }
         let copy = match changed[..] {
             [snapshot] if parts.len() == 1 => self.plan_conflict_copy(snapshot).await?,
             _ => None,

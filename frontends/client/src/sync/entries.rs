@@ -165,6 +165,22 @@ pub struct Record {
     pub replaced_versions: Vec<ReplacedVersion>,
     /// Whether the file may have been made read-only because of a colleague's lease.
     pub is_marked_read_only: bool,
+    /// What a pull that did not finish may have left at the path. Only a pull may act on such a record.
+    pub replaceable_contents: Vec<Option<ContentHash>>,
+    /// Where a colleague has moved the file.
+    pub destination: Destination,
+}
+
+/// What the drive's history says about a recorded file that has left its path.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destination {
+    /// The history has not been read.
+    #[default]
+    Unknown,
+    /// Renames lead to the file with this ID.
+    File(String),
+    /// No rename leads to an existing file.
+    Deleted,
 }
 
 /// The three states of one path. `None` means that the path does not exist there.
@@ -203,9 +219,16 @@ impl Node {
         }
     }
 
-    /// Returns whether the drive has another version than the recorded one.
+    /// Returns whether the drive has another version than the recorded one, or had one whose pull did not finish.
     pub fn has_remote_change(&self) -> bool {
         self.remote.as_ref().map(|remote| &remote.etag) != self.record.as_ref().map(|record| &record.remote.etag)
+            || self.record.as_ref().is_some_and(|record| !record.replaceable_contents.is_empty())
+    }
+
+    /// Returns whether the drive's entry is in the same directory as the recorded one, and not merely at its path.
+    pub fn has_recorded_file_id(&self) -> bool {
+        let entries = self.record.as_ref().zip(self.remote.as_ref());
+        entries.is_some_and(|(record, remote)| record.remote.file_id == remote.file_id)
     }
 
     /// Returns whether the local and the remote name differ from the recorded one, if all three exist.

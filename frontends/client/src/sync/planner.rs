@@ -93,7 +93,14 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
         // Such a record may be of a deletion whose end was not recorded. At the destination it would delete a file.
         let has_orphan = !matches!(action, Action::MoveRecords(_))
             && tree.iterate_descendants(&action.get_keys()[0]).any(|(_, node)| has_only_record(node));
-        if !has_orphan && planner.has_common_parent(destination) && planner.has_known_ancestors(destination) {
+        // Only its listing shows whether a directory with a new version is still the recorded one.
+        let source = &action.get_keys()[0];
+        let is_unidentified = tree.get_unlisted_keys().contains(source) && tree.get_node(source).has_remote_change();
+        if !has_orphan
+            && !is_unidentified
+            && planner.has_common_parent(destination)
+            && planner.has_known_ancestors(destination)
+        {
             planner.add_action(action);
         }
     }
@@ -150,9 +157,10 @@ impl<'a> Planner<'a> {
                     || keys.range(get_descendant_range(key)).next().is_some()
             })
         };
-        // The entries of a directory that has just vanished may reappear with it under another name.
+        // The entries of a directory that has just vanished from either side may reappear with it under another name.
         let is_delayed = |key: &Key| {
-            let missing_ancestors = iterate_ancestors(key).filter(|key| self.tree.get_node(key).local.is_none());
+            let is_missing = |node: &Node| node.local.is_none() || node.has_remote_change();
+            let missing_ancestors = iterate_ancestors(key).filter(|key| is_missing(self.tree.get_node(key)));
             missing_ancestors.chain([key.as_str()]).any(self.schedule.is_delayed)
         };
         if !action.get_keys().iter().any(|key| is_delayed(key) || is_excluded(key)) {
@@ -185,7 +193,7 @@ impl<'a> Planner<'a> {
     fn select_action(&self, key: &Key, node: &Node) -> Option<Action> {
         let [local_kind, recorded_kind, remote_kind] = node.get_kinds();
         // The entry may have been moved into a directory that is not listed yet.
-        if recorded_kind.is_some() && remote_kind.is_none() && !self.tree.get_unlisted_keys().is_empty() {
+        if recorded_kind.is_some() && !node.has_recorded_file_id() && !self.tree.get_unlisted_keys().is_empty() {
             return None;
         }
         match node.compare_spellings().filter(|_| local_kind == recorded_kind && remote_kind == recorded_kind) {
@@ -202,7 +210,10 @@ impl<'a> Planner<'a> {
             let mut descendants = self.tree.iterate_descendants(key).peekable();
             if descendants.peek().is_none() && (is_local || is_remote) {
                 let is_listed = !self.tree.get_unlisted_keys().contains(key);
-                return is_listed.then(|| Action::RemoveDirectory(key.clone()));
+                // A new version may be another directory, which the user has not deleted.
+                let is_replaced = is_remote && node.has_remote_change();
+                let create_action = if is_replaced { Action::RemoveRecord } else { Action::RemoveDirectory };
+                return is_listed.then(|| create_action(key.clone()));
             }
             // A deleted directory returns if the other side has put something new into it.
             let is_obsolete = is_local == is_remote || descendants.any(|(_, node)| node.record.is_none());

@@ -13,6 +13,8 @@ pub struct PartContents {
     pub base: Option<ContentHash>,
     /// On the drive.
     pub remote: Option<ContentHash>,
+    /// Whether the drive's file is in another directory than the recorded one, which has replaced that directory.
+    pub is_other_file: bool,
     /// What this directory may have saved on the base, without learning or recording the outcome.
     pub sent: Vec<Option<ContentHash>>,
     /// What an interrupted pull may have written to the file, or has kept in a copy.
@@ -32,7 +34,11 @@ pub enum Resolution {
 
 /// Decides for all `parts` of one unit together.
 pub fn resolve_pull(parts: &[PartContents]) -> Resolution {
-    let is_changed_remotely = |part: &PartContents| part.remote != part.base && !part.sent.contains(&part.remote);
+    let is_changed_remotely = |part: &PartContents| {
+        // An edit may rest on what an interrupted pull has written, although the drive has the base again.
+        let has_pulled_content = part.replaceable.iter().any(|content| content.is_some() && *content != part.base);
+        (part.remote != part.base || part.is_other_file || has_pulled_content) && !part.sent.contains(&part.remote)
+    };
     let is_replaced = |part: &PartContents| part.local != part.base && part.replaceable.contains(&part.local);
     let is_edited = |part: &PartContents| part.local != part.base && part.local != part.remote && !is_replaced(part);
     // A deletion is refused even by a version with the same content, which a colleague may have moved back there.

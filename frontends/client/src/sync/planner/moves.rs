@@ -2,13 +2,43 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use super::has_only_record;
 use crate::sync::keys::{Key, iterate_ancestors, split_key};
 use crate::sync::names::{list_unit_keys, parse_shapefile_part};
-use crate::sync::{Action, Kind, Node, Tree};
+use crate::sync::{Action, Destination, Kind, Node, Record, RemoteEntry, Tree};
 
 /// Another local entry at the old path may be unrelated to the renamed one, and must not replace it.
 fn has_recorded_identity(node: &Node) -> bool {
     node.local.as_ref().map(|local| local.stamp.identity) == node.record.as_ref().map(|record| record.stamp.identity)
+}
+
+/// Returns whether an entry shows that the drive has the recorded directory at `key`.
+fn has_recorded_child(tree: &Tree, key: &str) -> bool {
+    tree.get_node(key).remote.is_some()
+        && tree.list_children(key).iter().any(|child| tree.get_node(child).has_recorded_file_id())
+}
+
+/// Returns whether the drive may have the recorded directory at `key`, and not another one of that name.
+fn may_be_recorded_directory(tree: &Tree, key: &str) -> bool {
+    !tree.get_node(key).has_remote_change() || tree.get_unlisted_keys().contains(key) || has_recorded_child(tree, key)
+}
+
+/// Returns whether several parts of the shapefile of `key` have left the local directory. The drive has no move of
+/// several files, so they are saved in one transaction, and deleted in another.
+fn is_shapefile_moved(tree: &Tree, key: &str) -> bool {
+    let is_missing = |key: &&Key| tree.get_node(key).match_kind(Kind::File) == [false, true, true];
+    parse_shapefile_part(key).is_some() && list_unit_keys(key).iter().filter(is_missing).count() > 1
+}
+
+/// Returns whether `remote` may be the file of `record` under a new name. The action confirms that by the history.
+fn may_be_destination(record: &Record, remote: &RemoteEntry) -> bool {
+    remote.kind == Kind::File
+        && (&remote.content_id, remote.modified_ns) == (&record.remote.content_id, record.remote.modified_ns)
+        && match &record.destination {
+            Destination::Unknown => true,
+            Destination::File(file_id) => *file_id == remote.file_id,
+            Destination::Deleted => false,
+        }
 }
 
 /// Returns the actions that repeat each side's renames among `nodes` on the other side.
@@ -33,8 +63,11 @@ pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTr
         node.local.is_none() && iterate_ancestors(key).chain([key.as_str()]).any(|key| busy_keys.contains(key))
     });
     let mut sources: HashMap<_, _> = select_nodes([false, true, true])
-        .filter(|(key, node)| {
-            !node.match_kind(Kind::File)[1] || !node.has_remote_change() && is_movable(key, Node::has_remote_change)
+        .filter(|(key, node)| match node.match_kind(Kind::File)[1] {
+            true => {
+                !node.has_remote_change() && is_movable(key, Node::has_remote_change) && !is_shapefile_moved(tree, key)
+            }
+            false => may_be_recorded_directory(tree, key),
         })
         .chain(busy_sources)
         .filter_map(|(key, node)| node.record.as_ref().map(|record| ((record.remote.kind, record.stamp.identity), key)))
@@ -45,17 +78,24 @@ pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTr
         moves.extend(from.map(|from| Action::MoveRemote([from.clone(), to.clone()])));
     }
 
-    let mut sources: HashMap<_, Vec<&Key>> = HashMap::new();
+    let mut sources: HashMap<_, Vec<(&Key, &Record)>> = HashMap::new();
     let mut source_parents = HashMap::new();
-    for (key, node) in nodes.iter().filter(|(_, node)| node.remote.is_none()) {
-        let Some(base) = node.record.as_ref().map(|record| &record.remote) else { continue };
+    for (key, node) in nodes.iter().filter(|(_, node)| !node.has_recorded_file_id()) {
+        let Some(record @ Record { remote: base, .. }) = &node.record else { continue };
         source_parents.insert(&base.file_id, split_key(key).0);
         if node.match_kind(Kind::File) == [true, true, false]
+            && node.remote.is_none()
             && has_recorded_identity(node)
             && is_movable(key, Node::has_local_change)
         {
-            sources.entry((&base.content_id, base.modified_ns)).or_default().push(key);
+            sources.entry((&base.content_id, base.modified_ns)).or_default().push((key, record));
         }
+    }
+    // The last candidate is preferred: one with a known destination, and then an edited one.
+    for candidates in sources.values_mut() {
+        candidates.sort_by_key(|(key, record)| {
+            (record.destination != Destination::Unknown, tree.get_node(key).has_local_change())
+        });
     }
     let mut moved_directories = HashMap::new();
     for (to, node) in select_nodes([false, false, true]) {
@@ -63,19 +103,23 @@ pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTr
         // A file keeps its ID when its directory is moved.
         if let Some(from) = source_parents.get(&remote.file_id) {
             let (to, directory) = (split_key(to).0, Some(Kind::Directory));
-            if tree.get_node(from).get_kinds() == [directory, directory, None]
+            // Another directory may have the old name by now.
+            if tree.get_node(from).get_kinds()[..2] == [directory; 2]
+                && !iterate_ancestors(to).any(|ancestor| ancestor == *from)
                 && has_recorded_identity(tree.get_node(from))
                 && tree.get_node(to).get_kinds() == [None, None, directory]
             {
-                if moved_directories.insert(*from, to).is_none() {
+                if moved_directories.insert(*from, to).is_none() && !has_recorded_child(tree, from) {
                     moves.push(Action::MoveLocal([(*from).to_owned(), to.to_owned()]));
                 }
                 continue;
             }
         }
-        let candidates =
-            sources.get_mut(&(&remote.content_id, remote.modified_ns)).filter(|_| remote.kind == Kind::File);
-        moves.extend(candidates.and_then(Vec::pop).map(|from| Action::MoveLocal([from.clone(), to.clone()])));
+        if let Some(candidates) = sources.get_mut(&(&remote.content_id, remote.modified_ns))
+            && let Some(index) = candidates.iter().rposition(|(_, record)| may_be_destination(record, remote))
+        {
+            moves.push(Action::MoveLocal([candidates.remove(index).0.clone(), to.clone()]));
+        }
     }
     moves
 }
@@ -83,7 +127,7 @@ pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTr
 /// Returns the actions for the recorded entries among `nodes` that have a new name on both sides. A kill between a rename
 /// and its record leaves that state, and so do two users' renames of one entry.
 pub(crate) fn detect_unrecorded_moves(tree: &Tree, nodes: &[(&Key, &Node)]) -> Vec<Action> {
-    let sources = nodes.iter().filter(|(_, node)| node.local.is_none() && node.remote.is_none());
+    let sources = nodes.iter().filter(|(_, node)| node.local.is_none() && !node.has_recorded_file_id());
     let records = Vec::from_iter(sources.filter_map(|(key, node)| Some((*key, node.record.as_ref()?))));
     if records.is_empty() {
         return Vec::new();
@@ -95,7 +139,7 @@ pub(crate) fn detect_unrecorded_moves(tree: &Tree, nodes: &[(&Key, &Node)]) -> V
     let remote_entries = || new_nodes().filter_map(|(key, node)| Some((key.as_str(), node.remote.as_ref()?)));
     let keys_by_file_id: HashMap<_, _> = remote_entries().map(|(key, remote)| (&remote.file_id, key)).collect();
     let mut keys_by_content: HashMap<_, _> =
-        remote_entries().map(|(key, remote)| ((&remote.content_id, remote.modified_ns), key)).collect();
+        remote_entries().map(|(key, remote)| ((&remote.content_id, remote.modified_ns), (key, remote))).collect();
     let (mut moves, mut destinations) = (Vec::new(), BTreeSet::new());
     for (key, record) in records {
         let (from, to) = match keys_by_file_id.get(&record.remote.file_id) {
@@ -104,14 +148,18 @@ pub(crate) fn detect_unrecorded_moves(tree: &Tree, nodes: &[(&Key, &Node)]) -> V
             // The parts of a shapefile could end under different names.
             None if record.remote.content_id.is_none() || parse_shapefile_part(key).is_some() => continue,
             None => match keys_by_content.remove(&(&record.remote.content_id, record.remote.modified_ns)) {
-                Some(to) => (key.as_str(), to),
-                None => continue,
+                Some((to, remote)) if may_be_destination(record, remote) && has_only_record(tree.get_node(key)) => {
+                    (key.as_str(), to)
+                }
+                _ => continue,
             },
         };
-        if let Node { local: None, record: Some(record), remote: None } = tree.get_node(from)
+        if let Node { local: None, record: Some(record), .. } = tree.get_node(from)
+            && !iterate_ancestors(to).any(|ancestor| ancestor == from)
             && let Node { local, record: None, remote: Some(_) } = tree.get_node(to)
             && let Some(local_key) = local_keys.remove(&(record.remote.kind, record.stamp.identity))
             && (local.is_none() || local_key == to)
+            && !has_recorded_child(tree, from)
             && destinations.insert(to)
         {
             moves.push(Action::MoveRecords([from.to_owned(), to.to_owned(), local_key.clone()]));

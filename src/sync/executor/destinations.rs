@@ -1,0 +1,55 @@
+//! Confirms a colleague's rename of a file by its history. Equal contents and times are no proof: copies and empty
+//! files share them.
+
+use anyhow::Result;
+use meshdrive_client::sync::{Destination, Kind, Record, Update};
+use meshdrive_core::interface::{
+    Consistency, Drive, MoveTracing, PageRequest, ReadOptions, VersionInfo, parse_file_id,
+};
+
+use super::{Effects, Executor};
+use crate::session::allow_missing;
+use crate::sync::Part;
+
+/// Follows the renames in `later_versions`, the traced history after a version of the file `file_id`.
+fn trace_renames(file_id: &str, later_versions: &[VersionInfo]) -> Destination {
+    let (mut file_id, mut is_moving) = (file_id, false);
+    for version in later_versions {
+        if version.moved_from.is_some() != is_moving || !is_moving && version.file_id != file_id {
+            break;
+        }
+        if version.deleted && version.moved_to.is_none() {
+            return Destination::Deleted;
+        }
+        (file_id, is_moving) = (&version.file_id, version.deleted);
+    }
+    if is_moving { Destination::Deleted } else { Destination::File(file_id.to_owned()) }
+}
+
+impl Executor {
+    /// Returns `None` if the drive's entry at `to` is the recorded one of `from`. Otherwise the effects record where
+    /// that is, for the next plan.
+    pub(super) async fn refute_rename(&self, from: &Part, to: &Part) -> Result<Option<Effects>> {
+        let Some((record, remote)) = from.node.record.as_ref().zip(to.node.remote.as_ref()) else { return Ok(None) };
+        if remote.kind != Kind::File || remote.file_id == record.remote.file_id {
+            return Ok(None);
+        }
+        let options = ReadOptions {
+            consistency: Consistency::Latest,
+            file_key: Some(parse_file_id(&record.remote.file_id)?),
+            moves: MoveTracing::Follow,
+            timeout: self.timeout,
+            ..ReadOptions::default()
+        };
+        // The cursor of a history is the last version that precedes the page.
+        let page = PageRequest { cursor: Some(record.remote.version.to_string()), limit: None };
+        let history = allow_missing(self.drive.list_history(&from.remote_path, page, options).await)?;
+        let destination =
+            history.map_or(Destination::Deleted, |history| trace_renames(&record.remote.file_id, &history.versions));
+        if destination == Destination::File(remote.file_id.clone()) {
+            return Ok(None);
+        }
+        let update = Update::Record(from.key.clone(), Some(Record { destination, ..record.clone() }));
+        Ok(Some(Effects { updates: vec![update], ..Effects::default() }))
+    }
+}
