@@ -90,9 +90,7 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
         (Some(version), ..) => session.get_version(path, Some(version)).await,
         (_, Some(time_ns), _) => find_version_at(session, path, time_ns).await,
         (.., Ok(_)) => bail!(create_usage_error(format!("{path} is not deleted: name a version from `meshdrive log`"))),
-        (.., Err(DriveError::NotFound { version: Some(deletion), .. })) => {
-            session.get_version(path, Some(deletion.saturating_sub(1))).await
-        }
+        (.., Err(DriveError::NotFound { .. })) => find_version_before_deletion(session, path).await,
         (.., Err(error)) => Err(error.clone()),
     };
     let source = source.context(path.clone())?;
@@ -108,6 +106,14 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
     let saved = retry_write(session.create_write_options(path, base.map(|base| base.etag)), restore).await;
     let saved = saved.context(path.clone())?;
     Ok(session.format.print_result(&saved, format!("restored {description} as version {}", saved.version))?)
+}
+
+/// Returns what the newest deletion of `path` deleted, also if another directory has taken the path of its own since.
+async fn find_version_before_deletion(session: &Session, path: &DrivePath) -> DriveResult<VersionInfo> {
+    let options = session.create_quorum_read_options();
+    let tombstone = session.drive.get_info(path, ReadOptions { deleted: true, ..options }).await?;
+    let (version, file_key) = (Some(tombstone.version.saturating_sub(1)), Some(parse_file_id(&tombstone.file_id)?));
+    session.get_info_for_write(path, ReadOptions { version, file_key, ..options }).await
 }
 
 /// Returns what was at `path` at `time_ns`, or else the version that its file then had at another path.

@@ -125,3 +125,14 @@ async fn deleted_tree_is_never_restored_from_another_directory_of_its_path() -> 
     assert_eq!(list_lines(&ana, "meshdrive ls -r next/raw").await?, ["new"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn deletion_is_undone_after_another_directory_took_the_path() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "echo old | meshdrive put - job/plan; meshdrive rm -r job; meshdrive mkdir new; meshdrive mv new job",
+    )
+    .await?;
+    assert_eq!(ana.run_script("meshdrive restore job/plan > /dev/null; meshdrive cat job/plan").await?, "old\n");
+    Ok(())
+}

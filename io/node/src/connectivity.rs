@@ -88,7 +88,8 @@ impl Node {
         let has_live_neighbor = |server: &&Peer| live_servers.iter().any(|other| other.site == server.site);
         let remedy = if live_servers.is_empty() {
             "Check this machine's network with `meshdrive netcheck`. If all servers were replaced while this peer was \
-             off, stop it, run `meshdrive join TICKET` with a new ticket, and start it."
+             off, stop it, run `meshdrive join TICKET` with a new ticket or copy a server's `roster` file into its \
+             data directory, and start it."
         } else if live_servers.len() > servers.len() && servers.iter().all(has_live_neighbor) {
             "Start or reconnect them. For one that is gone for good, run `meshdrive peer remove --lost`."
         } else {
