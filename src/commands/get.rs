@@ -25,6 +25,7 @@ use crate::transfer::directory_modes::LocalDirectories;
 use crate::transfer::download::Downloader;
 use crate::transfer::local_tree::DirectoryAttributes;
 use crate::transfer::progress::create_progress_bar;
+use crate::transfer::respelling::Respeller;
 use crate::transfer::resumable_file::discard_all_downloads;
 use crate::tree::{TreeEntry, convert_listing_error};
 
@@ -131,15 +132,21 @@ async fn download_tree(
     directories.prepare_directory(root, local_root, root_attributes)?;
     // Directories are created in the listing's order. Nothing is written below one that failed, which may be a link.
     let mut failed_directories = HashSet::new();
+    let mut respeller = Respeller::new(&downloader.bases, &downloader.records);
     let entries = list_snapshot(&downloader.session.drive, root, downloader.options).await;
     let entries = stream::iter(entries).map_err(convert_listing_error).and_then(|TreeEntry { path, entry }| {
         let local_path = local_root.join(PathBuf::from_iter(path.iterate_names().skip(root_depth).map(escape_name)));
         future::ready(match entry.kind {
             _ if local_path.ancestors().any(|ancestor| failed_directories.contains(ancestor)) => Ok(None),
-            FileKind::File => Ok(Some((TreeEntry { path, entry }, local_path))),
+            FileKind::File => respeller
+                .respell_copy(&path, &local_path)
+                .context(path.clone())
+                .map(|()| Some((TreeEntry { path, entry }, local_path))),
             FileKind::Directory => {
                 let attributes = DirectoryAttributes { mode: entry.mode, modified_ns: entry.modified_ns };
-                let result = directories.prepare_directory(&path, &local_path, attributes);
+                let result = respeller
+                    .respell_copy(&path, &local_path)
+                    .and_then(|()| directories.prepare_directory(&path, &local_path, attributes));
                 result.inspect_err(|_| _ = failed_directories.insert(local_path)).map(|()| None).context(path)
             }
         })

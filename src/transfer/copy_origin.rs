@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// FAT rounds modification times to this.
 const COARSE_TIME_NS: i64 = 2_000_000_000;
+/// More than the number of backup disks that take turns at one path.
+const MAX_CONTENT_HASHES: usize = 16;
 
 /// The file that the last `get` of a new version wrote at one local path. All times are those of its file system.
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,7 +20,13 @@ pub struct CopyOrigin {
     /// Identifies the drive and the path on it.
     pub source_hash: [u8; 32],
     pub etag: String,
+    /// The hashes of the last contents that `get` wrote at the path, in hexadecimal and newest first.
+    #[serde(default)]
+    content_hashes: Vec<String>,
     created_ns: Option<i64>,
+    /// Stands in for `created_ns` on a file system without it.
+    #[serde(default)]
+    changed_ns: i64,
     modified_ns: i64,
     directory_created_ns: Option<i64>,
 }
@@ -26,16 +34,29 @@ pub struct CopyOrigin {
 impl CopyOrigin {
     /// Describes the download at `temporary_path`, which is about to be renamed within its directory.
     pub fn describe_download(temporary_path: &Path, source_hash: [u8; 32], etag: String) -> io::Result<Self> {
-        let (FileStatus { created_ns, modified_ns, .. }, directory) = read_statuses(temporary_path)?;
-        Ok(Self { source_hash, etag, created_ns, modified_ns, directory_created_ns: directory.created_ns })
+        let (FileStatus { created_ns, changed_ns, modified_ns, .. }, directory) = read_statuses(temporary_path)?;
+        let (content_hashes, directory_created_ns) = (Vec::new(), directory.created_ns);
+        Ok(Self { source_hash, etag, content_hashes, created_ns, changed_ns, modified_ns, directory_created_ns })
+    }
+
+    /// Records the download's `content_hash`, and those of the `earlier` downloads.
+    pub fn with_content_hashes(self, content_hash: blake3::Hash, earlier: Option<&Self>) -> Self {
+        let earlier_hashes = earlier.into_iter().flat_map(|earlier| earlier.content_hashes.iter().cloned());
+        let hashes = std::iter::once(content_hash.to_string()).chain(earlier_hashes);
+        Self { content_hashes: hashes.take(MAX_CONTENT_HASHES).collect(), ..self }
+    }
+
+    pub fn list_content_hashes(&self) -> impl Iterator<Item = blake3::Hash> {
+        self.content_hashes.iter().filter_map(|hash| hash.parse().ok())
     }
 
     /// Returns whether the file at `path` was moved or restored there from before the download.
     pub fn is_newer_than(&self, path: &Path, follows_link: bool) -> io::Result<bool> {
         let (file, directory) = read_statuses(&if follows_link { fs::canonicalize(path)? } else { path.to_owned() })?;
-        let (Some(fetched_ns), Some(created_ns)) = (self.created_ns, file.created_ns) else { return Ok(false) };
+        let fetched_ns = self.created_ns.unwrap_or(self.changed_ns);
         let tolerance_ns = if file.modified_ns % COARSE_TIME_NS == 0 { COARSE_TIME_NS } else { 0 };
         let is_restored = file.modified_ns != self.modified_ns && file.modified_ns < fetched_ns - tolerance_ns;
+        let Some(created_ns) = self.created_ns.and(file.created_ns) else { return Ok(is_restored) };
         let is_in_older_directory = directory.created_ns != self.directory_created_ns
             && directory.created_ns.is_some_and(|created_ns| created_ns < fetched_ns);
         Ok(created_ns < fetched_ns || created_ns > fetched_ns && (is_restored || is_in_older_directory))

@@ -89,14 +89,19 @@ impl Downloader<'_> {
             self.records.set_fetched_link(target_path, content_hash)?;
         }
         let base = self.bases.get_base(remote_path, local_path)?;
-        let saved_hashes = [Some(content_hash), base.as_ref().map(|base| base.content_hash)];
+        let old_origin = self.records.get_origin(local_path)?;
+        let mut saved_hashes = Vec::from_iter(base.iter().map(|base| base.content_hash).chain([content_hash]));
+        if self.is_replaced(remote_path, local_path)? {
+            saved_hashes.extend(old_origin.iter().flat_map(CopyOrigin::list_content_hashes));
+        }
         // Checked after the transfer, since the user may have edited the file during it.
-        let local_copy = self.inspect_copy(target_path, saved_hashes).await?;
+        let local_copy = self.inspect_copy(target_path, &saved_hashes).await?;
         let modes =
             Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
         self.records.set_modes(remote_path, local_path, modes)?;
         let origin =
-            CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?;
+            CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?
+                .with_content_hashes(content_hash, old_origin.as_ref());
         // Neither a concurrent `put` nor one after a kill may find the new content with the old base.
         self.bases.remove_base(remote_path, local_path)?;
         if let Err(error) = self.install_file(&temporary_path, target_path, local_copy) {
@@ -107,20 +112,16 @@ impl Downloader<'_> {
         // A power cut must not leave the old content with the new base.
         let directory = directory.to_owned();
         tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
-        self.record_origin(local_path, target_path, &origin)?;
+        // An earlier copy of the same version is as current as this one, so its origin stays.
+        let is_origin_kept = old_origin.is_some_and(|old| {
+            (old.source_hash, &old.etag) == (origin.source_hash, &origin.etag)
+                && old.is_newer_than(target_path, false).is_ok_and(|is_newer| !is_newer)
+        });
+        if !is_origin_kept {
+            self.records.set_origin(local_path, Some(&origin))?;
+        }
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
-    }
-
-    /// An earlier copy of the same version is as current as this one, so its origin stays.
-    fn record_origin(&self, local_path: &Path, target_path: &Path, origin: &CopyOrigin) -> Result<()> {
-        let is_same_version = |old: CopyOrigin| (old.source_hash, &old.etag) == (origin.source_hash, &origin.etag);
-        if self.records.get_origin(local_path)?.is_some_and(|old| {
-            old.is_newer_than(target_path, false).is_ok_and(|is_newer| !is_newer) && is_same_version(old)
-        }) {
-            return Ok(());
-        }
-        self.records.set_origin(local_path, Some(origin))
     }
 
     /// Fetches the `listed` version of a file of a tree, unless the copy came from that version, even if it was edited.
@@ -162,10 +163,10 @@ impl Downloader<'_> {
     }
 
     /// Returns the status of the file at `path`, if its content has one of `saved_hashes`.
-    async fn inspect_copy(&self, path: &Path, saved_hashes: [Option<blake3::Hash>; 2]) -> Result<Option<FileStatus>> {
+    async fn inspect_copy(&self, path: &Path, saved_hashes: &[blake3::Hash]) -> Result<Option<FileStatus>> {
         let status = get_path_status(path).ok();
         let hash = hash_existing_copy(path).await?;
-        Ok(status.filter(|_| hash.is_some() && saved_hashes.contains(&hash)))
+        Ok(status.filter(|_| hash.is_some_and(|hash| saved_hashes.contains(&hash))))
     }
 
     /// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`.

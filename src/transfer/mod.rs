@@ -11,6 +11,7 @@ pub mod local_tree;
 mod parallel_hash;
 pub mod partial_files;
 pub mod progress;
+pub mod respelling;
 pub mod resumable_file;
 pub mod secrets;
 pub mod upload;

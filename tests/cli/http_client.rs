@@ -91,3 +91,20 @@ fn route_that_a_released_peer_lacks_is_no_missing_file() -> Result<()> {
     assert!(matches!(&error, Some(DriveError::InvalidRequest(detail)) if detail.contains("restart")), "{error:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn reply_that_stops_in_its_body_is_an_error() -> Result<()> {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let drive = HttpDrive::from_address(&listener.local_addr()?.to_string(), "token")?;
+    let answer_partly = async {
+        let mut stream = listener.accept().await?.0;
+        stream.read_exact(&mut [0]).await?;
+        stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{").await?;
+        anyhow::Ok(stream)
+    };
+    let (result, _stream) = tokio::join!(tokio::time::timeout(WAIT_TIMEOUT, drive.get_space()), answer_partly);
+    assert!(matches!(result?, Err(DriveError::Unavailable(_))));
+    Ok(())
+}

@@ -218,3 +218,29 @@ async fn put_saves_a_database_with_its_journal_and_a_shapefile_as_one() -> Resul
     assert_eq!(ana.collect_field(list_drive, "name").await?, ["db", "roads.dbf", "roads.shp"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn get_updates_each_of_two_disks_that_take_turns_at_one_path() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "mkdir a b
+        for text in 1 2 3; do
+            echo $text | meshdrive put --force - job/plan >&2
+            for disk in a b; do mv $disk backup; meshdrive get -r job backup >&2; mv backup $disk; done
+            cat a/* b/*
+        done";
+    assert_eq!(ana.run_script(script).await?, "1\n1\n2\n2\n3\n3\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn get_follows_a_change_of_case_and_keeps_the_edits() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir -p site/Job; echo 1 > site/Job/Plan; meshdrive put -r site; echo 2 > site/Job/Plan").await?;
+    ben.run_script("meshdrive mv site/Job site/JOB").await?;
+    let script = "meshdrive get -r --consistency latest site >&2; meshdrive put -r site >&2; find site -type f";
+    assert_eq!(ana.run_script(script).await?, "site/JOB/Plan\n");
+    ben.run_script("meshdrive mv site/JOB/Plan site/JOB/PLAN").await?;
+    assert_eq!(ana.run_script(script).await?, "site/JOB/PLAN\n");
+    assert_eq!(ana.run_script("cat site/JOB/PLAN").await?, "2\n");
+    Ok(())
+}

@@ -116,14 +116,33 @@ impl<'a> Call<'a> {
         if status.is_success() {
             return Ok(response);
         }
-        let error = response.json().await.ok().and_then(ProblemDetails::into_error);
+        let error = read_json(peer, is_write, timeout, response).await.ok().and_then(ProblemDetails::into_error);
         Err(error.unwrap_or_else(|| create_lost_reply_error(peer, is_write, &format!("unrecognized error {status}"))))
     }
 
     /// Sends the request and decodes the reply.
     pub async fn receive_json<T: DeserializeOwned>(self) -> DriveResult<T> {
         let (peer, is_write, _upload_guard) = (self.peer, self.is_write, Arc::clone(&self.upload_guard));
-        self.receive_response().await?.json().await.map_err(|error| convert_error(peer, is_write, &error))
+        read_json(peer, is_write, self.timeout, self.receive_response().await?).await
+    }
+}
+
+/// The peer sends a JSON body at once, so a pause in it means that the peer or the connection has stopped.
+async fn read_json<T: DeserializeOwned>(
+    peer: &HttpDrive,
+    is_write: bool,
+    timeout: Duration,
+    mut response: Response,
+) -> DriveResult<T> {
+    let (mut bytes, timeout) = (Vec::new(), timeout.max(DEFAULT_TIMEOUT));
+    let create_error = |reason: String| create_lost_reply_error(peer, is_write, &reason);
+    loop {
+        match tokio::time::timeout(timeout, response.chunk()).await {
+            Ok(Ok(Some(chunk))) => bytes.extend_from_slice(&chunk),
+            Ok(Ok(None)) => return serde_json::from_slice(&bytes).map_err(|error| create_error(error.to_string())),
+            Ok(Err(error)) => return Err(convert_error(peer, is_write, &error)),
+            Err(_) => return Err(create_error(format!("no byte arrived for {timeout:?}"))),
+        }
     }
 }
 
