@@ -10,4 +10,4 @@ Found by model-run independent testing.
 
 **Cost.** A second listing and a directory sync for each file in `get -r`; one quorum read for each file in `put -r`, which now exits with 3 beside a colleague's newer save. An old copy whose bytes are written into the fetched file cannot be told from an edit.
 
-**Test.** `older_copy_does_not_inherit_the_base_of_its_path`, `get_replaces_the_content_of_another_directory`, `get_has_all_parts_of_a_file_set_that_is_saved_meanwhile`, `put_of_a_backup_is_refused_or_restores_it`.
+**Test.** `older_copy_does_not_inherit_the_base_of_its_path`, `get_keeps_an_edit_that_is_saved_while_it_checks_the_copy`, `get_replaces_the_content_of_another_directory`, `get_has_all_parts_of_a_file_set_that_is_saved_meanwhile`, `put_of_a_backup_is_refused_or_restores_it`.

@@ -10,4 +10,4 @@ Found by model-run independent testing.
 
 **Cost.** The listing is held in memory. A writer whose clock is ahead by less than the listing takes can cause a refusal.
 
-**Test.** `rm_deletes_only_the_versions_that_existed_at_its_start`, `deletion_of_a_tree_spares_a_file_that_is_locked_meanwhile`.
+**Test.** `rm_deletes_only_the_versions_that_existed_at_its_start`, `restore_refuses_a_file_that_is_saved_before_its_directory_is_listed`, `unreadable_peer_is_not_skipped_for_the_local_drive`, `deletion_of_a_tree_spares_a_file_that_is_locked_meanwhile`.

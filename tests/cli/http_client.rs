@@ -4,6 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::HttpDrive;
+use meshdrive_client::trees::plan_restore;
 use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, WriteMode,
     WriteOptions,
@@ -106,5 +107,21 @@ async fn reply_that_stops_in_its_body_is_an_error() -> Result<()> {
     };
     let (result, _stream) = tokio::join!(tokio::time::timeout(WAIT_TIMEOUT, drive.get_space()), answer_partly);
     assert!(matches!(result?, Err(DriveError::Unavailable(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn restore_refuses_a_file_that_is_saved_before_its_directory_is_listed() -> Result<()> {
+    let (fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("echo 1 | meshdrive put - job/plan").await?;
+    let (drive, root) = (HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?, "job".parse()?);
+    let time_ns = jiff::Timestamp::now().as_nanosecond() as i64;
+    let mut planning = std::pin::pin!(plan_restore(&drive, &root, time_ns, WAIT_TIMEOUT));
+    assert!(futures::poll!(&mut planning).is_pending());
+    ben.run_script("echo 2 | meshdrive put --force - job/plan; echo 2 | meshdrive put - job/new").await?;
+    for change in planning.await?.get_changes() {
+        let result = change.apply_to(&drive, WriteOptions::default()).await;
+        assert!(matches!(result, Err(DriveError::PreconditionRequired(_) | DriveError::PathConflict(_))), "{result:?}");
+    }
     Ok(())
 }

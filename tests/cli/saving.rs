@@ -93,3 +93,15 @@ async fn append_whose_reply_is_lost_is_retried_and_applied_once() -> Result<()> 
     assert_eq!(ana.run_script("meshdrive cat --consistency latest log.csv").await?, "once\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn unreadable_peer_is_not_skipped_for_the_local_drive() -> Result<()> {
+    let script = r#"
+        mkdir -p .local/share/meshdrive; cd .local/share/meshdrive
+        mkdir -p peer cluster/perth-1; touch peer/config.toml cluster/perth-1/config.toml
+        chmod 0 peer; trap 'chmod 700 peer' EXIT
+        [ "$(id -u)" != 0 ] || without_privileges='setpriv --bounding-set -all --inh-caps -all'
+        ! $without_privileges meshdrive put - plan 2>&1"#;
+    assert_contains(&crate::user::User::create(None)?.run_script(script).await?, &["meshdrive/peer"]);
+    Ok(())
+}

@@ -48,7 +48,7 @@ pub async fn plan_restore(
     time_ns: i64,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
-    let options = build_quorum_options(timeout);
+    let (start_time, options) = (StartTime::read_clock(), build_quorum_options(timeout));
     let past =
         drive.get_info(root, ReadOptions { at: Some(time_ns), ..options }).await.map_err(|error| match error {
             DriveError::NotFound { detail, version } => {
@@ -61,16 +61,16 @@ pub async fn plan_restore(
         result => Some(convert_version(result?)),
     };
     let root = EntryPair { path: past.path.clone(), past: Some(convert_version(past)), current, is_blocking: false };
-    compare_trees(drive, root, Some(time_ns), options).await
+    compare_trees(drive, root, Some(time_ns), start_time, options).await
 }
 
 /// Plans the deletion of the file or tree at `root`.
 pub async fn plan_deletion(drive: &dyn Drive, root: &DrivePath, timeout: Duration) -> DriveResult<TreePlan> {
-    let options = build_quorum_options(timeout);
+    let (start_time, options) = (StartTime::read_clock(), build_quorum_options(timeout));
     let current = drive.get_info(root, options).await?;
     let root =
         EntryPair { path: current.path.clone(), current: Some(convert_version(current)), ..EntryPair::default() };
-    compare_trees(drive, root, None, options).await
+    compare_trees(drive, root, None, start_time, options).await
 }
 
 /// Returns the last time at which the deleted file or tree at `root` was whole.
@@ -134,9 +134,9 @@ async fn compare_trees(
     drive: &dyn Drive,
     root: EntryPair,
     time_ns: Option<i64>,
+    start_time: StartTime,
     options: ReadOptions,
 ) -> DriveResult<TreePlan> {
-    let start_time = StartTime::read_clock();
     let visit = |directory: EntryPair| async move {
         let (mut findings, mut directories) = (Vec::new(), Vec::new());
         match list_children(drive, &directory, time_ns, options).await {
