@@ -11,12 +11,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use meshdrive_client::open_local_database;
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{ContentHash, Identity, Node, Record, RemoteEntry, Tree, Update};
+use meshdrive_client::sync::{ContentHash, Identity, Node, Record, RemoteEntry, ReplacedVersion, Tree, Update};
 use meshdrive_platform::{create_private_directory, try_lock_file};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
 
 use super::roots::Roots;
 use crate::locations::get_user_directory;
@@ -28,8 +29,11 @@ const SCHEMA: &str = "
         PRIMARY KEY (key, base_etag, kind, content)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS exclusions (id INTEGER PRIMARY KEY, identities TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS removed_files (key TEXT PRIMARY KEY, versions TEXT NOT NULL, time INTEGER NOT NULL);
+    DELETE FROM removed_files WHERE time < unixepoch('now', '-30 days');
     CREATE TABLE IF NOT EXISTS root_state (id INTEGER PRIMARY KEY, state TEXT NOT NULL)";
 const ANSWER_FILE_NAME: &str = "answer";
+const TEMPORARY_DIRECTORY_NAME: &str = "temporary";
 
 /// The user's answer to a pause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +109,37 @@ impl Store {
         let store = Self { directory: directory.to_owned(), connection: connection.into(), _lock_file: lock_file };
         // An answer to an earlier process does not apply to what this one finds.
         store.take_answer();
+        fs::remove_dir_all(directory.join(TEMPORARY_DIRECTORY_NAME)).ok();
         Ok(Some(store))
+    }
+
+    pub fn create_temporary_directory(&self) -> Result<TempDir> {
+        let parent = self.directory.join(TEMPORARY_DIRECTORY_NAME);
+        fs::create_dir_all(&parent)?;
+        Ok(TempDir::new_in(parent)?)
+    }
+
+    /// Returns the versions that were at `key` before a colleague deleted or renamed them. No record has them.
+    pub fn load_removed_versions(&self, key: &str) -> Result<Vec<ReplacedVersion>> {
+        self.load_value("SELECT versions FROM removed_files WHERE key = ?", [key])
+    }
+
+    pub fn save_removed_versions(&self, files: &[(&Key, Vec<ReplacedVersion>)]) -> Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        let mut connection = self.connection.lock();
+        let transaction = connection.transaction()?;
+        for (key, versions) in files {
+            let values = params![key, serde_json::to_string(versions)?];
+            transaction.prepare_cached("REPLACE INTO removed_files VALUES (?, ?, unixepoch())")?.execute(values)?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    pub fn clear_removed_versions(&self, key: &str) -> Result<()> {
+        self.connection.lock().prepare_cached("DELETE FROM removed_files WHERE key = ?")?.execute([key])?;
+        Ok(())
     }
 
     pub fn take_answer(&self) -> Option<Answer> {

@@ -281,6 +281,69 @@ async fn rename_does_not_split_a_shapefile_whose_lease_a_colleague_holds() -> Re
 }
 
 #[tokio::test]
+async fn stale_editor_leaves_a_copy_after_a_creation_rename_deletion_or_other_save() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ben, "for name in renamed deleted other; do (echo $name; seq 20) > $name; done").await?;
+    ana.run_script(&format!("{SYNC}; cp -r work buffers; seq 20 > buffers/created")).await?;
+    edit_and_sync(&ben, "mv renamed monday; rm deleted").await?;
+    ana.run_script(SYNC).await?;
+    edit_and_sync(
+        &ben,
+        "for name in renamed deleted other created; do (echo $name; seq 20; echo by ben) > $name; done",
+    )
+    .await?;
+    edit_and_expect_refusal(&ana, "cp ../buffers/created .").await?;
+    edit_and_sync(&ana, "sed -i 's/^5$/five/' other").await?;
+    let script = "for name in renamed deleted other created; do (echo by ana; cat ../buffers/$name) > $name; done";
+    edit_and_expect_refusal(&ana, script).await?;
+    assert_eq!(ana.run_script("grep -l 'by ben' work/*'(version '* | wc -l").await?, "4\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn large_file_leaves_a_copy_only_if_the_save_undoes_the_colleagues_changes() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "seq -f 'point %020g' 350000 | tee points > ../buffer").await?;
+    ben.run_script(SYNC).await?;
+    edit_and_sync(&ben, "echo by ben >> points").await?;
+    ana.run_script(&format!("{SYNC}; grep -q ben work/points; sleep 0.1")).await?;
+    edit_and_expect_refusal(&ana, "(echo by ana; cat ../buffer) > points").await?;
+    ben.run_script(&format!("{SYNC}; grep -q 'by ben' work/points?*; grep -q ana work/points; sleep 0.1")).await?;
+    // Without access times, it is unknown whether the newest version was read.
+    let probe = "echo 1 > probe; touch -a -d @1 probe; grep -q 1 probe; stat -c %X probe";
+    let expected_code = if ben.run_script(probe).await? == "1\n" { 3 } else { 0 };
+    ben.run_failing_script(&format!("echo checked >> work/points; {SYNC}"), expected_code).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn older_dataset_that_is_copied_back_leaves_a_copy_of_the_whole_unit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let add_row = |user: &User, directory: &str, name: &str| {
+        let connection = rusqlite::Connection::open(user.get_path(&format!("{directory}/points.db")))?;
+        connection
+            .execute_batch(&format!("CREATE TABLE IF NOT EXISTS points (x); INSERT INTO points VALUES ('{name}')"))
+    };
+    edit_and_sync(&ben, "echo base | tee roads.shp roads.prj").await?;
+    // Taking turns leaves no copy.
+    for (user, name) in [(&ben, "first"), (&ana, "second"), (&ben, "third"), (&ana, "fourth")] {
+        user.run_script(SYNC).await?;
+        add_row(user, "work", name)?;
+        user.run_script(SYNC).await?;
+    }
+    ana.run_script("cp -r work copy; echo ana >> copy/roads.prj").await?;
+    add_row(&ana, "copy", "ana")?;
+    ben.run_script(SYNC).await?;
+    add_row(&ben, "work", "by ben")?;
+    edit_and_sync(&ben, "echo by ben >> roads.prj").await?;
+    ana.run_script(&format!("{SYNC}; cat work/* | wc")).await?;
+    edit_and_expect_refusal(&ana, "cp ../copy/* .").await?;
+    ana.run_script("cd work; grep 'by ben' points?*.db; grep 'by ben' roads?*.prj; grep base roads?*.shp")
+        .await
+        .map(drop)
+}
+
+#[tokio::test]
 async fn hot_journal_that_is_stored_with_its_database_is_rolled_back() -> Result<()> {
     let (_fleet, ana, _) = launch_drive().await?;
     edit_and_sync(&ana, "true").await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use meshdrive_client::is_outage;
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Action, Update};
+use meshdrive_client::sync::{Action, Kind, Update, add_replaced_version};
 use meshdrive_core::interface::DriveError;
 use meshdrive_platform::is_sharing_violation;
 use tokio::task::JoinSet;
@@ -17,7 +17,7 @@ use crate::sync::Part;
 use crate::sync::ancestors::Ancestor;
 use crate::sync::delays::RetryPolicy;
 use crate::sync::executor::{Effects, Interruption, recover_database};
-use crate::sync::local_entries::is_missing;
+use crate::sync::local_entries::{is_missing, read_accessed_ns};
 use crate::sync::remote::wait_for_recovery;
 use crate::sync::scanner::Depth;
 
@@ -115,6 +115,7 @@ impl Engine {
                 self.finish_job((action, recover_database(&parts)))?;
                 continue;
             }
+            self.record_removed_files(&action)?;
             let executor = self.executor.clone();
             self.jobs.tasks.spawn(async move {
                 let result = executor.perform_action(&action, &parts).await;
@@ -122,6 +123,32 @@ impl Engine {
             });
         }
         Ok(())
+    }
+
+    /// Stores the versions that `action` takes from their paths. An editor may save one there again, over a new file.
+    fn record_removed_files(&self, action: &Action) -> Result<()> {
+        let keys = match action {
+            Action::Pull(keys) => Vec::from_iter(keys.iter().filter(|key| self.tree.get_node(key).remote.is_none())),
+            Action::MoveLocal([from, to]) if from != to => {
+                self.tree.iterate_descendants(from).map(|(key, _)| key).chain([from]).collect()
+            }
+            _ => return Ok(()),
+        };
+        let mut files = Vec::new();
+        for key in keys {
+            let Some(record) =
+                self.tree.get_node(key).record.as_ref().filter(|record| record.remote.kind == Kind::File)
+            else {
+                continue;
+            };
+            let base = record.describe_base(read_accessed_ns(&self.roots.get_local_path(&self.tree, key)));
+            let mut versions = self.executor.store.load_removed_versions(key)?;
+            for version in record.replaced_versions.iter().cloned().chain([base]) {
+                add_replaced_version(&mut versions, version);
+            }
+            files.push((key, versions));
+        }
+        self.executor.store.save_removed_versions(&files)
     }
 
     /// Removes the jobs that have not started.

@@ -1,10 +1,12 @@
 //! Performs actions. Each checks that both sides are still as the planner saw them.
 
+mod conflict_copies;
 mod destinations;
 mod entries;
 mod pull;
 mod push;
 mod replacement;
+mod reversion;
 mod units;
 
 use std::fmt;

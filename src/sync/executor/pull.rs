@@ -4,7 +4,8 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use meshdrive_client::sync::{
-    ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, resolve_pull,
+    ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, add_replaced_version,
+    resolve_pull,
 };
 use meshdrive_core::interface::{Consistency, FileKind, VersionInfo};
 use meshdrive_platform::{OpenState, get_open_state, get_path_status, set_mode};
@@ -20,9 +21,6 @@ use crate::sync::store::IntentKind;
 use crate::transfer::batch::acquire_transfer_slot;
 use crate::transfer::fetch::Fetcher;
 
-/// A record keeps the first replaced version, and the latest others.
-const MAX_REPLACED_VERSION_COUNT: usize = 4;
-
 /// One part, with what the drive has there.
 struct Download<'a> {
     part: &'a Part,
@@ -33,13 +31,16 @@ struct Download<'a> {
 
 impl Download<'_> {
     /// Returns the record that has the drive's version as its base.
-    fn create_record(&self, placed_file: Option<PlacedFile>) -> Option<Record> {
+    fn create_record(&self, placed_file: Option<PlacedFile>, is_refused: bool) -> Option<Record> {
         let mut record =
             Record { hash: self.contents.remote?, ..self.part.rebase_record(self.version.clone()?.into()) };
         let PartContents { local, remote, base, ref replaceable, .. } = self.contents;
         // A crash may have come between the replacement and its record.
         if placed_file.is_some() || local == remote && local != base && replaceable.contains(&local) {
-            self.add_replaced_version(&mut record, placed_file.and_then(|file| file.replaced_accessed_ns));
+            let accessed_ns = placed_file.and_then(|file| file.replaced_accessed_ns);
+            if let Some(version) = self.describe_replaced_version(accessed_ns, is_refused) {
+                add_replaced_version(&mut record.replaced_versions, version);
+            }
         }
         let Some(PlacedFile { stamp, accessed_ns, .. }) = placed_file else {
             let stamp = self.part.node.local.as_ref().map_or(record.stamp, |local| local.stamp);
@@ -49,20 +50,15 @@ impl Download<'_> {
         Some(Record { stamp, is_dirty: false, unread_accessed_ns: accessed_ns, ..record })
     }
 
-    /// Adds the previous base to `record`. `accessed_ns` is the last access time of its file, if that is known.
-    fn add_replaced_version(&self, record: &mut Record, accessed_ns: Option<i64>) {
-        let Some(previous) = &self.part.node.record else { return };
-        let usage = match previous.unread_accessed_ns {
-            None => VersionUsage::Saved,
-            unread_accessed_ns if unread_accessed_ns == accessed_ns => VersionUsage::Unused,
-            Some(_) => VersionUsage::Read,
-        };
-        let versions = &mut record.replaced_versions;
-        versions.push(ReplacedVersion { etag: previous.remote.etag.clone(), usage });
-        if versions.len() > MAX_REPLACED_VERSION_COUNT {
-            let unused_index = versions[1..].iter().position(|version| version.usage == VersionUsage::Unused);
-            versions.remove(1 + unused_index.unwrap_or(0));
+    /// Describes the version on which the replaced file rested. `accessed_ns` is its last access time, if that is known.
+    fn describe_replaced_version(&self, accessed_ns: Option<i64>, is_refused: bool) -> Option<ReplacedVersion> {
+        let previous = self.part.node.record.as_ref();
+        if is_refused && self.contents.local.is_some() {
+            // The editor of a refused edit may save it again.
+            let version = previous.cloned().unwrap_or_default().describe_base(accessed_ns);
+            return Some(ReplacedVersion { usage: VersionUsage::Read, ..version });
         }
+        previous.map(|record| record.describe_base(accessed_ns))
     }
 
     /// Repeats a colleague's change of the execute permission on a file that stays.
@@ -131,7 +127,10 @@ impl Executor {
             if placed_file.is_none() {
                 download.apply_mode()?;
             }
-            effects.updates.push(Update::Record(download.part.key.clone(), download.create_record(placed_file)));
+            effects.updates.push(Update::Record(
+                download.part.key.clone(),
+                download.create_record(placed_file, resolution == Resolution::Conflict),
+            ));
         }
         Ok(effects)
     }

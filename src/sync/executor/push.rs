@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{HEADER_BYTES, PART_COUNT, PartHeaders, RECORD_PART_COUNT, find_mismatch};
 use meshdrive_client::sync::keys::{join_key, split_key};
-use meshdrive_client::sync::{ContentHash, Record, Stamp, Update, VersionUsage};
-use meshdrive_client::{ConflictCopy, Verdict, retry_write};
+use meshdrive_client::sync::{ContentHash, Record, ReplacedVersion, Stamp, Update, supersede_versions};
+use meshdrive_client::{ConflictCopy, retry_write};
 use meshdrive_core::interface::{
     Attributes, Consistency, Drive, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode,
     WriteOptions,
@@ -19,9 +19,7 @@ use meshdrive_platform::{sync_directory, sync_file};
 use super::units::{Sharing, check_local_parts, read_local_file};
 use super::{Effects, Executor, run_blocking};
 use crate::sync::Part;
-use crate::sync::local_entries::{
-    compute_age, is_database, is_executable, read_accessed_ns, read_prefix, set_executable_bits,
-};
+use crate::sync::local_entries::{compute_age, is_executable, read_accessed_ns, read_prefix, set_executable_bits};
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::IntentKind;
 use crate::transfer::batch::acquire_transfer_slot;
@@ -34,12 +32,12 @@ const COARSE_TIME_STEP: Duration = Duration::from_secs(2);
 const COARSE_TIME_UNIT_NS: i64 = 10_000_000;
 
 /// One part as it was read.
-struct Snapshot<'a> {
-    part: &'a Part,
-    content: Option<LocalContent>,
+pub(super) struct Snapshot<'a> {
+    pub part: &'a Part,
+    pub content: Option<LocalContent>,
     hash: Option<ContentHash>,
     /// The access time before this read.
-    accessed_ns: Option<i64>,
+    pub accessed_ns: Option<i64>,
     /// Until then, a further write could leave the same stamp.
     ambiguity_end: Option<tokio::time::Instant>,
 }
@@ -57,7 +55,7 @@ impl<'a> Snapshot<'a> {
         Ok(Self { part, content: Some(content), hash: Some(hash), accessed_ns, ambiguity_end })
     }
 
-    fn has_new_content(&self) -> bool {
+    pub fn has_new_content(&self) -> bool {
         self.hash != self.part.node.record.as_ref().map(|record| record.hash)
     }
 
@@ -94,13 +92,16 @@ impl<'a> Snapshot<'a> {
     }
 
     /// Returns the record of the part, after it was saved as `version` or found unchanged.
-    async fn create_record(&self, version: Option<&VersionInfo>) -> Option<Record> {
+    async fn create_record(
+        &self,
+        version: Option<&VersionInfo>,
+        replaced_versions: Vec<ReplacedVersion>,
+    ) -> Option<Record> {
         let (stamp, hash) = (self.part.get_local_file()?.stamp, self.hash?);
         let record = match version {
             Some(version) => self.part.rebase_record(version.clone().into()),
             None => self.part.node.record.clone()?,
         };
-        let replaced_versions = if self.has_new_content() { Vec::new() } else { record.replaced_versions };
         let is_dirty = self.detect_hidden_write(&stamp).await;
         Some(Record { stamp, hash, is_dirty, unread_accessed_ns: None, replaced_versions, ..record })
     }
@@ -157,16 +158,13 @@ impl Executor {
         if !changed.is_empty() && changed.iter().all(|snapshot| snapshot.part.node.remote.is_none()) {
             self.confirm_ancestor(&parts[0]).await?;
         }
-        let copy = match changed[..] {
-            [snapshot] if parts.len() == 1 => self.plan_conflict_copy(snapshot).await?,
-            _ => None,
-        };
+        let copies = self.plan_conflict_copies(parts, &changed).await?;
         let (versions, sync_result) =
-            tokio::join!(self.save_snapshots(&changed, copy.as_ref()), run_blocking(parts, sync_parts));
+            tokio::join!(self.save_snapshots(&changed, &copies), run_blocking(parts, sync_parts));
         let versions = versions?;
         sync_result?;
         let mut effects = Effects::default();
-        if let Some(copy) = versions.get(changed.len()) {
+        for copy in &versions[changed.len()..] {
             let key = join_key(split_key(&parts[0].key).0, copy.path.iterate_names().next_back().unwrap_or_default());
             effects.updates.push(Update::Version(key, copy.clone()));
             effects.notices.push(Notice::new(Change::SavedCopy { copy_path: copy.path.clone() }, &parts[0]));
@@ -175,7 +173,13 @@ impl Executor {
             let part = snapshot.part;
             let version =
                 changed.iter().zip(&versions).find(|(other, _)| other.part.key == part.key).map(|(_, version)| version);
-            effects.updates.push(Update::Record(part.key.clone(), snapshot.create_record(version).await));
+            let mut replaced_versions = self.list_replaced_versions(part)?;
+            if snapshot.has_new_content() {
+                replaced_versions = if copies.is_empty() { supersede_versions(&replaced_versions) } else { Vec::new() };
+                self.store.clear_removed_versions(&part.key)?;
+            }
+            let record = snapshot.create_record(version, replaced_versions).await;
+            effects.updates.push(Update::Record(part.key.clone(), record));
             effects.updates.extend(version.map(|version| part.create_observation(Some(version.clone()))));
             if is_changed(&snapshot) {
                 effects.notices.push(Notice::new(
@@ -214,41 +218,8 @@ impl Executor {
         Ok(())
     }
 
-    /// Applies the base-version rule: a program may have kept a version in memory while a colleague's replaced the file.
-    async fn plan_conflict_copy(&self, snapshot: &Snapshot<'_>) -> Result<Option<ConflictCopy>> {
-        let part = snapshot.part;
-        let (Some(record), Some(content), Some(local)) = (&part.node.record, &snapshot.content, part.get_local_file())
-        else {
-            return Ok(None);
-        };
-        let is_same_file = local.stamp.identity == record.stamp.identity;
-        if record.replaced_versions.is_empty()
-            || !snapshot.has_new_content()
-            || is_same_file && is_database(&part.local_path)
-        {
-            return Ok(None);
-        }
-        // A save by rename replaces the base's access time, and so does any read after the save.
-        let is_base_read = is_same_file
-            && record.unread_accessed_ns.is_some_and(|unread_ns| snapshot.accessed_ns != Some(unread_ns))
-            && snapshot.accessed_ns <= Some(local.stamp.modified_ns);
-        let may_be_base = |usage| usage == VersionUsage::Read || usage == VersionUsage::Saved && !is_base_read;
-        let list_etags = |is_possible: bool| {
-            let versions = record.replaced_versions.iter().filter(|version| may_be_base(version.usage) == is_possible);
-            versions.map(|version| version.etag.clone()).collect()
-        };
-        let base = self.confirm_version(part, Consistency::Local).await?.unwrap_or_default();
-        let verdict = Verdict::new(base, list_etags(true), list_etags(false));
-        let mut body = content.create_body(&ProgressBar::hidden());
-        Ok(verdict.plan_conflict_copy(&self.drive, &part.remote_path, &mut body, self.timeout).await?)
-    }
-
     /// Records the contents as sent, so that a version with an unknown outcome is recognized later, and saves them.
-    async fn save_snapshots(
-        &self,
-        snapshots: &[&Snapshot<'_>],
-        copy: Option<&ConflictCopy>,
-    ) -> Result<Vec<VersionInfo>> {
+    async fn save_snapshots(&self, snapshots: &[&Snapshot<'_>], copies: &[ConflictCopy]) -> Result<Vec<VersionInfo>> {
         if snapshots.is_empty() {
             return Ok(Vec::new());
         }
@@ -259,7 +230,7 @@ impl Executor {
             }
         }
         let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
-        let error = match retry_write(options, |options| self.write_snapshots(snapshots, copy, options)).await {
+        let error = match retry_write(options, |options| self.write_snapshots(snapshots, copies, options)).await {
             Ok(versions) => return Ok(versions),
             Err(error) => error,
         };
@@ -272,11 +243,11 @@ impl Executor {
     async fn write_snapshots(
         &self,
         snapshots: &[&Snapshot<'_>],
-        copy: Option<&ConflictCopy>,
+        copies: &[ConflictCopy],
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
         let mut parts = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.create_file_set_part()));
-        if let Some(copy) = copy {
+        for copy in copies {
             parts.push(copy.create_part(&self.drive, self.timeout).await?);
         }
         if parts.len() > 1 {

@@ -131,8 +131,12 @@ impl From<DirectoryEntry> for RemoteEntry {
 /// A version that the directory had before a colleague's replaced it. A program may still have it in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplacedVersion {
-    /// Identifies the version.
+    /// The file that has the version. It differs from the record's after a rename.
+    pub file_id: String,
+    /// Identifies the version. It is empty for a refused creation, which rests on none.
     pub etag: String,
+    /// Its content.
+    pub hash: ContentHash,
     /// What programs on this machine did with it.
     pub usage: VersionUsage,
 }
@@ -146,6 +150,8 @@ pub enum VersionUsage {
     Saved,
     /// It was fetched, and its access time showed a read.
     Read,
+    /// It was saved or read before this many local saves, which another program may have made.
+    Superseded(u8),
 }
 
 /// The state of a path when both sides last agreed.
@@ -161,7 +167,7 @@ pub struct Record {
     pub hash: ContentHash,
     /// The access time of a fetched file before any program could read it, if reads change that time.
     pub unread_accessed_ns: Option<i64>,
-    /// The versions that were replaced since the last local save.
+    /// The versions that colleagues' have replaced.
     pub replaced_versions: Vec<ReplacedVersion>,
     /// Whether the file may have been made read-only because of a colleague's lease.
     pub is_marked_read_only: bool,

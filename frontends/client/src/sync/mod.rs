@@ -9,11 +9,13 @@ mod guard;
 pub mod keys;
 pub mod names;
 mod planner;
+mod replaced_versions;
 mod resolution;
 mod tree;
 
 pub use self::entries::*;
 pub use self::guard::MassChangeGuard;
 pub use self::planner::{Action, Plan, Schedule, plan_actions};
+pub use self::replaced_versions::{add_replaced_version, supersede_versions};
 pub use self::resolution::{PartContents, Resolution, resolve_pull};
 pub use self::tree::{Tree, Update};

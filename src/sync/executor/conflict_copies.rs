@@ -1,0 +1,198 @@
+//! Applies the base-version rule to a push: a program may have kept a version in memory, or the user a copy of it,
+//! while a colleague's replaced the file.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use indicatif::ProgressBar;
+use meshdrive_client::shapefile::PART_COUNT;
+use meshdrive_client::sync::{Kind, ReplacedVersion, VersionUsage, add_replaced_version};
+use meshdrive_client::{ConflictCopy, Verdict, insert_label, parse_etag_version};
+use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use tokio::io::AsyncWriteExt;
+
+use super::Executor;
+use super::push::Snapshot;
+use super::reversion::{RowFormat, measure_reversion};
+use crate::session::allow_missing;
+use crate::sync::Part;
+use crate::sync::local_entries::is_database;
+
+/// A larger content can exceed the limits of [`Verdict`], so its lines are compared too.
+const MAX_VERDICT_BYTES: u64 = 512 << 10;
+/// A larger file is not compared again in each save with a [`VersionUsage::Superseded`] version.
+const MAX_SUPERSEDED_BYTES: u64 = 8 << 20;
+
+/// An older version to compare by rows, and whether a single undone row shows that the edit rests on it.
+type RowCandidate<'a> = (&'a ReplacedVersion, bool);
+
+impl Executor {
+    /// Returns the older versions that have been at the path of `part`, except those with the content of its base.
+    pub(super) fn list_replaced_versions(&self, part: &Part) -> Result<Vec<ReplacedVersion>> {
+        let Some(record) = &part.node.record else { return Ok(Vec::new()) };
+        let mut versions = self.store.load_removed_versions(&part.key)?;
+        record.replaced_versions.iter().for_each(|version| add_replaced_version(&mut versions, version.clone()));
+        versions.retain(|version| version.hash != record.hash);
+        Ok(versions)
+    }
+
+    /// Returns a copy of each of `parts` that the drive has, if one of `changed` may lack a colleague's changes.
+    pub(super) async fn plan_conflict_copies(
+        &self,
+        parts: &[Part],
+        changed: &[&Snapshot<'_>],
+    ) -> Result<Vec<ConflictCopy>> {
+        for snapshot in changed {
+            if self.is_edit_stale(snapshot, parts.len() == PART_COUNT).await? {
+                // The sidecars of a database are applied by now.
+                return self.plan_unit_copy(if parts.len() == PART_COUNT { parts } else { &parts[..1] }).await;
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// All copies get one label, so that they are a unit too.
+    async fn plan_unit_copy(&self, parts: &[Part]) -> Result<Vec<ConflictCopy>> {
+        let mut versions = Vec::new();
+        for part in parts.iter().filter(|part| part.node.match_kind(Kind::File)[2]) {
+            let version = self.confirm_version(part, Consistency::Local).await?.unwrap_or_default();
+            versions.push((part, version));
+        }
+        let Some((_, VersionInfo { version, member, .. })) = versions.first() else { return Ok(Vec::new()) };
+        let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
+        let mut suffixes = [String::new()].into_iter().chain((2_u64..).map(|number| format!(", {number}")));
+        'labels: loop {
+            let label = format!(" (version {version} by {member}{})", suffixes.next().unwrap_or_default());
+            let mut copies = Vec::new();
+            for (part, version) in &versions {
+                let (directory, name) = part.remote_path.split_last().unwrap_or_default();
+                let path = directory.join(&insert_label(name, &label))?;
+                if allow_missing(self.drive.get_info(&path, options).await)?.is_some() {
+                    continue 'labels;
+                }
+                copies.push(ConflictCopy::new(version.clone(), path));
+            }
+            return Ok(copies);
+        }
+    }
+
+    async fn is_edit_stale(&self, snapshot: &Snapshot<'_>, is_shapefile: bool) -> Result<bool> {
+        let part = snapshot.part;
+        let (Some(record), Some(content), Some(local)) = (&part.node.record, &snapshot.content, part.get_local_file())
+        else {
+            return Ok(false);
+        };
+        let versions = self.list_replaced_versions(part)?;
+        if versions.is_empty() || !snapshot.has_new_content() {
+            return Ok(false);
+        }
+        let is_same_file = local.stamp.identity == record.stamp.identity;
+        let format = if is_shapefile {
+            let Some(format) = RowFormat::from_shapefile_key(&part.key) else { return Ok(false) };
+            format
+        } else if is_same_file && local.stamp.size > 0 && is_database(&part.local_path) {
+            RowFormat::Database
+        } else {
+            RowFormat::Lines
+        };
+        // A program that changes a dataset in place reads it again first, so that an older read says little.
+        let is_dataset = is_shapefile || format == RowFormat::Database;
+        let is_base_unread = record.unread_accessed_ns.is_some() && snapshot.accessed_ns == record.unread_accessed_ns;
+        // A save by rename replaces the base's access time, and so does any read after the save.
+        let is_base_read = is_same_file
+            && record.unread_accessed_ns.is_some()
+            && !is_base_unread
+            && snapshot.accessed_ns <= Some(local.stamp.modified_ns);
+        let size = local.stamp.size.max(record.remote.size);
+        let (mut possible_etags, mut unlikely_etags, mut row_candidates) = (Vec::new(), Vec::new(), Vec::new());
+        for version in &versions {
+            let (is_possible, is_used) = match version.usage {
+                VersionUsage::Read | VersionUsage::Saved if is_dataset => (is_base_unread, true),
+                VersionUsage::Read => (true, true),
+                VersionUsage::Saved => (!is_base_read, true),
+                VersionUsage::Superseded(_) => (false, size <= MAX_SUPERSEDED_BYTES),
+                VersionUsage::Unused => (false, false),
+            };
+            // A verdict finds versions only in the history of the path.
+            let has_verdict = !is_dataset && version.file_id == record.remote.file_id;
+            if has_verdict {
+                if is_possible { &mut possible_etags } else { &mut unlikely_etags }.push(version.etag.clone());
+            }
+            if is_used && (!has_verdict || !is_possible && size > MAX_VERDICT_BYTES) {
+                row_candidates.push((version, is_possible));
+            }
+        }
+        let base = self.confirm_version(part, Consistency::Local).await?.unwrap_or_default();
+        let verdict = Verdict::new(base.clone(), possible_etags, unlikely_etags);
+        let mut body = content.create_body(&ProgressBar::hidden());
+        if verdict.plan_conflict_copy(&self.drive, &part.remote_path, &mut body, self.timeout).await?.is_some() {
+            return Ok(true);
+        }
+        Ok(!row_candidates.is_empty()
+            && !local.stamp.is_symlink
+            && self.compare_rows(part, base, format, &row_candidates).await?)
+    }
+
+    /// Returns whether the local file undoes the changes from one of `candidates` to `base`.
+    async fn compare_rows(
+        &self,
+        part: &Part,
+        base: VersionInfo,
+        format: RowFormat,
+        candidates: &[RowCandidate<'_>],
+    ) -> Result<bool> {
+        let directory = self.store.create_temporary_directory()?;
+        let paths = ["older", "newest", "edited"].map(|name| directory.path().join(name));
+        self.download_version(base, &paths[1]).await?;
+        let (source, target) = (part.local_path.clone(), paths[2].clone());
+        tokio::task::spawn_blocking(move || io::copy(&mut File::open(source)?, &mut File::create(target)?)).await??;
+        for (version, is_possible) in candidates {
+            // Without the older content, every row of `base` counts as the colleague's.
+            if self.download_replaced_version(part, version, &paths[0]).await.is_none() {
+                File::create(&paths[0])?;
+            }
+            let paths = paths.clone();
+            let is_stale = match tokio::task::spawn_blocking(move || measure_reversion(format, &paths)).await? {
+                Ok(reversion) if *is_possible => reversion.undone_count > 0,
+                Ok(reversion) => reversion.is_nearly_complete(),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot compare the rows of {}", part.remote_path);
+                    *is_possible
+                }
+            };
+            if is_stale {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn download_replaced_version(&self, part: &Part, version: &ReplacedVersion, path: &Path) -> Option<()> {
+        let options = ReadOptions {
+            version: Some(parse_etag_version(&version.etag)?),
+            file_key: Some(parse_file_id(&version.file_id).ok()?),
+            timeout: self.timeout,
+            ..ReadOptions::default()
+        };
+        let reader = self.drive.open_file(&part.remote_path, options).await.ok()?;
+        self.copy_to_file(&*reader, path).await.ok()
+    }
+
+    async fn download_version(&self, version: VersionInfo, path: &Path) -> Result<()> {
+        self.copy_to_file(&*self.drive.open_version(version), path).await
+    }
+
+    async fn copy_to_file(&self, reader: &dyn FileReader, path: &Path) -> Result<()> {
+        let (mut file, size) = (tokio::fs::File::create(path).await?, reader.get_info().size);
+        if size > 0 {
+            let mut blocks = reader.read_range(0..size, self.timeout).await?;
+            while let Some(block) = blocks.try_next().await? {
+                file.write_all(&block).await?;
+            }
+        }
+        Ok(file.flush().await?)
+    }
+}
