@@ -211,6 +211,35 @@ async fn stored_journal_is_rolled_back_only_if_no_later_commit_has_followed() ->
 }
 
 #[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stored_log_or_journal_of_an_older_state_loses_no_commit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let (first_row, second_row) =
+        ("INSERT INTO points VALUES ('first', '')", "INSERT INTO points VALUES ('second', '')");
+    ana.run_script(&format!(
+        "sqlite3 wal.db \"PRAGMA journal_mode = WAL; CREATE TABLE points(author, data); {first_row}\" \
+            '.shell meshdrive put wal.db; meshdrive put wal.db-wal'
+        sqlite3 delete.db \"CREATE TABLE points(author, data); {first_row}\" '.shell meshdrive put delete.db' \
+            \"BEGIN; {second_row}\" '.shell ln delete.db-journal journal' COMMIT
+        meshdrive put --force delete.db; meshdrive put journal delete.db-journal"
+    ))
+    .await?;
+    let source = ana.get_path("wal.db").display().to_string();
+    ben.run_script(&format!("sqlite3 '{source}' \"{second_row}\"; meshdrive put --force '{source}' wal.db")).await?;
+    ana.run_script(&format!(
+        "meshdrive ls --consistency latest; for mode in wal delete; do sqlite3 drive/$mode.db '{CHECK}'; done"
+    ))
+    .await?;
+    assert_eq!(check_saved_version(&ben, "wal.db").await?, "ok\nfirst,second\n");
+    let names = ben.collect_field("meshdrive ls --json --consistency latest", "name").await?;
+    assert_eq!(names.len(), 4, "{names:?}");
+    assert!(names.contains(&"wal (version 1 by user-0).db-wal".into()), "{names:?}");
+    ben.run_script("meshdrive mv 'delete (version 2 by user-0).db' copy.db").await?;
+    assert_eq!(check_saved_version(&ben, "copy.db").await?, "ok\nfirst,second\n");
+    Ok(())
+}
+
+#[tokio::test]
 #[ignore = "needs FUSE"]
 async fn file_with_the_name_of_a_sidecar_is_saved() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;

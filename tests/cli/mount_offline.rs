@@ -5,7 +5,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use meshdrive_client::HttpDrive;
-use meshdrive_mount::UnsavedStore;
+use meshdrive_mount::{RetryBase, UnsavedStore};
 use meshdrive_testbed::{Fleet, retry_until_ok};
 
 use crate::mounted_user::{MountedUser, launch_mounted_drive};
@@ -117,6 +117,34 @@ async fn retry_of_an_edit_whose_reply_was_lost_adds_no_version() -> Result<()> {
 
     assert_eq!(ana.collect_field("meshdrive unsaved retry --json", "version").await?, [2]);
     assert_eq!(ana.run_script("meshdrive unsaved --json; cat drive/plan").await?, "ana3456789");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs FUSE"]
+async fn retry_saves_all_files_of_a_unit_although_the_separate_save_of_one_was_applied() -> Result<()> {
+    let (fleet, ana, _) = launch_mounted_drive().await?;
+    let laptop = &fleet.peers[LAPTOP_INDEX];
+    // Without a `.shp` these are saved and kept separately, as all parts were in format 2.
+    let mut files = [File::create(ana.get_path("drive/roads.shx"))?, File::create(ana.get_path("drive/roads.dbf"))?];
+    files.iter_mut().try_for_each(|file| file.write_all(b"ana"))?;
+    laptop.kill()?;
+    drop(files);
+    laptop.start()?;
+
+    let drive = HttpDrive::from_data_directory(&laptop.data_directory)?;
+    let directory = ana.run_script("ls -d $PWD/.local/share/meshdrive/unsaved/*/").await?;
+    let key_path = ana.get_path(".local/share/meshdrive/unsaved.key");
+    let store = UnsavedStore::open(directory.trim().into(), &key_path, drive, WAIT_TIMEOUT)?;
+    let unit = store.list_units()?.remove(0);
+    assert_eq!(unit.len(), 2);
+    // Applies the first save, and keeps its edit.
+    ana.run_script(&format!("cp -a '{}/{}' edit", directory.trim(), unit[0].id)).await?;
+    retry_until_ok(WAIT_TIMEOUT, || store.retry_unit(&unit[..1], RetryBase::Original)).await?;
+    ana.run_script(&format!("mv edit '{}/{}'", directory.trim(), unit[0].id)).await?;
+
+    ana.retry_script("meshdrive unsaved retry").await?;
+    assert_eq!(ana.run_script("meshdrive unsaved --json; cat drive/roads.shx drive/roads.dbf").await?, "anaana");
     Ok(())
 }
 

@@ -282,3 +282,20 @@ async fn refused_deletion_keeps_no_unrelated_file() -> Result<()> {
     assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn editor_that_stays_open_after_its_save_leaves_a_conflict_copy_of_content_that_cannot_be_compared() -> Result<()>
+{
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mut editor = ana.spawn_command(
+        r#"perl -e '$| = 1; sub save { open F, ">", "drive/scan"; print F map { chr rand 256 } 1..4000; close F or die }
+            save; print "saved\n"; <STDIN>; save'"#,
+    )?;
+    editor.read_until("saved").await?;
+    ben.run_script("head -c 4000 /dev/urandom | meshdrive put --force - scan").await?;
+    ana.run_script("meshdrive ls --consistency latest; cat drive/scan > copy").await?;
+    assert_eq!(editor.wait_for_exit_code().await?, Some(0));
+    assert_eq!(list_conflict_copies(&ben).await?, ["scan (version 2 by user-1)"]);
+    Ok(())
+}

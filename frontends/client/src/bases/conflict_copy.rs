@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use meshdrive_core::interface::{
     Attributes, Body, Consistency, Drive, DriveError, DriveResult, FileSetPart, MoveRequest, ReadOptions, VersionInfo,
-    WriteOptions,
+    WriteMode, WriteOptions,
 };
 use meshdrive_core::path::{DrivePath, MAX_NAME_BYTES};
 
@@ -30,6 +30,17 @@ impl ConflictCopy {
     /// Plans a copy of `version` at `path`.
     pub fn new(version: VersionInfo, path: DrivePath) -> Self {
         Self { path, original_path: version.path.clone(), version }
+    }
+
+    /// Saves a copy of `version` under a free name, by itself. Returns that name.
+    pub async fn save_version(drive: &dyn Drive, version: &VersionInfo, timeout: Duration) -> DriveResult<DrivePath> {
+        let source = VersionSource { drive, path: &version.path, timeout };
+        let path = &Self::plan(source, version).await?.path;
+        let save = |options| async move {
+            let (attributes, body) = open_whole_version(source, version).await?;
+            drive.write_file(path, WriteMode::Replace, body, WriteOptions { attributes, ..options }).await
+        };
+        Ok(retry_write(WriteOptions { timeout, ..WriteOptions::default() }, save).await?.path)
     }
 
     pub(super) async fn plan(source: VersionSource<'_>, version: &VersionInfo) -> DriveResult<Self> {

@@ -12,11 +12,13 @@
 mod comparison;
 mod conflict_copy;
 mod records;
+mod stored_logs;
 mod tokens;
 mod verdict;
 mod versions;
 
 pub use conflict_copy::{ConflictCopy, insert_label};
 pub use records::{Bases, FileBases};
+pub use stored_logs::is_outdated_log;
 pub use verdict::Verdict;
 pub use versions::{advance_base, parse_etag_version, write_on_same_content};

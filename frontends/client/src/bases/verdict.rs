@@ -27,6 +27,8 @@ pub struct Verdict {
     possible_etags: Vec<String>,
     /// Older content on which the edit is presumed not to rest, unless the new content shows that it does.
     unlikely_etags: Vec<String>,
+    /// The one of `unlikely_etags` that the saving program itself saved last, if it has not read `displaced`.
+    own_etag: Option<String>,
     /// Whether the saving program has loaded `displaced` as a document.
     is_loaded: bool,
 }
@@ -81,7 +83,9 @@ impl FileBases {
             parse_etag_version(etag).is_some_and(|version| version + MAX_SUPERSEDED_DISTANCE >= displaced.version)
         };
         unlikely_etags.extend(self.user.superseded_etag.clone().filter(is_recent));
-        Ok(Verdict::new(displaced, possible_etags, unlikely_etags))
+        let own_etag =
+            self.program.held_etag.clone().filter(|_| current.is_some() && self.program.read_etags.is_empty());
+        Ok(Verdict { own_etag, ..Verdict::new(displaced, possible_etags, unlikely_etags) })
     }
 
     /// Judges changes by a program that has read `current` under its lease. It may have read only a header, and then
@@ -176,7 +180,7 @@ impl Verdict {
     /// Judges a save that replaces `displaced`, for a front end that knows by itself on which older versions the edit
     /// may rest. The new content must rule out `possible_etags`, and must not point to one of `unlikely_etags`.
     pub fn new(displaced: VersionInfo, possible_etags: Vec<String>, unlikely_etags: Vec<String>) -> Self {
-        Self { displaced: Some(displaced), possible_etags, unlikely_etags, is_loaded: false }
+        Self { displaced: Some(displaced), possible_etags, unlikely_etags, own_etag: None, is_loaded: false }
     }
 
     /// Adds the evidence that the saving program has loaded the version with `etag` as a document, and not merely read it.
@@ -211,12 +215,17 @@ impl Verdict {
             Some(new_content) => read_content(source, &displaced.etag).await.map(|content| (content, new_content)),
             None => None,
         };
+        // A shell writes a file again that another program has read. An editor that has stayed open does the same, and
+        // only in text can the comparison tell them apart.
+        let is_text =
+            |(newest, edited): &(Bytes, Bytes)| [newest, edited].iter().all(|bytes| str::from_utf8(bytes).is_ok());
+        let uncomparable_etag = self.own_etag.as_ref().filter(|_| !contents.as_ref().is_some_and(is_text));
         for etag in self.possible_etags.iter().chain(&self.unlikely_etags) {
             let is_conflict = match compare_with_version(source, etag, contents.clone()).await {
                 Some(Ancestry::Newest) => false,
                 Some(Ancestry::Older) => true,
                 Some(Ancestry::Either) => !self.is_loaded,
-                None => self.possible_etags.contains(etag),
+                None => self.possible_etags.contains(etag) || uncomparable_etag == Some(etag),
             };
             if is_conflict {
                 return ConflictCopy::plan(source, displaced).await.map(Some);

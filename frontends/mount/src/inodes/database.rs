@@ -47,6 +47,8 @@ pub struct DatabaseState {
     pub checked_sidecars: BTreeSet<Sidecar>,
     /// The sidecars that were found on the drive, and are deleted there once their effect is saved.
     pub stored_sidecars: Vec<VersionInfo>,
+    /// The versions that get a conflict copy first, because a stored sidecar may belong to another state of the database.
+    pub displaced_versions: Vec<VersionInfo>,
     pub has_active_journal: bool,
     pub log_cursor: LogCursor,
     /// Whether a commit is saved that its writer may not have entered into the `-shm` file yet.

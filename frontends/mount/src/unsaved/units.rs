@@ -76,6 +76,8 @@ impl UnsavedStore {
 
     /// Saves one of [`Self::list_units`] in one transaction, and removes its edits from the store.
     pub async fn retry_unit(&self, unit: &[UnsavedEdit], base: RetryBase) -> Result<Vec<VersionInfo>> {
+        // Format 2 saved each file of a unit by itself, and any of those saves may have been applied.
+        let has_separate_saves = unit.len() > 1 && unit[0].unit.is_none();
         let mut edits = Vec::new();
         for (index, edit) in unit.iter().enumerate() {
             let base = if index > 0 && base != RetryBase::Original { RetryBase::Newest } else { base };
@@ -85,10 +87,11 @@ impl UnsavedStore {
                 "the edit {} may be incomplete; export and check it, and save it with --force",
                 edit.id
             );
-            edits.push(self.rebase_edit(edit, base).await?);
+            edits.push(self.rebase_edit(edit, base, has_separate_saves).await?);
         }
         // With its own key, a failed save that was applied would be returned instead of replacing `base`.
-        let idempotency_key = (base == RetryBase::Original).then(|| edits[0].idempotency_key.clone());
+        let idempotency_key =
+            (base == RetryBase::Original && !has_separate_saves).then(|| edits[0].idempotency_key.clone());
         let options = WriteOptions { idempotency_key, timeout: self.timeout, ..WriteOptions::default() };
         let result = match &edits[..] {
             [edit] if edit.unit.is_none() => self.save_file(edit, options).await,
@@ -126,7 +129,7 @@ impl UnsavedStore {
     }
 
     /// Returns `edit` with its current path and the etag of `base`.
-    async fn rebase_edit(&self, edit: &UnsavedEdit, base: RetryBase) -> Result<UnsavedEdit> {
+    async fn rebase_edit(&self, edit: &UnsavedEdit, base: RetryBase, has_separate_saves: bool) -> Result<UnsavedEdit> {
         self.complete_content(edit).await?;
         let mut edit = edit.clone();
         if let Some(file_id) = edit.get_file_id()
@@ -137,10 +140,15 @@ impl UnsavedStore {
         // The content is complete and verified now.
         (edit.missing_ranges, edit.checksum) = Default::default();
         edit.base_etag = match base {
-            RetryBase::Original if edit.failed_saves.is_empty() => edit.base_etag,
+            RetryBase::Original if edit.failed_saves.is_empty() && !has_separate_saves => edit.base_etag,
             RetryBase::Original => {
                 let newest = self.find_version(&edit.path, None).await?;
-                newest.filter(|info| edit.failed_saves.has_created(info)).map(|info| info.etag).or(edit.base_etag)
+                let is_own_version = |info: &VersionInfo| {
+                    edit.failed_saves.has_created(info)
+                        || has_separate_saves
+                            && (info.size, Some(info.modified_ns)) == (edit.size, edit.attributes.modified_ns)
+                };
+                newest.filter(is_own_version).map(|info| info.etag).or(edit.base_etag)
             }
             RetryBase::Newest => self.find_version(&edit.path, None).await?.map(|info| info.etag),
             RetryBase::Version(number) => self.find_version(&edit.path, Some(number)).await?.map(|info| info.etag),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
-use meshdrive_client::retry_write;
+use meshdrive_client::{ConflictCopy, is_outdated_log, retry_write};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
@@ -213,12 +213,20 @@ impl Volume {
         stored: &VersionInfo,
         writer: &mut Writer,
     ) -> MountResult<()> {
+        let saved = database.get_main()?.get_saved_version();
+        if let Some(saved) = saved.as_deref().filter(|_| sidecar == Sidecar::Log && stored.size > 0)
+            && is_outdated_log(&self.drive, saved, stored, self.timeout).await?
+        {
+            tracing::warn!("{:?} is ignored, because its database has had later commits", stored.path.as_str());
+            database.state.lock().displaced_versions.push(stored.clone());
+            return Ok(());
+        }
         let mut draft = self.create_draft(0)?;
         for block in split_into_blocks(std::iter::once(0..stored.size)) {
             draft.write_at(&self.blocks.read_range(stored, block.clone()).await?, block.start)?;
         }
-        if let Some(saved) = database.get_main()?.get_saved_version().filter(|_| sidecar == Sidecar::Journal)
-            && is_outdated_journal(&draft, &self.blocks.read_range(&saved, 0..MIN_PAGE_BYTES).await?)?
+        if let Some(saved) = saved.as_deref().filter(|_| sidecar == Sidecar::Journal)
+            && is_outdated_journal(&draft, &self.blocks.read_range(saved, 0..MIN_PAGE_BYTES).await?)?
         {
             tracing::warn!("{:?} is ignored, because its database has had later commits", stored.path.as_str());
             return Ok(());
@@ -229,6 +237,10 @@ impl Volume {
         } else {
             database.state.lock().has_active_journal = draft.read_range(0..1)?.0.iter().any(|byte| *byte != 0);
         }
+        // A commit beside an old sidecar looks the same as a crash, and the first version has no commit on the drive.
+        let has_effect = writer.has_changes() || database.state.lock().has_active_journal;
+        let displaced_version = saved.filter(|saved| has_effect && saved.version > 1);
+        database.state.lock().displaced_versions.extend(displaced_version.map(Arc::unwrap_or_clone));
         inode.state.lock().metadata.size = stored.size;
         *inode.writer.write().await = Some(Box::new(Writer::new(draft)));
         Ok(())
@@ -249,6 +261,10 @@ impl Volume {
                 return Err(DriveError::StaleVersion(None));
             }
             self.require_lease(main, writer).await?;
+            let displaced_versions = std::mem::take(&mut database.state.lock().displaced_versions);
+            for version in &displaced_versions {
+                ConflictCopy::save_version(&self.drive, version, self.timeout).await?;
+            }
             self.save_changes(caller, main, writer).await?;
             for stored in &stored_sidecars {
                 let options = self.create_write_options(Some(stored));
