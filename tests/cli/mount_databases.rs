@@ -218,7 +218,7 @@ async fn stored_log_or_journal_of_an_older_state_loses_no_commit() -> Result<()>
         ("INSERT INTO points VALUES ('first', '')", "INSERT INTO points VALUES ('second', '')");
     ana.run_script(&format!(
         "sqlite3 wal.db \"PRAGMA journal_mode = WAL; CREATE TABLE points(author, data); {first_row}\" \
-            '.shell meshdrive put wal.db; meshdrive put wal.db-wal'
+            '.shell meshdrive put wal.db; cp wal.db-wal log; touch -d yesterday log'
         sqlite3 delete.db \"CREATE TABLE points(author, data); {first_row}\" '.shell meshdrive put delete.db' \
             \"BEGIN; {second_row}\" '.shell ln delete.db-journal journal' COMMIT
         meshdrive put --force delete.db; meshdrive put journal delete.db-journal"
@@ -227,7 +227,8 @@ async fn stored_log_or_journal_of_an_older_state_loses_no_commit() -> Result<()>
     let source = ana.get_path("wal.db").display().to_string();
     ben.run_script(&format!("sqlite3 '{source}' \"{second_row}\"; meshdrive put --force '{source}' wal.db")).await?;
     ana.run_script(&format!(
-        "meshdrive ls --consistency latest; for mode in wal delete; do sqlite3 drive/$mode.db '{CHECK}'; done"
+        "meshdrive put log wal.db-wal; meshdrive ls --consistency latest
+        for mode in wal delete; do sqlite3 drive/$mode.db '{CHECK}'; done"
     ))
     .await?;
     assert_eq!(check_saved_version(&ben, "wal.db").await?, "ok\nfirst,second\n");

@@ -8,6 +8,8 @@ use anyhow::Result;
 use crate::mounted_user::{MountedUser, launch_mounted_drive};
 use crate::user::assert_contains;
 
+const RENAME_COUNT: usize = 20;
+
 #[tokio::test]
 #[ignore = "needs FUSE"]
 async fn open_files_are_read_and_saved_under_the_new_name_and_keep_their_leases() -> Result<()> {
@@ -143,6 +145,28 @@ async fn programs_inside_a_directory_are_not_disturbed_by_its_rename_on_the_same
     assert_eq!(ana.run_script(script).await?, "40\n");
     assert_eq!(list_names(&ben, "/").await?, "final\n");
     assert_eq!(list_names(&ben, "final").await?.lines().count(), 44);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn each_entry_that_is_created_during_a_colleagues_renames_is_in_the_renamed_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; mkdir "drive/job-0"; chdir "drive/job-0" or die; print "ready\n"; fork; fork;
+            until (-e "$ENV{HOME}/stop") { $name = "$$-" . $number++; print "$name\n" if mkdir $name } 1 while wait > 0;
+            print "ended $$\n"'"#,
+    )?;
+    program.read_until("ready").await?;
+    for index in 0..RENAME_COUNT {
+        ben.retry_script(&format!("meshdrive mv job-{index} job-{}", index + 1)).await?;
+    }
+    ana.run_script("touch stop").await?;
+    let output = program.read_until(&format!("ended {}", program.child.id().unwrap_or_default())).await?;
+    let names = list_names(&ben, &format!("job-{RENAME_COUNT}")).await?;
+    for name in output.lines().filter(|line| !line.starts_with("ended")) {
+        assert!(names.lines().any(|listed_name| listed_name == name), "{name} is in another directory");
+    }
     Ok(())
 }
 

@@ -176,12 +176,36 @@ impl FuseAdapter {
     {
         let _call = self.0.kernel_entries.begin_directory_call();
         let rename_guard = Arc::new(Arc::clone(&self.0.rename_lock).read_owned().await);
-        self.0.update_directory_path(&self.0.get_inode(parent)?, consistency).await?;
-        let path = self.0.get_child_path(parent, name)?;
-        let result =
-            self.run_change(std::slice::from_ref(&path), change(path.clone(), Arc::clone(&rename_guard))).await?;
+        let directory = self.0.get_inode(parent)?;
+        self.0.update_directory_path(&directory, consistency).await?;
+        let (directory_path, path) = (directory.get_path(), self.0.get_child_path(parent, name)?);
+        let change = change(path.clone(), Arc::clone(&rename_guard));
+        let result = match self.run_change(std::slice::from_ref(&path), change).await {
+            Ok(result) => result,
+            Err(errno) => return Err(self.0.explain_missing_entry(errno, &directory, &directory_path).await),
+        };
         self.0.touch_directory(parent);
         Ok(result)
+    }
+
+    /// Runs `create`, which saves a directory or a link as the entry `name` of `parent`.
+    async fn create_entry<F>(
+        &self,
+        context: &Context,
+        (parent, name): (INodeNo, &OsStr),
+        create: impl FnOnce(DrivePath) -> F,
+    ) -> Result<EntryResponse>
+    where
+        F: Future<Output = MountResult<Arc<Inode>>>,
+    {
+        let directory = self.0.get_inode(parent)?;
+        let creation = self.change_entry((parent, name), Consistency::Latest, |path, _| async {
+            let request_time_ns = get_current_time();
+            let inode = create(path).await?;
+            let result = self.0.correct_parent(context.pid(), &inode, &directory, false, request_time_ns).await;
+            result.inspect_err(|_| self.0.inodes.lock().remove_references(inode.number, 1)).map(|()| inode)
+        });
+        Ok(self.describe_entry(&*creation.await?))
     }
 }
 
@@ -289,7 +313,7 @@ impl AsyncFilesystem for FuseAdapter {
 
     async fn mkdir(
         &self,
-        _: &Context,
+        context: &Context,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -297,12 +321,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let inode = self
-            .change_entry((parent, name), Consistency::Latest, |path, _| {
-                self.0.create_directory(path, mode.bits().into())
-            })
-            .await?;
-        Ok(self.describe_entry(&inode))
+        self.create_entry(context, (parent, name), |path| self.0.create_directory(path, mode.bits().into())).await
     }
 
     async fn symlink(
@@ -315,12 +334,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        let inode = self
-            .change_entry((parent, name), Consistency::Latest, |path, _| {
-                self.0.create_symlink(context.pid(), path, target)
-            })
-            .await?;
-        Ok(self.describe_entry(&inode))
+        self.create_entry(context, (parent, name), |path| self.0.create_symlink(context.pid(), path, target)).await
     }
 
     async fn create(
@@ -389,7 +403,15 @@ impl AsyncFilesystem for FuseAdapter {
         }) {
             return Err(Errno::ESTALE);
         }
-        self.run_change(&paths, self.0.rename_entry(context.pid(), from, to, flags.is_empty())).await?;
+        let (directory, new_directory) = (self.0.get_inode(parent)?, self.0.get_inode(new_parent)?);
+        let (directory_path, request_time_ns) = (from.split_last().unwrap_or_default().0, get_current_time());
+        let rename = self.0.rename_entry(context.pid(), from, to, flags.is_empty());
+        if let Err(errno) = self.run_change(&paths, rename).await {
+            return Err(self.0.explain_missing_entry(errno, &directory, &directory_path).await);
+        }
+        if let Some(source) = &source {
+            self.0.correct_parent(context.pid(), source, &new_directory, flags.is_empty(), request_time_ns).await?;
+        }
         source.inspect(|source| self.0.kernel_entries.move_entry(source.number, new_parent, new_name.to_owned()));
         self.0.touch_directory(parent);
         self.0.touch_directory(new_parent);

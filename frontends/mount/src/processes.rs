@@ -128,7 +128,8 @@ pub async fn has_loaded_library(process: ProcessKey, library_name: &str) -> bool
 /// Returns whether no process is found to have a `flock` on an inode with one of `numbers` of the mount at
 /// `mount_point`. Returns false if the query fails.
 pub async fn are_inodes_unlocked(mount_point: PathBuf, numbers: Vec<INodeNo>) -> bool {
-    query_proc(move || {
+    // These reads never wait for the mount, but take seconds on a busy machine, so they have no timeout.
+    let query = tokio::task::spawn_blocking(move || -> ProcResult<bool> {
         let mounts = Process::myself()?.mountinfo()?;
         let mount = mounts.into_iter().rfind(|mount| mount.mount_point == mount_point);
         let device = mount.and_then(|mount| {
@@ -145,8 +146,8 @@ pub async fn are_inodes_unlocked(mount_point: PathBuf, numbers: Vec<INodeNo>) ->
             }
         }
         Ok(true)
-    })
-    .await
+    });
+    matches!(query.await, Ok(Ok(true)))
 }
 
 /// Returns the working directories of all processes below `mount_point`, as the kernel names them. It omits those whose

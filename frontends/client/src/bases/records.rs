@@ -196,3 +196,17 @@ impl FileBases {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undone_version_sets_no_minimum_and_leaves_the_reader_stale() {
+        let mut bases = FileBases::default();
+        bases.record_save(Some("\"3-a\""), "\"4-a\"");
+        bases.user.remove_undone_versions(2);
+        assert_eq!(bases.user.get_min_version(), 0);
+        assert!(FileBases { program: Bases::default(), ..bases }.is_stale(|etag| etag == "\"2-b\""));
+    }
+}

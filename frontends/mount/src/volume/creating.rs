@@ -16,7 +16,7 @@ use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
-use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata};
+use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata, get_current_time};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Writer};
 use crate::lease_records::RecordedLease;
@@ -68,17 +68,17 @@ impl Volume {
         &self,
         thread_id: u32,
         caller: Caller,
-        directory: &Inode,
+        directory: Arc<Inode>,
         path: DrivePath,
         rename_guard: RenameGuard,
     ) -> MountError {
-        let (parent, key) = (directory.number, create_entry_key(directory, &path));
+        let (parent, key) = (directory.number, create_entry_key(&directory, &path));
         let (volume, acquisition) = (self.get_shared(), Acquisition::default());
         let mut guard = Arc::clone(&acquisition).try_lock_owned().expect("nobody else has the new mutex");
         self.creations.acquisitions.lock().insert(key.clone(), Arc::clone(&acquisition));
         self.creations.repeating_threads.lock().insert(thread_id, Some((parent, Arc::clone(&acquisition))));
         tokio::spawn(async move {
-            match volume.acquire_lease_to_create(caller, &path).await {
+            match volume.acquire_lease_to_create(caller, &directory, &path).await {
                 // The kernel's lookup finds the file, and for `O_EXCL` no further request follows.
                 Ok(lease) if lease.grant.etag.is_some() => {
                     volume.invalidate_listing_of(&path);
@@ -112,7 +112,12 @@ impl Volume {
 
     /// A program that has just removed the file would leave none if it failed now. So it waits for a colleague's lease
     /// or an outage to end.
-    async fn acquire_lease_to_create(&self, caller: Caller, path: &DrivePath) -> MountResult<RecordedLease> {
+    async fn acquire_lease_to_create(
+        &self,
+        caller: Caller,
+        directory: &Arc<Inode>,
+        path: &DrivePath,
+    ) -> MountResult<RecordedLease> {
         let is_replacement = self
             .removed_files
             .lock()
@@ -120,7 +125,7 @@ impl Volume {
             .is_some_and(|removal| removal.process == caller.process && removal.time.elapsed() < self.timeout);
         let deadline = Instant::now() + DEFAULT_LEASE_TTL + self.timeout;
         loop {
-            match self.acquire_new_lease(path).await {
+            match self.acquire_new_lease(path, Some(Arc::clone(directory))).await {
                 Err(MountError::Posix(Errno::EBUSY | Errno::EROFS)) if is_replacement && Instant::now() < deadline => {
                     tokio::time::sleep(LEASE_POLL_INTERVAL).await;
                 }
@@ -156,10 +161,11 @@ impl Volume {
             Some(result) => result?,
             // The next attempt may find that such a name belongs to a unit.
             None if is_repetition || PartName::parse(&path).is_some() || Sidecar::parse_path(&path).is_some() => {
-                self.acquire_lease_to_create(opener, &path).await?
+                self.acquire_lease_to_create(opener, &directory, &path).await?
             }
-            None => return Err(self.begin_acquisition(thread_id, opener, &directory, path, rename_guard)),
+            None => return Err(self.begin_acquisition(thread_id, opener, directory, path, rename_guard)),
         };
+        let lease = self.check_lease_directory(lease, Some(directory), get_current_time()).await?;
         let mut writer = Box::new(Writer::new(self.create_draft(0)?));
         let exists = lease.grant.etag.is_some();
         if exists && !flags.contains(OFlags::EXCL) {

@@ -153,7 +153,48 @@ impl Volume {
         Err(Errno::ESTALE.into())
     }
 
-    /// Removes the directories above `path` that an acquisition has created during `time_range`, if they are empty.
+    /// Moves `inode` into `directory`, if a call that began at `request_time_ns` has put it at the old path of that
+    /// directory because a colleague's move came between the check of the path and the commit.
+    pub async fn correct_parent(
+        &self,
+        thread_id: u32,
+        inode: &Inode,
+        directory: &Arc<Inode>,
+        may_replace: bool,
+        request_time_ns: i64,
+    ) -> MountResult<()> {
+        let directory_id = directory.get_directory_id().unwrap_or_default();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let state = inode.get_state();
+            if state.is_detached || state.may_be_entry_of(&directory_id) {
+                return Ok(());
+            }
+            self.locate_directory(directory, &directory.get_path()).await?;
+            let directory_path = directory.get_path();
+            let path = directory_path.join(state.path.iterate_names().next_back().unwrap_or_default())?;
+            let result = self.rename_entry(thread_id, state.path.clone(), path, may_replace).await;
+            if result.is_err() && self.follow_directory(directory, &directory_path).await? {
+                continue;
+            }
+            result.map_err(MountError::forbid_repetition)?;
+            self.remove_created_parents(state.path, request_time_ns..=get_current_time()).await;
+        }
+        Err(Errno::EIO.into())
+    }
+
+    /// Replaces the `ENOENT` of a change by `ESTALE` if `directory` has just left `path`, so that the kernel repeats it.
+    pub async fn explain_missing_entry(&self, errno: Errno, directory: &Arc<Inode>, path: &DrivePath) -> Errno {
+        if errno != Errno::ENOENT {
+            return errno;
+        }
+        match self.follow_directory(directory, path).await {
+            Ok(false) => errno,
+            Ok(true) => Errno::ESTALE,
+            Err(error) => error.into(),
+        }
+    }
+
+    /// Removes the directories above `path` that a call has created during `time_range`, if they are empty.
     async fn remove_created_parents(&self, mut path: DrivePath, time_range: std::ops::RangeInclusive<i64>) {
         while let Some((parent, _)) = path.split_last()
             && let Ok(info) = self.read_latest_info(&parent).await

@@ -226,7 +226,10 @@ impl Volume {
     pub(super) async fn acquire_lease_to_open(&self, thread_id: u32, path: &DrivePath) -> MountResult<RecordedLease> {
         match self.take_earlier_lease(thread_id, path) {
             Some(lease) => Ok(lease),
-            None => self.acquire_new_lease(path).await,
+            None => {
+                let directory = path.split_last().and_then(|(parent, _)| self.inodes.lock().find_directory(&parent));
+                self.acquire_new_lease(path, directory).await
+            }
         }
     }
 
@@ -236,8 +239,11 @@ impl Volume {
 
     /// Fails with `EROFS` if the drive is unreachable. Shells ignore an error of `close`, and on this one editors fall
     /// back to reading.
-    pub(super) async fn acquire_new_lease(&self, path: &DrivePath) -> MountResult<RecordedLease> {
-        let directory = path.split_last().and_then(|(parent, _)| self.inodes.lock().find_directory(&parent));
+    pub(super) async fn acquire_new_lease(
+        &self,
+        path: &DrivePath,
+        directory: Option<Arc<Inode>>,
+    ) -> MountResult<RecordedLease> {
         let request_time_ns = get_current_time();
         let lease = self.acquire_lease(path, None).await.map_err(|error| {
             let errno = match error {

@@ -1,0 +1,12 @@
+# A killed program's partial overwrite became the newest version
+
+Model-run independent testing found it. A program was killed after 1 of 5 MB, and colleagues read the 1 MB.
+
+**Cause.** The kernel closes a killed program's descriptors, and that `close` saved.
+
+**Fix.** If a signal is ending the closer and the draft overwrites saved bytes, that state is kept as an unsaved edit, which needs `--force`. Appends and new files are saved, because
+that is how loggers end. The flag `PF_SIGNALED` alone is also set in the other threads of a process that exits normally, so the exit status counts too.
+
+**Cost.** The output of `program > existing-file` that Ctrl-C ends is an unsaved edit.
+
+**Test.** `overwrite_by_a_killed_program_is_kept_and_its_append_is_saved`.
