@@ -98,11 +98,19 @@ impl BaseVersionStore {
         Ok(self.connection.lock().prepare_cached(sql)?.execute(keys).map(drop)?)
     }
 
-    /// Forgets the copies of the `version` that this user deleted or moved away, so that a `put` of one creates the file
-    /// again. An older copy stays stale.
-    pub fn remove_bases(&self, remote_path: &DrivePath, version: u64) -> Result<()> {
-        let sql = "DELETE FROM base_versions_v1 WHERE remote_key = ?1 AND etag LIKE ?2";
-        let parameters = params![self.hash_remote_path(remote_path), format!("\"{version}-%")];
+    /// Returns the etags that are the base of a copy of `remote_path`.
+    pub fn list_etags(&self, remote_path: &DrivePath) -> Result<Vec<String>> {
+        let connection = self.connection.lock();
+        let mut statement =
+            connection.prepare_cached("SELECT DISTINCT etag FROM base_versions_v1 WHERE remote_key = ?1")?;
+        let etags = statement.query_map([self.hash_remote_path(remote_path)], |row| row.get(0))?;
+        Ok(etags.collect::<rusqlite::Result<_>>()?)
+    }
+
+    /// Forgets the copies of `remote_path` whose base is `etag`.
+    pub fn remove_bases(&self, remote_path: &DrivePath, etag: &str) -> Result<()> {
+        let sql = "DELETE FROM base_versions_v1 WHERE remote_key = ?1 AND etag = ?2";
+        let parameters = params![self.hash_remote_path(remote_path), etag];
         Ok(self.connection.lock().prepare_cached(sql)?.execute(parameters).map(drop)?)
     }
 
@@ -137,7 +145,7 @@ mod tests {
         let other_drive = BaseVersionStore::open(&database_path, "second".into()).unwrap();
         assert_eq!(other_drive.get_base(&remote_path, old_copy).unwrap(), None);
 
-        store.remove_bases(&remote_path, 2).unwrap();
+        store.remove_bases(&remote_path, &create_base(2).etag).unwrap();
         assert_eq!(store.get_base(&remote_path, old_copy).unwrap(), Some(create_base(1)));
         assert_eq!(store.get_base(&remote_path, new_copy).unwrap(), None);
     }

@@ -64,7 +64,7 @@ pub async fn move_entry(session: &Session, MoveArguments { from, to: to_text, fo
     let result = retry_write(options, |options| session.drive.move_entry(request.clone(), options)).await;
     let moved = result.map_err(explain_existing_destination).context(from.clone())?;
     if moved.path.fold() != from.fold() {
-        forget_bases(&bases, &from, source.version);
+        forget_bases(session, &bases, &from, source.version).await;
     }
     Ok(session.format.print_result(&moved, format!("moved {from} to {}", moved.path))?)
 }

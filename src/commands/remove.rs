@@ -1,13 +1,14 @@
 //! `rm`.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::retry_write;
 use meshdrive_client::trees::StartTime;
+use meshdrive_client::{advance_base, parse_etag_version, retry_write};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
@@ -43,8 +44,20 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
     let mut failures = Failures::new(session.format);
     // Everything is looked up before the first deletion, so that a version saved meanwhile is not deleted.
     let (start_time, mut removals) = (StartTime::read_clock(), Vec::new());
+    // An argument may lie below another one.
+    let mut planned_paths = HashSet::new();
     for path in &arguments.paths {
-        removals.extend(failures.check_result(plan_removal(session, &arguments, path, start_time).await));
+        if planned_paths.contains(&path.fold()) {
+            continue;
+        }
+        if let Some(mut removal) = failures.check_result(plan_removal(session, &arguments, path, start_time).await) {
+            planned_paths.insert(path.fold());
+            if let Some(members) = &mut removal.members {
+                members
+                    .retain(|member| member.as_ref().map_or(true, |member| planned_paths.insert(member.path.fold())));
+            }
+            removals.push(removal);
+        }
     }
     for removal in removals {
         if let Some(tombstone) = failures.check_result(remove_path(session, &bases, &arguments, removal).await) {
@@ -103,9 +116,23 @@ async fn remove_path(
     remove_directory(session, path, arguments.base.map(|_| info.etag)).await
 }
 
-/// The change is saved, so a failure here is none of the command.
-pub fn forget_bases(bases: &BaseVersionStore, path: &DrivePath, removed_version: u64) {
-    if let Err(error) = bases.remove_bases(path, removed_version) {
+/// Forgets the copies of the content that this user has deleted or moved away, so that a `put` of one creates the file
+/// again. An older copy stays stale. The change is saved, so a failure here is none of the command.
+pub async fn forget_bases(session: &Session, bases: &BaseVersionStore, path: &DrivePath, removed_version: u64) {
+    let has_removed_content = async |etag: &String| {
+        let Ok(removed) = session.get_version(path, Some(removed_version)).await else { return false };
+        let refusal = DriveError::StaleVersion(Some(Box::new(removed)));
+        advance_base(&session.drive, &mut Some(etag.clone()), &refusal, session.timeout).await
+    };
+    let forget = async {
+        for etag in bases.list_etags(path)? {
+            if parse_etag_version(&etag) == Some(removed_version) || has_removed_content(&etag).await {
+                bases.remove_bases(path, &etag)?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    if let Err(error) = forget.await {
         print_diagnostic(format!("warning: cannot forget the base versions of {path}: {error:#}"));
     }
 }
@@ -118,7 +145,7 @@ async fn delete_file(
 ) -> Result<VersionInfo> {
     let delete = |options| session.drive.delete_file(&path, options);
     let tombstone = retry_write(session.create_write_options(&path, etag), delete).await.context(path.clone())?;
-    forget_bases(bases, &path, tombstone.version - 1);
+    forget_bases(session, bases, &path, tombstone.version - 1).await;
     bases.set_min_version(&path, tombstone.version);
     Ok(tombstone)
 }

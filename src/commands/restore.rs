@@ -75,7 +75,7 @@ async fn run_change(
         let apply_change = |options| change.apply_to(&session.drive, options);
         let saved = retry_write(session.create_write_options(path, None), apply_change).await.context(path.clone())?;
         if saved.deleted {
-            forget_bases(bases, path, saved.version - 1);
+            forget_bases(session, bases, path, saved.version - 1).await;
         }
         bases.set_min_version(path, saved.version);
         Outcome::Changed(Box::new(saved))

@@ -6,7 +6,9 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use meshdrive_core::interface::{Drive, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use meshdrive_client::advance_base;
+use meshdrive_client::sqlite_files::has_sidecar_prefix;
+use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
@@ -18,9 +20,10 @@ use super::canonicalize_parent;
 use super::copy_origin::CopyOrigin;
 use super::fetch::Fetcher;
 use super::local_content::LocalContent;
+use super::sidecars::{SidecarPaths, add_suffix, is_database, list_sidecars, read_sidecar_prefix};
 use crate::base_versions::{BaseVersion, BaseVersionStore};
 use crate::copy_records::{CopyRecords, Modes};
-use crate::session::Session;
+use crate::session::{Session, allow_missing};
 use crate::terminal::{OutputFormat, print_diagnostic};
 use crate::tree::TreeEntry;
 
@@ -95,7 +98,9 @@ impl Downloader<'_> {
             saved_hashes.extend(old_origin.iter().flat_map(CopyOrigin::list_content_hashes));
         }
         // Checked after the transfer, since the user may have edited the file during it.
-        let local_copy = self.inspect_copy(target_path, &saved_hashes).await?;
+        let (sidecars, has_unsaved_commits) =
+            self.find_obsolete_sidecars(remote_path, &temporary_path, target_path).await?;
+        let local_copy = self.inspect_copy(target_path, &saved_hashes).await?.filter(|_| !has_unsaved_commits);
         let modes =
             Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
         self.records.set_modes(remote_path, local_path, modes)?;
@@ -104,11 +109,25 @@ impl Downloader<'_> {
                 .with_content_hashes(content_hash, old_origin.as_ref());
         // Neither a concurrent `put` nor one after a kill may find the new content with the old base.
         self.bases.remove_base(remote_path, local_path)?;
-        if let Err(error) = self.install_file(&temporary_path, target_path, local_copy) {
-            base.map_or(Ok(()), |base| self.bases.set_base(remote_path, local_path, &base))?;
-            return Err(error).with_context(|| format!("cannot create {}", target_path.display()));
-        }
+        let backup_path = match self.install_file(&temporary_path, target_path, local_copy) {
+            Ok(backup_path) => backup_path,
+            Err(error) => {
+                base.map_or(Ok(()), |base| self.bases.set_base(remote_path, local_path, &base))?;
+                return Err(error).with_context(|| format!("cannot create {}", target_path.display()));
+            }
+        };
         temporary_path.disable_cleanup(true);
+        for SidecarPaths { kind, remote_path, local_path } in sidecars {
+            match &backup_path {
+                Some(backup_path) => rename_no_replace(&local_path, &add_suffix(backup_path, kind)),
+                None if has_unsaved_commits && !self.discard_edits => {
+                    rename_no_replace(&local_path, &find_backup_path(&local_path))
+                }
+                None => remove_file(&local_path),
+            }
+            .with_context(|| format!("cannot remove the outdated {}", local_path.display()))?;
+            self.bases.remove_base(&remote_path, &local_path)?;
+        }
         // A power cut must not leave the old content with the new base.
         let directory = directory.to_owned();
         tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
@@ -122,6 +141,53 @@ impl Downloader<'_> {
         }
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
+    }
+
+    /// Returns the journal and the log beside `target_path` that the drive lacks, if `new_path` is a database. SQLite
+    /// would apply them to it. The flag tells whether one of them was never saved.
+    async fn find_obsolete_sidecars(
+        &self,
+        remote_path: &DrivePath,
+        new_path: &Path,
+        target_path: &Path,
+    ) -> Result<(Vec<SidecarPaths>, bool)> {
+        let (mut sidecars, mut has_unsaved_commits) = (Vec::new(), false);
+        let options = ReadOptions { version: None, min_version: 0, ..self.options };
+        for sidecar in list_sidecars(remote_path, target_path) {
+            let prefix = read_sidecar_prefix(&sidecar.local_path);
+            // SQLite ignores a file that is empty or begins with zeros.
+            if prefix.iter().any(|byte| *byte != 0)
+                && has_sidecar_prefix(&prefix)
+                && is_database(new_path)
+                && allow_missing(self.session.drive.get_info(&sidecar.remote_path, options).await)?.is_none()
+            {
+                let base_hash =
+                    self.bases.get_base(&sidecar.remote_path, &sidecar.local_path)?.map(|base| base.content_hash);
+                has_unsaved_commits |= hash_existing_copy(&sidecar.local_path).await? != base_hash;
+                sidecars.push(sidecar);
+            }
+        }
+        Ok((sidecars, has_unsaved_commits))
+    }
+
+    /// Makes `info` the base of an edited copy, and returns true, if it has the same content as the copy's base.
+    async fn advance_edited_copy(
+        &self,
+        remote_path: &DrivePath,
+        local_path: &Path,
+        info: &VersionInfo,
+    ) -> Result<bool> {
+        let Some(base) = self.bases.get_base(remote_path, local_path)? else { return Ok(false) };
+        let refusal = DriveError::StaleVersion(Some(Box::new(info.clone())));
+        let is_advanced = !self.discard_edits
+            && !self.is_replaced(remote_path, local_path)?
+            && advance_base(&self.session.drive, &mut Some(base.etag), &refusal, self.options.timeout).await
+            && hash_existing_copy(local_path).await?.is_some_and(|hash| hash != base.content_hash);
+        if is_advanced {
+            let base = BaseVersion { etag: info.etag.clone(), content_hash: base.content_hash };
+            self.bases.set_base(remote_path, local_path, &base)?;
+        }
+        Ok(is_advanced)
     }
 
     /// Fetches the `listed` version of a file of a tree, unless the copy came from that version, even if it was edited.
@@ -139,6 +205,9 @@ impl Downloader<'_> {
             return Ok(Outcome::Unchanged);
         }
         let reader = self.open_listed_version(listed, local_path).await?;
+        if self.advance_edited_copy(remote_path, local_path, reader.get_info()).await? {
+            return Ok(Outcome::Unchanged);
+        }
         Ok(Outcome::Changed(Box::new(self.download_file(&reader, remote_path, local_path, local_path).await?)))
     }
 
@@ -169,14 +238,20 @@ impl Downloader<'_> {
         Ok(status.filter(|_| hash.is_some_and(|hash| saved_hashes.contains(&hash))))
     }
 
-    /// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`.
-    fn install_file(&self, new_path: &Path, target_path: &Path, saved_status: Option<FileStatus>) -> io::Result<()> {
+    /// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`,
+    /// and returns its new path.
+    fn install_file(
+        &self,
+        new_path: &Path,
+        target_path: &Path,
+        saved_status: Option<FileStatus>,
+    ) -> io::Result<Option<PathBuf>> {
         if self.discard_edits {
-            return rename_file(new_path, target_path);
+            return rename_file(new_path, target_path).map(|()| None);
         }
         match rename_no_replace(new_path, target_path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            result => return result,
+            result => return result.map(|()| None),
         }
         let backup_path = find_backup_path(target_path);
         let saved_status = saved_status.filter(|status| get_path_status(target_path).ok().as_ref() == Some(status));
@@ -188,15 +263,19 @@ impl Downloader<'_> {
         }) {
             // A file that stays only takes space.
             remove_file(&backup_path).ok();
-            return Ok(());
+            return Ok(None);
         }
-        let (local_path, backup_path) = (target_path.to_string_lossy(), backup_path.to_string_lossy());
+        self.print_backup_notice(target_path, &backup_path);
+        Ok(Some(backup_path))
+    }
+
+    fn print_backup_notice(&self, local_path: &Path, backup_path: &Path) {
+        let (local_path, backup_path) = (local_path.to_string_lossy(), backup_path.to_string_lossy());
         let notice = match self.session.format {
             OutputFormat::Text => format!("note: {local_path} had unsaved changes, which are kept in {backup_path}"),
             OutputFormat::Json => json!({"local_path": local_path, "backup_path": backup_path}).to_string(),
         };
         self.progress.suspend(|| print_diagnostic(notice));
-        Ok(())
     }
 }
 

@@ -14,6 +14,7 @@ pub mod progress;
 pub mod respelling;
 pub mod resumable_file;
 pub mod secrets;
+mod sidecars;
 pub mod upload;
 
 use std::path::{Path, PathBuf};

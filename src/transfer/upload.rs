@@ -209,10 +209,7 @@ impl Uploader<'_> {
     }
 
     async fn save_uploads(&self, mut uploads: Vec<Upload<'_>>) -> Result<Vec<VersionInfo>> {
-        let mut sidecars = Vec::new();
-        for upload in &uploads {
-            sidecars.extend(self.find_obsolete_sidecars(upload).await?);
-        }
+        let sidecars = self.find_obsolete_sidecars(&uploads).await?;
         self.save_on_same_content(&mut uploads, &sidecars).await
     }
 
@@ -269,9 +266,12 @@ impl Uploader<'_> {
             self.session.drive.write_file_set(parts.chain(stream::iter(deletions)).boxed(), options)
         });
         let mut versions = self.track_save(uploads, save).await?;
-        for tombstone in versions.split_off(uploads.len().min(versions.len())) {
+        versions.truncate(uploads.len());
+        for ObsoleteSidecar { path, base_etag } in sidecars {
             // A base that stays only makes the next sidecar of this name stale.
-            self.bases.remove_bases(&tombstone.path, tombstone.version - 1).ok();
+            if let Some(etag) = base_etag {
+                self.bases.remove_bases(path, etag).ok();
+            }
         }
         uploads.iter().zip(&versions).for_each(|(upload, saved)| self.remember_version(upload, saved));
         Ok(versions)
@@ -337,7 +337,7 @@ impl Uploader<'_> {
     }
 
     async fn save_content(&self, upload: &mut Upload<'_>) -> Result<VersionInfo> {
-        let sidecars = self.find_obsolete_sidecars(upload).await?;
+        let sidecars = self.find_obsolete_sidecars(std::slice::from_ref(upload)).await?;
         if !sidecars.is_empty() {
             return Ok(self.save_on_same_content(std::slice::from_mut(upload), &sidecars).await?.remove(0));
         }

@@ -196,6 +196,7 @@ async fn put_with_delete_keeps_the_old_name_of_a_file_that_is_not_saved() -> Res
     ana.run_script("mkdir job; echo ana > job/draft; meshdrive put -r job").await?;
     ben.run_script("echo ben | meshdrive put - job/final").await?;
     ana.run_failing_script("mv job/draft job/final; meshdrive put -r --delete job", 3).await?;
+    ana.run_failing_script("mkdir job/draft; meshdrive put -r --delete job", 3).await?;
     assert_eq!(ana.run_script("meshdrive cat job/draft").await?, "ana\n");
     Ok(())
 }
@@ -242,5 +243,31 @@ async fn get_follows_a_change_of_case_and_keeps_the_edits() -> Result<()> {
     ben.run_script("meshdrive mv site/JOB/Plan site/JOB/PLAN").await?;
     assert_eq!(ana.run_script(script).await?, "site/JOB/PLAN\n");
     assert_eq!(ana.run_script("cat site/JOB/PLAN").await?, "2\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn version_with_the_same_content_displaces_no_edit_and_makes_no_copy_stale() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; echo 1 | tee job/edited job/removed; meshdrive put -r job").await?;
+    ben.run_script("meshdrive get -r --consistency latest job; chmod 700 job/*; meshdrive put -r job").await?;
+    ana.run_script("meshdrive rm job/removed; meshdrive put job/removed job").await?;
+    let script =
+        "echo 2 > job/edited; meshdrive get -r --consistency latest job >&2; meshdrive put -r job >&2; cat job/*";
+    assert_eq!(ana.run_script(script).await?, "2\n1\n");
+    assert_eq!(ana.run_script("meshdrive rm -r job/edited job >&2; meshdrive ls").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn outdated_log_stays_beside_no_database() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let write_files = r"mkdir job; printf 'SQLite format 3\0' > job/db; printf '\067\177\006\202log' > job/db-wal";
+    ana.run_script(&format!("{write_files}; meshdrive put -r job")).await?;
+    ben.run_script("for copy in same edited; do meshdrive get -r --consistency latest job $copy; done").await?;
+    ana.run_script("echo 2 >> job/db; : > job/db-wal; meshdrive put job/db job").await?;
+    let script = "echo commit >> edited/db-wal
+        for copy in same edited; do meshdrive get -r --consistency latest job $copy >&2; LC_ALL=C ls $copy; done";
+    assert_eq!(ben.run_script(script).await?, "db\ndb\ndb.local-1\ndb.local-1-wal\n");
     Ok(())
 }

@@ -33,6 +33,7 @@ async fn deletion_removes_only_what_was_listed() {
     rclone.expect_status(207, "PROPFIND ", &LISTING, "").await;
     rclone.expect_status(400, "PUT log", &[("x-oc-mtime", "invalid")], "").await;
     rclone.expect_status(207, "PROPFIND ", &LISTING, "").await;
+    rclone.expect_status(207, "PROPFIND log", &[], "").await;
     rclone.expect_status(409, "DELETE log", &[], "").await;
     rclone.expect_status(207, "PROPFIND ", &LISTING, "").await;
     rclone.expect_status(204, "DELETE log", &[], "").await;
@@ -85,4 +86,26 @@ async fn unavailable_file_is_listed_with_its_size() {
     retry_until_ok(TEST_TIMEOUT, list_unavailable_file).await.unwrap();
     let text = rclone.expect_status(207, "PROPFIND ", &LISTING, "").await.text;
     assert!(text.contains(">3000000</"), "{text}");
+}
+
+#[tokio::test]
+async fn first_range_of_an_equally_long_file_comes_from_the_listed_version() {
+    let drive = TestDrive::start_fleet().await;
+    let rclone = drive.create_client(RCLONE);
+    drive.append_as_colleague("grid", "aaaa").await;
+    rclone.expect_status(207, "PROPFIND ", &LISTING, "").await;
+    drive.create_client("editor").expect_status(204, "PUT grid", &[], "bbbb").await;
+    assert_eq!(rclone.expect_status(206, "GET grid", &[("range", "bytes=0-1")], "").await.text, "aa");
+}
+
+#[tokio::test]
+async fn other_unicode_form_is_found_but_is_no_second_file() {
+    let drive = TestDrive::start_fleet().await;
+    let rclone = drive.create_client(RCLONE);
+    drive.append_as_colleague("\u{e9}", "1").await;
+    for path in ["%C3%A9", "e%CC%81"] {
+        rclone.expect_status(207, &format!("PROPFIND {path}"), &[], "").await;
+    }
+    rclone.expect_status(409, "DELETE %C3%A9", &[], "").await;
+    rclone.expect_status(404, "DELETE e%CC%81", &[], "").await;
 }

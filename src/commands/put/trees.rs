@@ -49,23 +49,36 @@ impl TreeUpload<'_> {
         }
         let (blocking_entries, other_entries): (Vec<_>, Vec<_>) =
             extra_entries.iter().partition(|entry| entry.is_blocking);
-        self.delete_entries(&blocking_entries, &mut failures).await;
-        let is_saved = self.save_entries(roots, &mut failures).await;
+        // What needs the path of an entry of the other kind is saved last, since that entry may have been renamed.
+        let is_blocked = |entry: &Result<LocalEntry>| match entry {
+            Ok(LocalEntry::File(item) | LocalEntry::Directory { item, .. }) if !self.is_dry_run => {
+                blocking_entries.iter().any(|blocking| item.remote_path.starts_with(&blocking.path))
+            }
+            _ => false,
+        };
+        let (blocked_entries, free_entries): (Vec<_>, Vec<_>) =
+            LocalTree::new(roots, &self.uploader.secrets).partition(is_blocked);
+        let mut is_saved = self.save_entries(free_entries, &mut failures).await;
+        if is_saved {
+            self.delete_entries(&blocking_entries, &mut failures).await;
+            is_saved = blocked_entries.is_empty() || self.save_entries(blocked_entries, &mut failures).await;
+        }
         if is_saved {
             self.delete_entries(&other_entries, &mut failures).await;
-        } else if !other_entries.is_empty() {
-            failures
-                .report_error(&anyhow!("nothing is deleted, since a file that was not saved may have been renamed"));
+        } else if !extra_entries.is_empty() {
+            failures.report_error(&anyhow!(
+                "the deletions are skipped, since a file that was not saved may have been renamed"
+            ));
         }
         failures.into_result()
     }
 
     /// Returns whether every file is on the drive.
-    async fn save_entries(&self, roots: Vec<Result<UploadItem>>, failures: &mut Failures) -> bool {
-        let Uploader { session, secrets, progress, .. } = self.uploader;
+    async fn save_entries(&self, entries: Vec<Result<LocalEntry>>, failures: &mut Failures) -> bool {
+        let Uploader { session, progress, .. } = self.uploader;
         let directories = RefCell::new(Vec::new());
         let (mut files, mut other_entries) = (Vec::new(), Vec::new());
-        for entry in LocalTree::new(roots, secrets) {
+        for entry in entries {
             match entry {
                 Ok(LocalEntry::File(item)) if !self.is_dry_run => files.push(item),
                 entry => other_entries.push(entry),
@@ -199,7 +212,7 @@ impl TreeUpload<'_> {
         let options = session.create_write_options(path, Some(current.etag));
         let tombstone =
             write_on_same_content(&session.drive, options, |options| session.drive.delete_file(path, options)).await?;
-        forget_bases(bases, path, tombstone.version - 1);
+        forget_bases(session, bases, path, tombstone.version - 1).await;
         bases.set_min_version(path, tombstone.version);
         Ok(Outcome::Changed(Box::new(tombstone)))
     }

@@ -1,9 +1,6 @@
 //! Saving the files that only make sense together: a SQLite database with its sidecars, and the parts of a shapefile.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use meshdrive_client::shapefile::PartName;
@@ -14,7 +11,9 @@ use meshdrive_core::path::DrivePath;
 use super::{BasePolicy, Upload, Uploader};
 use crate::session::allow_missing;
 use crate::transfer::batch::{Outcome, acquire_transfer_slot};
+use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
+use crate::transfer::sidecars::{SidecarPaths, list_sidecars, read_sidecar_prefix};
 
 /// A journal or log on the drive that the local database no longer has. SQLite would apply it to the new content.
 pub(super) struct ObsoleteSidecar {
@@ -27,8 +26,8 @@ pub fn group_units(items: Vec<UploadItem>) -> Vec<Vec<UploadItem>> {
     let indexes: HashMap<_, _> =
         items.iter().enumerate().map(|(index, item)| (item.remote_path.fold(), index)).collect();
     let find_main_index = |item: &UploadItem| {
-        let sidecar =
-            Sidecar::parse_path(&item.remote_path).filter(|_| has_sidecar_prefix(&read_prefix(&item.local_path)));
+        let sidecar = Sidecar::parse_path(&item.remote_path)
+            .filter(|_| has_sidecar_prefix(&read_sidecar_prefix(&item.local_path)));
         let database_key = sidecar.map(|(database_path, _)| database_path.fold());
         indexes.get(&database_key.or_else(|| Some(PartName::parse(&item.remote_path)?.key))?).copied()
     };
@@ -71,19 +70,27 @@ impl Uploader<'_> {
         Ok(Outcome::Unit(outcomes))
     }
 
-    pub(super) async fn find_obsolete_sidecars(&self, upload: &Upload<'_>) -> Result<Vec<ObsoleteSidecar>> {
+    /// Returns the stored sidecars of the databases in `uploads` that are not saved with them and are outdated.
+    pub(super) async fn find_obsolete_sidecars(&self, uploads: &[Upload<'_>]) -> Result<Vec<ObsoleteSidecar>> {
         let mut sidecars = Vec::new();
-        for (path, local_path) in list_sidecar_paths(upload) {
-            if local_path.symlink_metadata().is_err()
+        for SidecarPaths { remote_path: path, local_path, .. } in uploads.iter().flat_map(list_upload_sidecars) {
+            if uploads.iter().all(|upload| upload.item.remote_path.fold() != path.fold())
+                && has_sidecar_prefix(&read_sidecar_prefix(&local_path))
                 && let Some(stored) =
                     allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
                 && stored.kind == FileKind::File
                 && stored.size > 0
             {
+                let base = self.bases.get_base(&path, &local_path)?;
+                if let Some(base) = base.as_ref().filter(|base| base.etag == stored.etag && local_path.is_file())
+                    && LocalContent::open(&local_path, false).await?.compute_hash().await? == base.content_hash
+                {
+                    continue;
+                }
                 // Without a base the save is refused, since the file may hold commits that the local database lacks.
                 let base_etag = match self.policy {
                     BasePolicy::Newest => Some(stored.etag),
-                    _ => self.bases.get_base(&path, &local_path)?.map(|base| base.etag),
+                    _ => base.map(|base| base.etag),
                 };
                 sidecars.push(ObsoleteSidecar { path, base_etag });
             }
@@ -94,10 +101,10 @@ impl Uploader<'_> {
 
 /// Fails if a transaction on the database has begun since its directory was listed as `items`.
 pub(super) fn check_sidecars_listed(upload: &Upload<'_>, items: &[UploadItem]) -> Result<()> {
-    for (_, local_path) in list_sidecar_paths(upload) {
+    for SidecarPaths { local_path, .. } in list_upload_sidecars(upload) {
         let is_listed = items.iter().any(|item| item.local_path == local_path);
         ensure!(
-            is_listed || read_prefix(&local_path) != JOURNAL_MAGIC,
+            is_listed || read_sidecar_prefix(&local_path) != JOURNAL_MAGIC,
             "{} is not saved without {}, which belongs to an unfinished transaction",
             upload.item.local_path.display(),
             local_path.display()
@@ -106,22 +113,6 @@ pub(super) fn check_sidecars_listed(upload: &Upload<'_>, items: &[UploadItem]) -
     Ok(())
 }
 
-/// Returns the paths of the journal and the log on the drive and locally, if `upload` is a database.
-fn list_sidecar_paths(Upload { item, content, .. }: &Upload<'_>) -> Vec<(DrivePath, PathBuf)> {
-    let create_paths = |sidecar: Sidecar| {
-        let mut local_path = item.local_path.clone().into_os_string();
-        local_path.push(sidecar.get_suffix());
-        Some((sidecar.create_path(&item.remote_path)?, local_path.into()))
-    };
-    let sidecars = content.starts_with(DATABASE_MAGIC).then_some([Sidecar::Journal, Sidecar::Log]);
-    sidecars.into_iter().flatten().filter_map(create_paths).collect()
-}
-
-/// Returns the first bytes of the regular file at `path`, or none if it cannot be read.
-fn read_prefix(path: &Path) -> Vec<u8> {
-    let mut prefix = Vec::new();
-    if path.is_file() {
-        File::open(path).and_then(|file| file.take(JOURNAL_MAGIC.len() as u64).read_to_end(&mut prefix)).ok();
-    }
-    prefix
+fn list_upload_sidecars(Upload { item, content, .. }: &Upload<'_>) -> Vec<SidecarPaths> {
+    if content.starts_with(DATABASE_MAGIC) { list_sidecars(&item.remote_path, &item.local_path) } else { Vec::new() }
 }

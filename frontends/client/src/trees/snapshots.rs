@@ -10,11 +10,10 @@ use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, FileKind, Rea
 use meshdrive_core::path::DrivePath;
 
 use super::restores::convert_version;
-use super::start_time::StartTime;
 use super::walk::{ListingError, TreeEntry, list_tree};
 
-/// If the tree still changes after this many listings, a writer's clock is ahead, and the local clock sets the time.
-const LISTINGS_BEFORE_LOCAL_TIME: usize = 4;
+/// If the tree still changes after this many listings, the writers' clocks differ, and each peer gets its own time.
+const LISTINGS_BEFORE_PEER_TIMES: usize = 4;
 const MAX_LISTING_COUNT: usize = 16;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
@@ -28,14 +27,17 @@ pub async fn list_snapshot(drive: &dyn Drive, root: &DrivePath, options: ReadOpt
         return listing;
     }
     let mut entries = Vec::from_iter(listing.into_iter().flatten());
-    let mut time_ns = entries.iter().map(|listed| listed.entry.saved_ns).max().unwrap_or(0);
-    let local_time_ns = StartTime::read_clock().0;
-    let mut failure = None;
+    let time_ns = entries.iter().map(|listed| listed.entry.saved_ns).max().unwrap_or(0);
+    let (mut peer_times, mut failure) = (HashMap::new(), None);
     for listing_count in 1..=MAX_LISTING_COUNT {
-        if listing_count == LISTINGS_BEFORE_LOCAL_TIME {
-            time_ns = time_ns.min(local_time_ns);
+        if listing_count == LISTINGS_BEFORE_PEER_TIMES {
+            for TreeEntry { entry, .. } in &entries {
+                let peer_time_ns = peer_times.entry(entry.peer.clone()).or_insert(entry.saved_ns);
+                *peer_time_ns = entry.saved_ns.max(*peer_time_ns);
+            }
         }
-        match advance_entries(drive, &mut entries, list().await, time_ns, options).await {
+        let get_time = |peer: Option<&String>| peer.and_then(|peer| peer_times.get(peer)).copied().unwrap_or(time_ns);
+        match advance_entries(drive, &mut entries, list().await, get_time, options).await {
             Ok(true) if listing_count < MAX_LISTING_COUNT => continue,
             Ok(true) => {
                 let error = DriveError::Unavailable(format!("the tree changed during {listing_count} listings"));
@@ -48,18 +50,19 @@ pub async fn list_snapshot(drive: &dyn Drive, root: &DrivePath, options: ReadOpt
     entries.into_iter().map(Ok).chain(failure.map(Err)).collect()
 }
 
-/// Applies to `entries` the changes up to `time_ns` that the later `listing` reveals. Returns whether a file had one.
+/// Applies to `entries` the changes that the later `listing` reveals, up to the time that `get_time` has for their
+/// peer. Returns whether there was one.
 async fn advance_entries(
     drive: &dyn Drive,
     entries: &mut Vec<TreeEntry>,
     listing: Listing,
-    time_ns: i64,
+    get_time: impl Fn(Option<&String>) -> i64 + Copy,
     options: ReadOptions,
 ) -> Result<bool, ListingError> {
     let build_key = |listed: &TreeEntry| (listed.path.fold(), listed.entry.kind == FileKind::File);
     let mut indexes: HashMap<_, _> =
         entries.iter().enumerate().map(|(index, listed)| (build_key(listed), index)).collect();
-    // Each file that differs, with its index and its later entry, if it has them.
+    // Each entry that differs, with its index and its later entry, if it has them.
     let mut changes = Vec::new();
     for result in listing {
         let listed = match result {
@@ -67,7 +70,6 @@ async fn advance_entries(
             result => result?,
         };
         match (indexes.remove(&build_key(&listed)), listed.entry.kind) {
-            (None, FileKind::Directory) => entries.push(listed),
             (Some(_), FileKind::Directory) => {}
             (Some(index), _) if entries[index].entry.etag == listed.entry.etag => {}
             (index, _) => changes.push((listed.path, index, Some(listed.entry))),
@@ -78,10 +80,15 @@ async fn advance_entries(
     let mut lookups = stream::iter(changes)
         .map(|(path, index, later_entry)| async move {
             let is_listed = later_entry.is_some();
-            let entry = match later_entry.filter(|entry| entry.saved_ns <= time_ns) {
+            let time_ns = get_time(later_entry.as_ref().map(|entry| &entry.peer));
+            let kind = later_entry.as_ref().map_or(FileKind::File, |entry| entry.kind);
+            // A new path may be one to which a directory with older files was moved.
+            let entry = match later_entry.filter(|entry| index.is_some() && entry.saved_ns <= time_ns) {
                 Some(entry) => Some(entry),
                 None => match drive.get_info(&path, ReadOptions { at: Some(time_ns), ..options }).await {
-                    Ok(info) => (info.kind == FileKind::File).then(|| convert_version(info)),
+                    Ok(info) => {
+                        (info.kind == kind).then(|| DirectoryEntry { peer: info.peer.clone(), ..convert_version(info) })
+                    }
                     Err(DriveError::NotFound { .. }) => None,
                     Err(error) => return Err(ListingError { path: path.to_string(), error }),
                 },

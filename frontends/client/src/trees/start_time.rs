@@ -4,7 +4,7 @@ use meshdrive_core::interface::{DirectoryEntry, FileKind};
 
 /// The local wall clock at the start of an operation.
 #[derive(Clone, Copy)]
-pub struct StartTime(pub(super) i64);
+pub struct StartTime(i64);
 
 impl StartTime {
     /// Reads the clock.

@@ -33,6 +33,8 @@ pub(crate) struct Client {
     user_id: [u8; 9],
     program_id: [u8; 9],
     version_1_id: [u8; 8],
+    /// Those of the user and of the program in rows without a file ID.
+    version_2_ids: [[u8; 9]; 2],
     pub(crate) is_rclone: bool,
 }
 
@@ -45,6 +47,10 @@ impl Client {
             user_id: truncate_hash(hash_value("webdav user row", &user_name)),
             program_id: truncate_hash(hash_value("webdav program row", &(name, &user_name))),
             version_1_id: truncate_hash(hash_value("webdav client", &(name, &user_name))),
+            version_2_ids: [
+                truncate_hash(hash_value("webdav user", &user_name)),
+                truncate_hash(hash_value("webdav program", &(name, &user_name))),
+            ],
             is_rclone: name == b"rclone",
         }
     }
@@ -134,8 +140,15 @@ impl BaseStore {
     /// Returns the rows of the user and of the program.
     fn load_rows(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> [Row; 2] {
         let convert_version_1 = || self.table.get_row(path, &client.version_1_id).map(OpenedVersionV1::convert_row);
-        let user_row = self.table.get_row(path, &client.user_id);
-        let program_row = self.table.get_row(path, &client.program_id).or_else(convert_version_1);
+        let [old_user_id, old_program_id] = &client.version_2_ids;
+        let convert_user_row = || self.table.get_row(path, old_user_id).map(|bases| Row { bases, ..Row::default() });
+        let convert_program_row = || {
+            let (bases, is_reported_missing) = self.table.get_row(path, old_program_id)?;
+            Some(Row { bases, is_reported_missing, ..Row::default() })
+        };
+        let user_row = self.table.get_row(path, &client.user_id).or_else(convert_user_row);
+        let program_row =
+            self.table.get_row(path, &client.program_id).or_else(convert_program_row).or_else(convert_version_1);
         [(user_row, client.user_id), (program_row, client.program_id)].map(|(path_row, id): (Option<Row>, _)| {
             let is_other_file = path_row.as_ref().is_some_and(|row| {
                 row.bases != Bases::default() && row.file_id.is_some() && row.file_id.as_deref() != file_id
@@ -181,6 +194,7 @@ impl BaseStore {
             }
         }
         self.table.delete_row(path, &client.version_1_id);
+        client.version_2_ids.iter().for_each(|id| self.table.delete_row(path, id));
         true
     }
 
@@ -194,6 +208,7 @@ impl BaseStore {
         for suffix in [client.user_id, client.program_id] {
             self.table.copy_subtree(source, destination, &suffix, |row: &mut Row| row.is_reported_missing = true);
         }
+        client.version_2_ids.iter().for_each(|id| self.table.move_subtree(source, Some(destination), id));
         let mark_missing = |row: &mut OpenedVersionV1| row.is_reported_missing = true;
         self.table.copy_subtree(source, destination, &client.version_1_id, mark_missing);
     }
@@ -230,6 +245,17 @@ mod tests {
         let (ana, ben) = ("Basic YW5hOng=", "Basic YmVuOng=");
         assert_eq!(create_client("editor/1", ana).program_id, create_client("editor/2", ana).program_id);
         assert_ne!(create_client("editor/1", ana).program_id, create_client("editor/1", ben).program_id);
+    }
+
+    #[test]
+    fn version_2_rows_keep_their_base() {
+        let simulation = Simulation::new(1);
+        let store = BaseStore::open(simulation.start_peer(PeerId(0)).database, SecretKey::generate(), PathBuf::new());
+        let (client, path, mut bases) = (create_client("editor", ""), "plan".parse().unwrap(), FileBases::default());
+        bases.record_read("1");
+        store.table.put_row(&path, &client.version_2_ids[0], &bases.user);
+        store.table.put_row(&path, &client.version_2_ids[1], &(&bases.program, false));
+        assert_eq!(store.get_bases(&client, &path, Some("file")).bases, bases);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use axum::http::header;
 use meshdrive_client::parse_etag_version;
-use meshdrive_core::interface::{DriveError, DriveResult, FileReader, ReadOptions};
+use meshdrive_core::interface::{DriveError, DriveResult, FileKind, FileReader, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::unicode::normalize_text;
 use parking_lot::Mutex;
@@ -37,8 +37,12 @@ enum View {
     Directory {
         is_empty: bool,
     },
-    /// After a successful upload, rclone reads the file's properties.
-    Upload,
+    /// If rclone receives the success, it then reads the file's properties.
+    Upload {
+        is_saved: bool,
+    },
+    /// The file was looked up in another Unicode form, so rclone may take it for two.
+    Alias,
     /// The upload has failed, and its deletion was refused.
     FailedUpload,
 }
@@ -77,9 +81,12 @@ impl RcloneViews {
 
     /// Records that the client is told of a version of the file at `path`. `etag` is empty if that is unavailable.
     pub(crate) fn record_version(&self, request: &DavRequest, path: &DrivePath, etag: &str, size: u64) {
-        // Another command, or a mount, may list the directory during an upload.
-        let is_uploading = || matches!(self.get_view(request, path), Some(View::Upload));
-        if request.client.is_rclone && (*path == request.path || !is_uploading()) {
+        // Another command, or a mount, may read the file or list its directory during an upload.
+        let is_uploading = || match self.get_view(request, path) {
+            Some(View::Upload { is_saved }) => !is_saved || *path != request.path,
+            _ => false,
+        };
+        if request.client.is_rclone && !is_uploading() {
             self.set_view(request, path, View::File { etag: etag.to_owned(), size });
         }
     }
@@ -88,8 +95,18 @@ impl RcloneViews {
         self.set_view(request, &request.path, View::Directory { is_empty });
     }
 
-    pub(crate) fn record_upload(&self, request: &DavRequest) {
-        self.set_view(request, &request.path, View::Upload);
+    /// Records that the client has looked up the file `info`.
+    pub(crate) fn record_lookup(&self, request: &DavRequest, info: &VersionInfo) {
+        self.record_version(request, &request.path, &info.etag, info.size);
+        if !has_same_name(&request.path, &info.path)
+            && matches!(self.get_view(request, &request.path), Some(View::File { .. }))
+        {
+            self.set_view(request, &request.path, View::Alias);
+        }
+    }
+
+    pub(crate) fn record_upload(&self, request: &DavRequest, is_saved: bool) {
+        self.set_view(request, &request.path, View::Upload { is_saved });
     }
 
     /// Refuses the `DELETE` that follows a failed upload, since `target` is then the last saved version.
@@ -97,7 +114,8 @@ impl RcloneViews {
         let reason = match self.get_view(request, &request.path) {
             _ if !request.client.is_rclone => return Ok(Deletion::Recursive),
             Some(View::Directory { is_empty: true }) if target.is_directory() => return Ok(Deletion::EmptyDirectory),
-            Some(View::Upload) => {
+            Some(View::Alias) => "it is the same file under two Unicode forms of its name",
+            Some(View::Upload { .. }) => {
                 self.set_view(request, &request.path, View::FailedUpload);
                 "an upload has failed, and left no partial file"
             }
@@ -121,7 +139,7 @@ impl WebDav {
         }
         let (info, is_first_range) = (newest.get_existing()?, range.as_bytes().starts_with(b"bytes=0-"));
         let expected_etag = match self.rclone_views.get_view(request, &request.path) {
-            Some(View::File { etag, size }) if size == info.size && (is_first_range || etag.is_empty()) => None,
+            Some(View::File { etag, size }) if size == info.size && etag.is_empty() => None,
             Some(View::File { etag, .. }) => Some(etag),
             _ if is_first_range && ends_with_file(range.as_bytes(), info.size) => None,
             _ => self.load_bases(request, newest).bases.program.get_last_etag().cloned(),
@@ -147,12 +165,17 @@ fn ends_with_file(range: &[u8], size: u64) -> bool {
 /// rclone would otherwise copy or move a file onto itself, and then delete the "other" one.
 pub(crate) fn check_spelling(request: &DavRequest, resource: &Resource) -> DriveResult<()> {
     let Some(info) = resource.info.as_ref().filter(|_| request.client.is_rclone) else { return Ok(()) };
-    // rclone's listings ignore Unicode normalization, so it may name an existing directory in either form.
+    // rclone's listings ignore Unicode normalization, so it may name an existing entry in either form.
     let is_lookup = resource.path == request.path && !matches!(request.method.as_str(), "PUT" | "MKCOL");
-    let is_same_name = !is_lookup || resource.path.iterate_names().next_back() == info.path.iterate_names().next_back();
+    let is_file_read = info.kind == FileKind::File && request.method != "DELETE";
+    let is_same_name = !is_lookup || is_file_read || has_same_name(&resource.path, &info.path);
     if is_same_name && normalize_text(resource.path.as_str()) == normalize_text(info.path.as_str()) {
         return Ok(());
     }
     let detail = format!("the drive ignores letter case, and spells {} as {}", resource.path, info.path);
     Err(if is_lookup { DriveError::NotFound { detail, version: None } } else { DriveError::PathConflict(detail) })
+}
+
+fn has_same_name(path: &DrivePath, other: &DrivePath) -> bool {
+    path.iterate_names().next_back() == other.iterate_names().next_back()
 }

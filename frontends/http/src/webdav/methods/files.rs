@@ -48,7 +48,7 @@ impl WebDav {
     }
 
     pub(crate) async fn write_file(&self, request: &DavRequest, body: Body) -> DavResult<Response> {
-        self.rclone_views.record_upload(request);
+        self.rclone_views.record_upload(request, false);
         let parse_time = |text: &str| text.parse::<i64>().ok()?.checked_mul(1_000_000_000);
         let modified_ns = request.parse_header(MODIFIED_TIME_HEADER, "seconds since 1970", parse_time)?;
         let target = self.find_target(request).await?;
@@ -59,6 +59,7 @@ impl WebDav {
         let attributes = Attributes { modified_ns, ..Attributes::default() };
         let options = WriteOptions { attributes, ..self.create_write_options(request, &target) };
         let saved = self.save_body(request, &target, body, options).await?;
+        self.rclone_views.record_upload(request, true);
         let time_header = modified_ns.map(|_| [(MODIFIED_TIME_HEADER, "accepted")]);
         Ok((target.get_write_status(), [(header::ETAG, saved.etag)], time_header, ()).into_response())
     }

@@ -67,7 +67,7 @@ impl WebDav {
         let info = info.inspect_err(|error| self.record_lookup_error(&request, error))?;
         check_spelling(&request, &Resource::new(&path, Some(info.clone())))?;
         if info.kind == FileKind::File {
-            self.rclone_views.record_version(&request, &path, &info.etag, info.size);
+            self.rclone_views.record_lookup(&request, &info);
         }
         let lists_members = info.kind == FileKind::Directory && depth != Depth::Zero;
         if lists_members && depth == Depth::Infinity {

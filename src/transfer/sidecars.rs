@@ -1,0 +1,50 @@
+//! The journal and the log beside a local SQLite database.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar};
+use meshdrive_core::path::DrivePath;
+
+/// A journal or log of a database. It need not exist on either side.
+pub struct SidecarPaths {
+    pub kind: Sidecar,
+    pub remote_path: DrivePath,
+    pub local_path: PathBuf,
+}
+
+/// Returns the paths of the files that SQLite would apply to the database at `remote_path` and `local_path`.
+pub fn list_sidecars(remote_path: &DrivePath, local_path: &Path) -> Vec<SidecarPaths> {
+    let create_paths = |kind: Sidecar| {
+        Some(SidecarPaths {
+            kind,
+            remote_path: kind.create_path(remote_path)?,
+            local_path: add_suffix(local_path, kind),
+        })
+    };
+    [Sidecar::Journal, Sidecar::Log].into_iter().filter_map(create_paths).collect()
+}
+
+pub fn add_suffix(database_path: &Path, kind: Sidecar) -> PathBuf {
+    let mut path = database_path.as_os_str().to_owned();
+    path.push(kind.get_suffix());
+    path.into()
+}
+
+pub fn is_database(path: &Path) -> bool {
+    read_prefix(path, DATABASE_MAGIC.len()) == DATABASE_MAGIC
+}
+
+/// Returns the bytes that identify a sidecar, or none if `path` is not a readable regular file.
+pub fn read_sidecar_prefix(path: &Path) -> Vec<u8> {
+    read_prefix(path, 8)
+}
+
+fn read_prefix(path: &Path, length: usize) -> Vec<u8> {
+    let mut prefix = Vec::new();
+    if path.is_file() {
+        File::open(path).and_then(|file| file.take(length as u64).read_to_end(&mut prefix)).ok();
+    }
+    prefix
+}
