@@ -1,12 +1,13 @@
 //! Servers that all go back to a backup, while a laptop keeps the later records.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use anyhow::Result;
-use meshdrive_testbed::{Consistency, Fleet, Peer};
+use anyhow::{Result, ensure};
+use meshdrive_testbed::{Consistency, Fleet, Peer, retry_until_ok};
 
-use crate::support::{BINARY, TIMEOUT, create_spec, wait_for_problem};
+use crate::support::{BINARY, TIMEOUT, create_spec, run_meshdrive, wait_for_problem};
 
 const SERVER_COUNT: usize = 5;
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
@@ -65,5 +66,35 @@ async fn state_of_another_peer_is_refused() -> Result<()> {
     let directory = meshdrive_node::provision::DataDirectory::open(&second.data_directory)?;
     let error = meshdrive_node::Node::start(directory).await.err().map(|error| error.to_string());
     assert!(error.as_ref().is_some_and(|error| error.contains("belongs to another peer")), "{error:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn servers_that_have_all_lost_their_state_do_not_show_an_empty_drive() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
+    let (servers, client) = (&fleet.peers, &fleet.peers[0].client);
+    client.create("plan", "saved").with_timeout(TIMEOUT).await?;
+    // A server rewrites its roster file after the drive's first change, which an idle drive may not have made yet.
+    run_meshdrive(&servers[0].data_directory, "invite ana").await?;
+    for server in servers {
+        retry_until_ok(TIMEOUT, || async {
+            ensure!(
+                server.data_directory.join("roster").metadata()?.nlink() == 1,
+                "the fleet's file is still in place"
+            );
+            Ok(())
+        })
+        .await?;
+    }
+    servers.iter().try_for_each(Peer::snapshot_disk)?;
+    servers.iter().try_for_each(Peer::wipe_disk)?;
+    servers.iter().try_for_each(Peer::start)?;
+    wait_for_problem(&servers[0], "catching_up").await?;
+    let read_file = || client.read("plan").with_consistency(Consistency::Latest);
+    let error = read_file().with_timeout(Duration::from_secs(3)).await.unwrap_err();
+    assert!(matches!(error.get_code(), Some("unavailable" | "catching_up")), "{error}");
+
+    restart_servers(servers, Peer::restore_disk).await?;
+    assert_eq!(read_file().with_timeout(TIMEOUT).await?.bytes, "saved");
     Ok(())
 }

@@ -17,6 +17,8 @@ use crate::usage::UsageTotals;
 const TOLERATED_CRASH_COUNT: usize = REPLICA_COUNT - 1;
 /// Hosts with which saves go on through those crashes: the writer's, its replicas' and the two.
 const RECOMMENDED_HOST_COUNT: usize = 1 + REPLICA_COUNT + TOLERATED_CRASH_COUNT;
+const CATCH_UP_REMEDY: &str = "Wait. If this lasts, start the servers that are down. If the servers have lost state/ or found it \
+                               corrupt, restore it from a copy that was made while its server was stopped.";
 
 /// Counts the hosts of those `servers` that are not draining.
 fn count_hosts<'a>(servers: impl Iterator<Item = &'a Peer>) -> usize {
@@ -119,11 +121,7 @@ impl Node {
         let waiting_count = self.membership.list_waiting_shards().len();
         if problems.is_empty() && waiting_count > 0 {
             let detail = format!("saves wait until the servers have caught up on {waiting_count} shards");
-            problems.push(create_problem(
-                "catching_up",
-                detail,
-                "Wait. If this lasts, start the servers that are down.",
-            ));
+            problems.push(create_problem("catching_up", detail, CATCH_UP_REMEDY));
             ready = false;
         }
         if ready && self.membership.is_awaiting_fast_commits() {
@@ -142,10 +140,9 @@ impl Node {
             .chain(self.consensus.recovery.list_catching_up_shards())
             .collect();
         let detail = format!("this peer is still catching up on {} shards", shards.len());
-        let remedy = "Wait. If this lasts, start the servers that are down.";
         // A founder syncs no shard until another server joins, which `too_few_servers` reports.
         let has_other_server = self.roster.get_roster().iterate_servers().nth(1).is_some();
-        (has_other_server && !shards.is_empty()).then(|| create_problem("catching_up", detail, remedy))
+        (has_other_server && !shards.is_empty()).then(|| create_problem("catching_up", detail, CATCH_UP_REMEDY))
     }
 
     fn check_overload(&self) -> Option<Problem> {

@@ -23,7 +23,7 @@ struct Contacts {
     roster_generation: Generation,
     /// Any peer may copy a server's file, which must therefore list it.
     peer_count: usize,
-    /// Whether the drive has left its first roster, in which a cold start may omit an acceptor.
+    /// Whether the drive has left its first roster. From then on, acceptors without `state/` do not start it as empty.
     has_later_records: bool,
 }
 

@@ -123,8 +123,9 @@ impl Node {
                 "this peer's database was corrupt ({cause}). The peer kept its pins and stored content, which it \
                  verifies, and fetches the rest from the servers"
             ),
-            remedy: "Keep the peer connected, and check its disk. The directory state/damaged can be deleted."
-                .to_owned(),
+            remedy:
+                "Keep the peer connected, and check its disk. Once the peer is ready, state/damaged can be deleted."
+                    .to_owned(),
         })
     }
 }

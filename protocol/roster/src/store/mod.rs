@@ -47,6 +47,8 @@ const PAGE_BYTES: usize = 1_000_000;
 pub struct RosterStore {
     environment: Environment,
     first: FirstRecord,
+    /// Whether the log from which this peer started, which outlives its database, has only the first record.
+    has_initial_genesis: bool,
     log: DiskMutex<LogState>,
     /// The roster of `log`, apart from it so that readers never wait for a verification.
     roster: RwLock<Arc<Roster>>,
@@ -73,6 +75,7 @@ impl RosterStore {
             topology: Mutex::new(Arc::new(Topology::new(log.roster.clone(), environment.peer_id))),
             environment,
             first: genesis.prefix.first.clone(),
+            has_initial_genesis: genesis.prefix.later_records.is_empty(),
             roster: RwLock::new(log.roster.clone()),
             log: DiskMutex::new(log),
             keys: Mutex::new(keys),
@@ -112,6 +115,12 @@ impl RosterStore {
     /// Returns the newest roster. Its records are already written, so a later database sync makes them durable.
     pub fn get_roster(&self) -> Arc<Roster> {
         self.roster.read().clone()
+    }
+
+    /// Returns whether this peer started from the drive's first roster. Otherwise the drive has run before, so an empty
+    /// database does not mean that it is empty.
+    pub fn has_initial_genesis(&self) -> bool {
+        self.has_initial_genesis
     }
 
     /// Returns the index of the newest roster. It is the same `Arc` until the roster or a visit changes.

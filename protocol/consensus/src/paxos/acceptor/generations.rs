@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use meshdrive_core::certificate::{Incarnation, IncarnationVector};
+use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table};
 use meshdrive_core::ids::{Generation, RosterVersion, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster};
@@ -16,7 +17,7 @@ const RESERVATIONS: Table = Table(36);
 #[derive(Serialize, Deserialize)]
 struct StoredState {
     incarnations: IncarnationVector,
-    /// Whether the data includes that of a quorum of the previous generation.
+    /// Whether the data includes that of a quorum of the previous generation or, in the first, reaches back to its start.
     has_previous_state: bool,
     /// Whether every slot that the history lacks is in a recorded gap.
     has_gap_index: bool,
@@ -45,6 +46,8 @@ pub struct GenerationState {
 /// The generations of one shard that are not retired and have this peer as an acceptor.
 pub struct Generations {
     shard: ShardId,
+    /// Whether this peer knows of no earlier run of the drive.
+    may_be_first_start: bool,
     roster_version: RosterVersion,
     states: BTreeMap<Generation, GenerationState>,
 }
@@ -54,8 +57,8 @@ fn encode_key(shard: ShardId, generation: Generation) -> Vec<u8> {
 }
 
 impl Generations {
-    pub fn new(shard: ShardId) -> Self {
-        Self { shard, roster_version: 0, states: BTreeMap::new() }
+    pub fn new(shard: ShardId, may_be_first_start: bool) -> Self {
+        Self { shard, may_be_first_start, roster_version: 0, states: BTreeMap::new() }
     }
 
     pub fn get_state(&mut self, generation: Generation) -> Option<&mut GenerationState> {
@@ -75,7 +78,9 @@ impl Generations {
             // An acceptor that stays has recorded its gaps without interruption.
             let previous = Generation::checked_sub(generation, 1).and_then(|previous| self.states.get(&previous));
             let has_gap_index = previous.map_or(generation == 0, |previous| previous.stored.has_gap_index);
-            let has_previous_state = !roster.needs_handover(self.shard, generation);
+            // Without stored state, an acceptor of a used drive needs that of another, or the shard would restart empty.
+            let has_lost_state = generation == 0 && !self.may_be_first_start && set.acceptors.len() >= REPLICA_COUNT;
+            let has_previous_state = !roster.needs_handover(self.shard, generation) && !has_lost_state;
             let load = || {
                 GenerationState::load(
                     (self.shard, generation),

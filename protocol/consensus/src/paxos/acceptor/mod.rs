@@ -96,7 +96,7 @@ impl Acceptor {
         let mut votes = votes::load_votes(&environment, &roster.get_roster());
         let create_shard = |(shard, _)| {
             let state = DiskMutex::new(ShardState {
-                generations: Generations::new(shard),
+                generations: Generations::new(shard, roster.has_initial_genesis()),
                 promises: Promises::new(promise_bounds.get_bound(shard).get_counter()),
                 closed_slots: ClosedSlots::default(),
                 votes: votes.remove(&shard).unwrap_or_default(),
@@ -163,9 +163,9 @@ impl Acceptor {
         state.generations.iterate_states().any(|generation| !generation.is_stopped && !generation.is_ready())
     }
 
-    /// Returns whether this peer has a catch-up ahead of it in a generation of `shard`, also in a stopped one.
+    /// Returns whether this peer has a catch-up or a handover ahead of it in a generation of `shard`, also in a stopped one.
     pub fn needs_catch_up(&self, shard: ShardId) -> bool {
-        self.lock_shard(shard).0.generations.iterate_states().any(|generation| !generation.is_caught_up)
+        self.lock_shard(shard).0.generations.iterate_states().any(|generation| !generation.is_ready())
     }
 
     /// Calls `update` on this acceptor's state in a generation, unless the generation is retired.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_core::record::LogId;
+use meshdrive_roster::RosterChange;
 use meshdrive_simenv::Verdict;
 
 use super::cluster::{ADMIN, Cluster, ROUND_TRIP, SHARD, TIMEOUT, is_accept};
@@ -62,6 +63,23 @@ fn cold_start_waits_for_a_server_that_only_one_acceptor_remembers() {
     cluster.start_peers(&servers[..1]);
     cluster.wait_for_catch_up();
     assert_eq!(cluster.read_history(reader), [1]);
+}
+
+#[test]
+fn shard_of_a_used_drive_waits_until_one_acceptor_has_its_state() {
+    for intact_count in [0, 1] {
+        let mut cluster = Cluster::launch(5, 1);
+        let (servers, laptop) = (cluster.servers.clone(), cluster.laptops[0]);
+        cluster.append_version(laptop, 1);
+        cluster.change_roster(&RosterChange::EnableFeatures(0));
+        cluster.run_for(TIMEOUT);
+        cluster.genesis = cluster.get_peer(ADMIN).reader.roster.export_genesis(2).unwrap();
+        servers[intact_count..].iter().chain([&laptop]).for_each(|&peer| cluster.wipe_disk(peer));
+        cluster.start_peers(&[&servers[..], &[laptop]].concat());
+        let state = cluster.block_on(cluster.get_peer(laptop).reader.read_latest(LogId::File(FILE), TIMEOUT));
+        let version = state.ok().map(|state| state.head.map_or(0, |head| head.get_version()));
+        assert_eq!(version, (intact_count > 0).then_some(1));
+    }
 }
 
 #[test]
