@@ -213,3 +213,29 @@ async fn two_survivors_of_four_servers_have_every_save_after_a_removal_as_lost()
     assert_eq!(laptop.client.append("plan", "!").with_timeout(TIMEOUT).await?.version, 3);
     Ok(())
 }
+
+#[tokio::test]
+async fn history_omits_the_versions_that_only_lost_acceptors_had() -> Result<()> {
+    let (fleet, replacements) = provision_fleet()?;
+    let roster = DataDirectory::open(&fleet.peers[0].data_directory)?.genesis.get_roster();
+    let root_shard = roster.get_shard(roster.get_directory_shard(DirectoryId::ROOT)).context("no root shard")?;
+    let (lost, survivors): (Vec<_>, Vec<_>) =
+        (0..SERVER_COUNT as u32).partition(|&id| root_shard.get_acceptor_set().acceptors.contains(&PeerId(id)));
+    let (lost, survivor) =
+        (Vec::from_iter(lost.iter().map(|&id| &fleet.peers[id as usize])), &fleet.peers[survivors[0] as usize]);
+    fleet.start_all().await?;
+    fleet.wait_until_ready().await?;
+    for _ in 0..3 {
+        lost[0].client.append("plan", "old").with_timeout(TIMEOUT).await?;
+    }
+    survivor.client.read("plan").with_min_version(3).with_timeout(TIMEOUT).await?;
+    lost.iter().try_for_each(|server| server.kill())?;
+    let recover = format!("recover --lost {}", join_names(&lost));
+    retry_until_ok(TIMEOUT, || run_meshdrive(&survivor.data_directory, &recover)).await?;
+
+    let servers = add_servers(&fleet, survivor, &replacements).await?;
+    run_meshdrive(&survivor.data_directory, "rm plan").await?;
+    let history = servers[0].client.get_history("plan").with_timeout(TIMEOUT).await?;
+    assert_eq!(Vec::from_iter(history.items.iter().map(|item| item.version)), [3, 4]);
+    Ok(())
+}

@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::try_join_all;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Request;
 use meshdrive_core::hedging::{Attempt, run_hedged};
 use meshdrive_core::ids::{FileKey, Slot, Version};
 use meshdrive_core::record::{LogId, SignedRecord};
 
-use super::LogReader;
+use super::{LogReader, QuorumView};
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange};
 use crate::paxos::retry::Retry;
@@ -22,6 +23,8 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(30);
 
 impl LogReader {
     /// Returns the entries of `versions`, oldest first and at most [`MAX_VERSIONS_PER_READ`]. They must all exist.
+    ///
+    /// It omits those whose records a recovery of the drive has lost.
     pub async fn read_versions(
         &self,
         file_key: FileKey,
@@ -29,7 +32,8 @@ impl LogReader {
         timeout: Duration,
     ) -> Result<Vec<Entry>, ConsensusError> {
         let first_version = (*versions.start()).max(1);
-        let versions = first_version..=(*versions.end()).min(first_version.saturating_add(MAX_VERSIONS_PER_READ - 1));
+        let mut versions =
+            first_version..=(*versions.end()).min(first_version.saturating_add(MAX_VERSIONS_PER_READ - 1));
         let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
         let mut entries = BTreeMap::new();
         let mut new_entries = self.history.read_entries(file_key, &versions);
@@ -38,12 +42,20 @@ impl LogReader {
             let mut missing = versions.clone().filter(|version| !entries.contains_key(version));
             let Some(first_missing) = missing.next() else { return Ok(entries.into_values().collect()) };
             let missing = first_missing..=missing.next_back().unwrap_or(first_missing);
-            new_entries = self.fetch_entries(ReadVersions { file_key, versions: missing }, &mut retry).await?;
+            let next_version;
+            (new_entries, next_version) =
+                self.fetch_entries(ReadVersions { file_key, versions: missing }, &mut retry).await?;
+            versions = next_version..=*versions.end();
         }
     }
 
-    /// Returns some of the requested entries, among them the first.
-    async fn fetch_entries(&self, request: ReadVersions, retry: &mut Retry<'_>) -> Result<Vec<Entry>, Rejection> {
+    /// Returns some of the requested entries, and the first version that is not lost. They include that version, unless
+    /// others before it are lost.
+    async fn fetch_entries(
+        &self,
+        request: ReadVersions,
+        retry: &mut Retry<'_>,
+    ) -> Result<(Vec<Entry>, Version), Rejection> {
         let (log, first_version) = (LogId::File(request.file_key), *request.versions.start());
         let select_entries = |mut entries: Vec<Entry>| {
             entries.retain(|entry| request.versions.contains(&entry.version));
@@ -55,17 +67,38 @@ impl LogReader {
                 && let Some(intent) = head.get_intent().filter(|intent| intent.entry.version == first_version)
                 && self.read_outcome(intent, retry).await? == Some(true)
             {
-                return Ok(vec![intent.entry.clone()]);
+                return Ok((vec![intent.entry.clone()], first_version));
             }
             if let Some(entries) = self.ask_nearest_acceptors(log, &request, select_entries, retry).await? {
-                return Ok(entries);
+                return Ok((entries, first_version));
             }
             retry
                 .wait_after(Rejection::Unavailable(format!("no reachable acceptor has version {first_version}")))
                 .await?;
             // The acceptors may lack the newest head, or may have been replaced.
-            self.send_missing_head(&self.read_quorum(log, Vec::new(), retry).await?);
+            let view = self.read_quorum(log, Vec::new(), retry).await?;
+            self.send_missing_head(&view);
+            if let Some(version) = self.skip_lost_versions(&request, &view).await {
+                return Ok((Vec::new(), version));
+            }
         }
+    }
+
+    /// Returns the first version that remains, if the first of `request` was only on servers that a recovery has removed.
+    ///
+    /// The quorum of `view` is caught up and has the head, so it has every earlier record that the drive still has.
+    async fn skip_lost_versions(&self, request: &ReadVersions, view: &QuorumView) -> Option<Version> {
+        let (roster, head) = (&view.roster, view.head.as_ref()?);
+        let shard = roster.get_log_shard(view.log);
+        let is_recovered = !roster.lossy_recovery_versions.is_empty()
+            && roster.merge_generations.iter().any(|&(merged_shard, _)| merged_shard == shard);
+        let has_head = view.answers.iter().all(|answer| answer.value.head_slot >= head.slot);
+        (is_recovered && has_head).then_some(())?;
+        let acceptors = roster.get_shard(shard)?.get_active_sets().iter().flat_map(|set| &set.acceptors);
+        let replies = try_join_all(acceptors.map(|&acceptor| self.environment.call(acceptor, request, STEP_TIMEOUT)));
+        let remaining_versions = replies.await.ok()?.into_iter().flatten().map(|entry| entry.version);
+        let limit = head.get_version().min(request.versions.end().saturating_add(1));
+        Some(remaining_versions.fold(limit, Version::min)).filter(|version| version > request.versions.start())
     }
 
     /// Returns the record of `slot`, which must be below a decided slot.
