@@ -117,7 +117,8 @@ impl MetadataReader {
         self.list_range(Listing { has_tombstones: true, ..Listing::default() }, directory, after, limit, policy).await
     }
 
-    /// Adds pages to `listing` until it has an entry. No transaction is split anywhere in the range that they cover.
+    /// Adds pages to `listing` until it has `limit` entries or, after the timeout, any. No transaction is split anywhere
+    /// in the range that they cover, whereas a file that is renamed between two replies may be in neither.
     async fn list_range(
         &self,
         mut listing: Listing,
@@ -128,6 +129,7 @@ impl MetadataReader {
     ) -> Result<EntryPage, ReadError> {
         let (context, limit) = (&*self.context, limit.clamp(1, MAX_PAGE_LENGTH));
         let mut range = HeadPage { heads: Vec::new(), directory, after, next: after };
+        let deadline = context.environment.get_time().saturating_add(policy.timeout);
         loop {
             let read = Read::begin(&context.environment, ReadPolicy { min_version: 0, ..policy });
             context.check_acceptors(context.get_shard(directory), read).await?;
@@ -135,7 +137,11 @@ impl MetadataReader {
             let page = HeadPage::read(context, directory, range.next, limit, covered.end);
             range.next = page.next;
             self.add_heads(&mut listing, &page.heads, covered.coverage, read).await;
-            if page.after != after && (page.next.is_none() || !listing.entries.is_empty()) {
+            let min_length = if context.environment.get_time() < deadline { limit } else { 1 };
+            if !listing.has_tombstones && listing.entries.len() < min_length && range.next.is_some() {
+                continue;
+            }
+            if page.after != after {
                 // A file may have been created in the earlier pages, and its copy deleted from this one.
                 let mut earlier = HeadPage { heads: Vec::new(), directory, after, next: after };
                 while earlier.next != page.after {

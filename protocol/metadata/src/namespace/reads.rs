@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, pending, select};
 use futures::stream::FuturesUnordered;
-use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Version};
 use meshdrive_core::interface::{
     Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
@@ -190,7 +189,7 @@ impl Namespace {
                 let location = self.locate_child(directory, name)?;
                 Ok(self.read_named_version(&location, get_policy()).await?.map(|version| (location, version)))
             };
-            let result = match select(pin!(read_file), pin!(self.wait_for_change(&components, deadline))).await {
+            let result = match select(pin!(read_file), pin!(self.wait_for_change(&components, get_policy()))).await {
                 Either::Left((result, _)) => Some(result?),
                 Either::Right(_) => None,
             };
@@ -206,9 +205,11 @@ impl Namespace {
         }
     }
 
-    /// Completes when this peer has a later version of one of `components`, and never after `deadline`.
-    async fn wait_for_change(&self, components: &[Component], deadline: MonotonicTime) {
-        let policy = ReadPolicy::new(Consistency::Local, self.environment.get_remaining_time(deadline));
+    /// Completes when this peer has a later version of one of `components`, and never after the timeout.
+    async fn wait_for_change(&self, components: &[Component], mut policy: ReadPolicy) {
+        if policy.consistency == Consistency::Latest {
+            policy.consistency = Consistency::Local;
+        }
         let read_successor = |component: &Component| {
             self.read_entry(
                 component.location.file_key,

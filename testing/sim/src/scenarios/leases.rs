@@ -12,6 +12,11 @@ async fn acquire_lease(cluster: &Cluster, peer: PeerId, path: &str, key: Option<
     Ok(namespace.acquire_lease(&parse_path(path), TTL, options).await?.lease_epoch)
 }
 
+fn restart_servers(cluster: &Arc<Cluster>) {
+    (0..5).for_each(|index| cluster.stop_peer(PeerId(index), World::crash_peer));
+    (0..5).for_each(|index| cluster.start_peer(PeerId(index)));
+}
+
 fn build_leased_options(lease_epoch: u64) -> WriteOptions {
     WriteOptions { lease_epoch: Some(lease_epoch), ..WriteOptions::default() }
 }
@@ -53,13 +58,27 @@ fn expired_lease_stays_expired_after_a_restart_of_all_servers() -> DriveResult<(
             true => assert_eq!(append(), Err(DriveError::StaleLease(epoch))),
             false => simulation.run_for(Duration::from_secs(5)),
         }
-        (0..5).for_each(|index| cluster.stop_peer(PeerId(index), World::crash_peer));
-        (0..5).for_each(|index| cluster.start_peer(PeerId(index)));
+        restart_servers(&cluster);
         simulation.run_for(DEFAULT_TIMEOUT);
         assert!(!has_lease());
         assert_eq!(append(), Err(DriveError::StaleLease(epoch)));
         assert_eq!(cluster.checker.take_results().0, None);
     }
+    Ok(())
+}
+
+#[test]
+fn lease_that_expires_unused_between_two_restarts_stays_expired() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let epoch = simulation.block_on(acquire_lease(&cluster, LAPTOP, "a", None))?;
+    for duration in [DEFAULT_TIMEOUT, TTL * 2] {
+        simulation.run_for(duration);
+        restart_servers(&cluster);
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let result = simulation.block_on(append_body(&cluster, LAPTOP, "a", build_leased_options(epoch)));
+    assert_eq!(result, Err(DriveError::StaleLease(epoch)));
     Ok(())
 }
 

@@ -34,10 +34,33 @@ fn directory_whose_only_file_is_renamed_among_deleted_names_is_never_listed_as_e
         simulation.sleep(Duration::from_secs(2)).await;
         for peer in [PeerId(1), LAPTOP].repeat(15) {
             let page = PageRequest { cursor: None, limit: Some(2) };
-            assert_eq!(list_page(&cluster, peer, page, Consistency::Latest).await.unwrap().entries.len(), 1);
+            let page = list_page(&cluster, peer, page, Consistency::Latest).await.unwrap();
+            // Only a reply that reaches the end of the directory has every move that links two names.
+            let max_length = if page.next_cursor.is_some() { 2 } else { 1 };
+            assert!((1..=max_length).contains(&page.entries.len()), "{page:?}");
         }
     };
     simulation.block_on(join(rename_repeatedly(&cluster, SERVER, 0, (16, 200)), list_repeatedly));
+}
+
+#[test]
+fn listing_has_each_file_once_while_many_are_renamed() {
+    const FILE_COUNT: u32 = 48;
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    separate_sites(&simulation, &cluster);
+    simulation.block_on(append_body(&cluster, SERVER, "d/unchanged", WriteOptions::default())).unwrap();
+    let renames =
+        join_all((0..FILE_COUNT).map(|index| rename_repeatedly(&cluster, PeerId(index % 5), index, (12, 30))));
+    let list_repeatedly = async {
+        simulation.sleep(Duration::from_secs(2)).await;
+        for consistency in [Consistency::Latest, Consistency::Local].repeat(4) {
+            let page = list_page(&cluster, LAPTOP, PageRequest::default(), consistency).await.unwrap();
+            assert_eq!(page.entries.len(), FILE_COUNT as usize + 1, "{consistency:?}");
+            simulation.sleep(ROUND_TRIP).await;
+        }
+    };
+    simulation.block_on(join(renames, list_repeatedly));
 }
 
 #[test]

@@ -83,6 +83,21 @@ pub async fn create_download_link(
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn link_names_the_file_that_its_path_leads_to_when_it_is_signed() {
+        let file_id = FileKey::from_bytes([1; 32]).to_string();
+        let headers = [(FILE_ID_HEADER, file_id.clone())];
+        let api = Router::new().route("/v1/files/plan", axum::routing::head(async move || headers));
+        let create_link = |path: &str| {
+            let (state, query) = ((LinkSigner::generate(), api.clone()), VersionQuery { version: 1, file_id: None });
+            create_download_link(State(state), EntryPath(path.parse().unwrap()), Parameters(query))
+        };
+        let body = create_link("plan").await.into_response().into_body();
+        let link = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        assert!(String::from_utf8_lossy(&link).contains(&format!("&file_id={file_id}&")), "{link:?}");
+        assert_eq!(create_link("missing").await.into_response().status(), 404);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn link_is_valid_only_unchanged_and_until_it_expires() {
         let signer = LinkSigner::generate();

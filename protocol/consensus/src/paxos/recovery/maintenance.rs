@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{LeaseEpoch, PeerId, ShardId, Slot};
+use meshdrive_core::ids::{PeerId, ShardId, Slot};
 use meshdrive_core::record::LogId;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::Recovery;
 use crate::paxos::acceptor::is_acceptor;
@@ -24,26 +23,18 @@ const COMPLETION_STAGGER: Duration = Duration::from_millis(250);
 const PROPOSER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most slots that this acceptor completes at once.
 const MAX_COMPLETION_TASKS: usize = 128;
-/// The most expired leases that this acceptor releases at once.
-const MAX_RELEASE_TASKS: usize = 32;
 /// The most closed slots of one shard that one pass fills. The other tasks remain for votes, also in control logs.
 const MAX_RECLAIMED_SLOTS: usize = 16;
 const INCARNATION_EXCHANGE_INTERVAL: Duration = Duration::from_secs(5);
 const HISTORY_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Recovery {
-    /// Completes slots whose votes stay undecided, releases expired leases, and frees expired promises.
+    /// Completes slots whose votes stay undecided, and frees expired promises.
     pub(super) async fn maintain_shards(self: Arc<Self>) {
         let completions: Arc<Mutex<BTreeSet<(LogId, Slot)>>> = Arc::default();
-        let release_permits = Arc::new(Semaphore::new(MAX_RELEASE_TASKS));
         loop {
             self.environment.sleep(MAINTENANCE_INTERVAL).await;
             let (roster, now) = (self.roster.get_roster(), self.environment.get_time());
-            for (log, epoch) in self.acceptor.lease_timers.evict_expired_timers(now) {
-                if self.proposer.has_lease_record(log, epoch) {
-                    self.environment.spawn(self.clone().release_expired_lease(log, epoch, release_permits.clone()));
-                }
-            }
             for (log, slot) in roster.iterate_shards().flat_map(|(shard, _)| self.maintain_shard(shard, now)) {
                 let mut running = completions.lock();
                 if running.len() < MAX_COMPLETION_TASKS && running.insert((log, slot)) {
@@ -56,27 +47,6 @@ impl Recovery {
                     });
                 }
             }
-        }
-    }
-
-    /// Releases the lease of `epoch`, whose timer has run out here, once it has expired at a quorum.
-    async fn release_expired_lease(self: Arc<Self>, log: LogId, epoch: LeaseEpoch, permits: Arc<Semaphore>) {
-        let find_index = || {
-            let roster = self.roster.get_roster();
-            roster.get_shard(roster.get_log_shard(log))?.get_acceptor_set().find_index(self.environment.peer_id)
-        };
-        let mut delay = Duration::ZERO;
-        while let Some(index) = find_index() {
-            self.environment.sleep(delay + MAINTENANCE_INTERVAL + COMPLETION_STAGGER * index as u32).await;
-            let _permit = permits.acquire().await;
-            if self.acceptor.lease_timers.has_timer(log, epoch) {
-                return;
-            }
-            delay = match self.proposer.release_expired_lease(log, epoch, STEP_TIMEOUT).await {
-                Ok(None) => return,
-                Ok(Some(remaining_time)) => remaining_time,
-                Err(_) => STEP_TIMEOUT,
-            };
         }
     }
 

@@ -3,6 +3,7 @@
 mod catch_up;
 mod cutover;
 mod handover;
+mod lease_expiry;
 mod lease_rounds;
 mod maintenance;
 mod roster_finalization;
@@ -84,6 +85,7 @@ impl Recovery {
             |()| this.maintain_roster_lease()
         }));
         self.environment.spawn(self.clone().maintain_shards());
+        self.environment.spawn(self.clone().release_expired_leases());
         self.environment.spawn(self.clone().exchange_incarnations());
         self.environment.spawn(self.clone().repair_history());
         self.environment.spawn(self.clone().complete_handovers());

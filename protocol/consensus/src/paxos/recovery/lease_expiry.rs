@@ -1,0 +1,69 @@
+//! Makes an acceptor release the leases that expire, also those from before its start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::environment::Table;
+use meshdrive_core::ids::{FileKey, LeaseEpoch};
+use meshdrive_core::record::LogId;
+use tokio::sync::Semaphore;
+
+use super::Recovery;
+use crate::paxos::client::STEP_TIMEOUT;
+
+/// Has each log whose head has a lease. After a restart, no timer tells that.
+const LEASED_LOGS: Table = Table(39);
+const CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// Each further acceptor of a shard waits this much longer, so that they rarely compete.
+const RELEASE_STAGGER: Duration = Duration::from_millis(250);
+/// The most leases that this acceptor releases at once.
+const MAX_RELEASE_TASKS: usize = 32;
+
+impl Recovery {
+    /// Frees the timers that have run out, and releases their leases.
+    pub(super) async fn release_expired_leases(self: Arc<Self>) {
+        let database = self.environment.database.clone();
+        self.logs.heads.add_change_observer(Box::new(move |change| {
+            let Some(file_key) = change.head.get_file_key() else { return };
+            if change.head.lease.is_some() {
+                database.put_value(LEASED_LOGS, file_key.to_bytes(), &file_key);
+            } else if change.previous_head.is_some_and(|previous| previous.lease.is_some()) {
+                database.delete_value(LEASED_LOGS, file_key.to_bytes());
+            }
+        }));
+        let find_lease = |(_, file_key): (_, FileKey)| {
+            self.logs.get_head(LogId::File(file_key)).map(|head| (head.log, head.lease_epoch))
+        };
+        let stored_logs = self.environment.database.iterate_prefix(LEASED_LOGS, Vec::new());
+        let (mut leases, permits) =
+            (Vec::from_iter(stored_logs.filter_map(find_lease)), Arc::new(Semaphore::new(MAX_RELEASE_TASKS)));
+        loop {
+            for (log, epoch) in leases.into_iter().filter(|&(log, epoch)| self.proposer.has_lease_record(log, epoch)) {
+                self.environment.spawn(self.clone().release_after_expiry(log, epoch, permits.clone()));
+            }
+            self.environment.sleep(CHECK_INTERVAL).await;
+            leases = self.acceptor.lease_timers.evict_expired_timers(self.environment.get_time());
+        }
+    }
+
+    /// Releases the lease of `epoch`, which has no timer here, once it has expired at a quorum.
+    async fn release_after_expiry(self: Arc<Self>, log: LogId, epoch: LeaseEpoch, permits: Arc<Semaphore>) {
+        let find_index = || {
+            let roster = self.roster.get_roster();
+            roster.get_shard(roster.get_log_shard(log))?.get_acceptor_set().find_index(self.environment.peer_id)
+        };
+        let mut delay = Duration::ZERO;
+        while let Some(index) = find_index() {
+            self.environment.sleep(delay + CHECK_INTERVAL + RELEASE_STAGGER * index as u32).await;
+            let _permit = permits.acquire().await;
+            if self.acceptor.lease_timers.has_timer(log, epoch) {
+                return;
+            }
+            delay = match self.proposer.release_expired_lease(log, epoch, STEP_TIMEOUT).await {
+                Ok(None) => return,
+                Ok(Some(remaining_time)) => remaining_time,
+                Err(_) => STEP_TIMEOUT,
+            };
+        }
+    }
+}
