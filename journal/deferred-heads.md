@@ -1,5 +1,7 @@
 # Sparing slow sites the records that they do not use
 
+**Removed before its release**: see [the bug](bug-deferred-heads-hide-files.md). The rest describes the removed design.
+
 ## Problem
 
 Every server received, verified and stored every record. A slow site that did nothing got 1.8 KB for each save in the drive with one

@@ -181,9 +181,6 @@ pub trait Availability: Send + Sync {
     /// It sends no message if the receipts are still valid. Otherwise it asks for confirmations for at most `timeout`.
     async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool>;
 
-    /// Returns whether this server keeps a replica of any version of `file_key`, and so needs its records.
-    fn holds_content(&self, file_key: FileKey) -> bool;
-
     /// Starts to fetch the content that was recently saved under `file_key`, if any, before its record is known.
     fn prefetch_recent_content(self: Arc<Self>, _file_key: FileKey) {}
 }

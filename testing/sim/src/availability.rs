@@ -69,10 +69,6 @@ impl ObservedAvailability {
 
 #[async_trait]
 impl Availability for ObservedAvailability {
-    fn holds_content(&self, file_key: FileKey) -> bool {
-        self.block_service.holds_content(file_key)
-    }
-
     async fn check_contents(&self, contents: &[(FileKey, Content)], timeout: Duration) -> Vec<bool> {
         let environment = self.block_service.get_environment();
         for (file_key, content) in contents {

@@ -73,10 +73,6 @@ impl Repair {
     ) -> Result<(), ConsensusError> {
         let (file_key, reference_count) = (references[0].reference.file_key, references.len());
         let log = LogId::File(file_key);
-        if self.heads.get_deferred_head(file_key).is_some() {
-            // The first replica reference is newer than the deferral, and the stored head may name a superseded tree.
-            self.consensus.reader.read_latest(log, STEP_TIMEOUT).await?;
-        }
         let local_head = self.heads.get_head(log);
         let mut references: Vec<&mut EvaluatedReference> = references.iter_mut().collect();
         references.retain_mut(|evaluated| !evaluated.match_head(local_head.as_deref().map(|head| &**head)));

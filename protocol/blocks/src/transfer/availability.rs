@@ -10,12 +10,12 @@ use futures::stream::FuturesUnordered;
 use hashlink::LruCache;
 use meshdrive_core::content::{Availability, Content, Holder, REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
+use meshdrive_core::ids::{FileKey, PeerId};
 use parking_lot::Mutex;
 
+use crate::transfer::BlockService;
 use crate::transfer::messages::{ConfirmReply, ConfirmRequest, MAX_REQUEST_ITEMS};
 use crate::transfer::tree_walk::TreeWalk;
-use crate::transfer::{BlockService, ReplicaReference};
 
 /// Trees whose confirmations are remembered.
 const MAX_CACHED_TREES: usize = 16_384;
@@ -66,15 +66,6 @@ impl Availability for BlockService {
         }
         self.resolve_queries(&mut queries, timeout).await;
         queries.iter().map(Query::is_resolved).collect()
-    }
-
-    fn holds_content(&self, file_key: FileKey) -> bool {
-        let root = TreeRoot { id: ObjectId([0; 32]), height: 0 };
-        let cursor = ReplicaReference { file_key, root, stripes: StripeSet::default(), nonce: 0 };
-        // A replica reference may leave the archive between the first two reads.
-        [Self::list_references, Self::list_archived_references, Self::list_references].iter().any(|list_references| {
-            list_references(self, Some(&cursor), 1).iter().any(|reference| reference.file_key == file_key)
-        })
     }
 
     fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {

@@ -44,7 +44,7 @@ impl Fingerprint {
     }
 
     /// Returns the fingerprint of this set without the heads of `removed`, and with those of `added`.
-    pub(crate) fn replace_heads(self, removed: Self, added: Self) -> Self {
+    fn replace_heads(self, removed: Self, added: Self) -> Self {
         Self {
             head_count: self.head_count.wrapping_sub(removed.head_count).wrapping_add(added.head_count),
             hash_sum: self.hash_sum.wrapping_sub(removed.hash_sum).wrapping_add(added.hash_sum),
@@ -145,10 +145,7 @@ impl Index {
         let mut fingerprint = self.read_fingerprint(database, range);
         fingerprint.advance_log(log, old_slot, new_slot);
         batch.put(self.fingerprints, range.get_first_key(), &fingerprint);
-        match new_slot {
-            0 => batch.delete(self.slots, encode_key(shard, log)),
-            _ => batch.put(self.slots, encode_key(shard, log), &new_slot),
-        }
+        batch.put(self.slots, encode_key(shard, log), &new_slot);
     }
 
     /// Returns the first `limit` logs of `range` that follow `after`, each with the slot of its head.

@@ -15,7 +15,6 @@ use meshdrive_core::record::LogId;
 use meshdrive_roster::RosterError;
 
 pub use self::index::Fingerprint;
-pub use self::store::deferred::{DeferredHead, defers_shard};
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, MAX_BATCH_BYTES, WriteHook};
 
 /// Why a head was not stored, or a pull did not finish.

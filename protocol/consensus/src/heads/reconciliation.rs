@@ -60,14 +60,6 @@ impl Request for FetchHeads {
     }
 }
 
-/// The local heads that a pull compares with the source's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Baseline {
-    Stored,
-    /// A deferred head counts as if it were stored.
-    Known,
-}
-
 /// What a pull still has to do.
 #[derive(Default)]
 struct PendingWork {
@@ -105,11 +97,10 @@ impl HeadStore {
         self.environment.serve(self, |store, _, FetchHeads(logs)| async move { store.get_head_batch(logs) });
     }
 
-    fn read_fingerprint(&self, range: LogRange, baseline: Baseline) -> Fingerprint {
-        match (range.depth, baseline) {
-            (0, Baseline::Stored) => self.get_shard_fingerprint(range.shard),
-            (_, Baseline::Stored) => STORED_INDEX.read_fingerprint(&*self.environment.database, range),
-            (_, Baseline::Known) => self.read_known_fingerprint(range),
+    fn read_fingerprint(&self, range: LogRange) -> Fingerprint {
+        match range.depth {
+            0 => self.get_shard_fingerprint(range.shard),
+            _ => STORED_INDEX.read_fingerprint(&*self.environment.database, range),
         }
     }
 
@@ -138,36 +129,7 @@ impl HeadStore {
         shards: &[ShardId],
         timeout: Duration,
     ) -> Result<(), HeadError> {
-        self.run_pull(source, PendingWork::from_shards(shards), Baseline::Stored, timeout).await
-    }
-
-    /// Like [`Self::pull_shards`], but it leaves a deferred head as it is, unless `source` has a newer one.
-    pub async fn pull_unknown_heads(
-        self: &Arc<Self>,
-        source: PeerId,
-        shards: &[ShardId],
-        timeout: Duration,
-    ) -> Result<(), HeadError> {
-        self.run_pull(source, PendingWork::from_shards(shards), Baseline::Known, timeout).await
-    }
-
-    /// Advances the head of each of `logs` to at least its slot. It fails if `source` has an older one.
-    pub async fn pull_heads(
-        self: &Arc<Self>,
-        source: PeerId,
-        logs: Vec<(LogId, Slot)>,
-        timeout: Duration,
-    ) -> Result<(), HeadError> {
-        self.run_pull(source, PendingWork { ranges: Vec::new(), logs }, Baseline::Stored, timeout).await
-    }
-
-    async fn run_pull(
-        self: &Arc<Self>,
-        source: PeerId,
-        mut pending: PendingWork,
-        baseline: Baseline,
-        timeout: Duration,
-    ) -> Result<(), HeadError> {
+        let mut pending = PendingWork::from_shards(shards);
         if source == self.environment.peer_id {
             return Ok(());
         }
@@ -178,7 +140,7 @@ impl HeadStore {
                 let step = if let Some(logs) = pop_batch(&mut pending.logs) {
                     self.clone().fetch_heads(source, logs, timeout).boxed()
                 } else if let Some(ranges) = pop_batch(&mut pending.ranges) {
-                    self.clone().compare_ranges(source, ranges, baseline, timeout).boxed()
+                    self.clone().compare_ranges(source, ranges, timeout).boxed()
                 } else {
                     break;
                 };
@@ -205,13 +167,11 @@ impl HeadStore {
         self: Arc<Self>,
         source: PeerId,
         ranges: Vec<(LogRange, Option<Fingerprint>)>,
-        baseline: Baseline,
         timeout: Duration,
     ) -> Result<PendingWork, HeadError> {
         // A concurrent pull may have completed some of them since their parents were compared.
-        let select_different = |(range, remote)| {
-            Some((range, self.read_fingerprint(range, baseline))).filter(|&(_, local)| Some(local) != remote)
-        };
+        let select_different =
+            |(range, remote)| Some((range, self.read_fingerprint(range))).filter(|&(_, local)| Some(local) != remote);
         let request = CompareRanges(ranges.into_iter().filter_map(select_different).collect());
         if request.0.is_empty() {
             return Ok(PendingWork::default());
@@ -223,17 +183,13 @@ impl HeadStore {
             match summary {
                 RangeSummary::Equal => {}
                 RangeSummary::Slots(slots) => {
-                    let get_slot = if baseline == Baseline::Known { Self::get_known_slot } else { Self::get_slot };
-                    pending.logs.extend(slots.into_iter().filter(|&(log, slot)| slot > get_slot(&self, log)));
+                    pending.logs.extend(slots.into_iter().filter(|&(log, slot)| slot > self.get_slot(log)));
                 }
                 RangeSummary::Children(remote_children) => {
                     if range.depth == LogRange::MAX_DEPTH || remote_children.len() != LogRange::CHILD_COUNT {
                         return Err(HeadError::InvalidReply(source));
                     }
-                    let local_children = match baseline {
-                        Baseline::Stored => STORED_INDEX.read_child_fingerprints(&*self.environment.database, range),
-                        Baseline::Known => self.read_known_children(range),
-                    };
+                    let local_children = STORED_INDEX.read_child_fingerprints(&*self.environment.database, range);
                     for (index, (local, remote)) in local_children.into_iter().zip(remote_children).enumerate() {
                         if remote.head_count > 0 && remote != local {
                             pending.ranges.push((range.get_child(index), Some(remote)));

@@ -1,10 +1,7 @@
 //! Storage and verification of heads.
 
-pub(crate) mod deferred;
-
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use meshdrive_core::certificate::{CertifiedRecord, VerificationError};
@@ -16,7 +13,6 @@ use meshdrive_core::record::{Intent, LogId, Record};
 use meshdrive_roster::RosterStore;
 use parking_lot::RwLock;
 
-use self::deferred::{DeferredHead, has_deferred_rows};
 use crate::heads::HeadError;
 use crate::heads::index::{Fingerprint, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
@@ -42,8 +38,6 @@ pub struct HeadChange<'a> {
     pub head: &'a Arc<CertifiedRecord>,
     /// The head that it replaces, which may be any number of slots older.
     pub previous_head: Option<&'a CertifiedRecord>,
-    /// What was known of the log beyond `previous_head`.
-    pub deferred_head: Option<DeferredHead>,
     /// Whether [`HeadStore::pull_shards`] fetched the new head.
     pub is_pulled: bool,
 }
@@ -61,8 +55,6 @@ pub struct HeadStore {
     pub(crate) roster: Arc<RosterStore>,
     /// The fingerprint of each shard. Its lock also serializes the shard's updates.
     pub(crate) shard_fingerprints: Vec<DiskMutex<Fingerprint>>,
-    /// Spares the peers that have never deferred a head a database read for each new one.
-    pub(crate) may_have_deferred_heads: AtomicBool,
     observers: RwLock<Arc<[Arc<HeadObserver>]>>,
     change_observers: RwLock<Vec<ChangeObserver>>,
     write_hook: RwLock<Option<WriteHook>>,
@@ -78,7 +70,6 @@ impl HeadStore {
         let current_roster = roster.get_roster();
         let shard_fingerprints = current_roster.iterate_file_shards().map(load_fingerprint).collect();
         let store = Arc::new(Self {
-            may_have_deferred_heads: has_deferred_rows(&*environment.database).into(),
             environment,
             roster,
             shard_fingerprints,
@@ -201,17 +192,6 @@ impl HeadStore {
         }
         let mut batch = WriteBatch::default();
         STORED_INDEX.update_slot(database, shard, record.log, (old_slot, record.slot), &mut batch);
-        let deferred_head = record.get_file_key().and_then(|file_key| {
-            let deferred_head = self.get_deferred_head(file_key)?;
-            let remaining_head = Some(deferred_head).filter(|head| head.slot > record.slot);
-            self.update_deferral(
-                file_key,
-                Some((old_slot, deferred_head)),
-                remaining_head.map(|head| (record.slot, head)),
-                &mut batch,
-            );
-            Some(deferred_head)
-        });
         if let Some(file_key) = record.get_file_key() {
             let encode_key = |directory: DirectoryId| [&directory.0[..], &key].concat();
             for directory in old_head.iter().flat_map(|head| iterate_directory_ids(head)) {
@@ -227,7 +207,7 @@ impl HeadStore {
         }
         database.write(batch);
         fingerprint.advance_log(record.log, old_slot, record.slot);
-        let change = HeadChange { head: record, previous_head: old_head.as_ref(), deferred_head, is_pulled };
+        let change = HeadChange { head: record, previous_head: old_head.as_ref(), is_pulled };
         self.change_observers.read().iter().for_each(|observer| observer(&change));
         Some(())
     }

@@ -102,10 +102,6 @@ declare_methods! {
     406 QUERY_PAST_PARTS: Members,
     407 REPORT_SUSPECT: Servers,
     408 REQUEST_LEASE_OFFER: Writers,
-    409 READ_NOTICES: Servers,
-    410 ADD_SUBSCRIPTIONS: Servers,
-    411 SYNC_FOR_FOLLOWER: Servers,
-    412 LIST_NOTICES: Servers,
     450 UPDATE_PROPOSAL: WritersAndServers,
     451 AWAIT_PROPOSAL: Members,
 

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_consensus::heads::defers_shard;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::ids::{PeerId, Slot};
 use meshdrive_core::liveness::Liveness;
@@ -111,11 +110,7 @@ impl Disseminator {
         for servers in topology.iterate_server_groups() {
             let is_recipient = |server: &PeerId| *server != environment.peer_id && liveness.is_live(*server);
             let recipients: Vec<PeerId> = servers.iter().copied().filter(is_recipient).collect();
-            if servers.contains(&environment.peer_id) {
-                direct_servers.extend(recipients);
-            } else if !topology.is_well_connected(servers[0]) {
-                recipients.into_iter().for_each(|server| self.send_undeferred_records(server, &records));
-            } else if recipients.len() <= MAX_DIRECT_COPIES {
+            if servers.contains(&environment.peer_id) || recipients.len() <= MAX_DIRECT_COPIES {
                 direct_servers.extend(recipients);
             } else {
                 forwarding_servers.extend_from_slice(&recipients[..FORWARDED_COPIES]);
@@ -125,15 +120,6 @@ impl Disseminator {
         environment.notify(direct_servers, &announcement);
         if !forwarding_servers.is_empty() {
             environment.notify(forwarding_servers, &Announce { forwarding: Forwarding::OwnSite, ..announcement });
-        }
-    }
-
-    /// Sends `server` those of `records` that it does not leave to its upstream server.
-    fn send_undeferred_records(&self, server: PeerId, records: &[Arc<CertifiedRecord>]) {
-        let (roster, mut records) = (self.context.roster.get_roster(), records.to_vec());
-        records.retain(|record| !defers_shard(&roster, server, roster.get_log_shard(record.log)));
-        if !records.is_empty() {
-            self.context.environment.notify([server], &Announce { records, forwarding: Forwarding::None });
         }
     }
 

@@ -131,13 +131,13 @@ impl Request for Announce {
     type Reply = ();
 }
 
-/// Starts an anti-entropy round with the fingerprint of the sender's heads in the shards that neither side defers.
+/// Starts an anti-entropy round with the fingerprint of the sender's heads.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CompareShards(pub Fingerprint);
 
 impl Request for CompareShards {
     const METHOD: Method = Method::COMPARE_SHARDS;
-    /// The digest of each of those shards, or nothing if all heads are equal.
+    /// The digest of each shard, or nothing if all heads are equal.
     type Reply = Vec<[u8; 8]>;
 
     fn get_priority(&self) -> Priority {
@@ -163,10 +163,6 @@ pub(crate) struct FilesReply {
     pub newer_heads: Vec<Arc<CertifiedRecord>>,
     /// The session that holds the subscriptions, if the server took them.
     pub subscribed_in: Option<SessionId>,
-    /// Whether the server is still fetching a deferred head, so that the laptop should ask again.
-    pub is_fetching: bool,
-    /// Whether the server's slow site has not used the file's directory, and so has none of its recent saves.
-    pub is_first_use: bool,
 }
 
 impl Request for LookUpFiles {
@@ -197,8 +193,6 @@ pub(crate) struct QueryReply {
     pub heads: Vec<Arc<CertifiedRecord>>,
     /// The last name hash that the reply covers, unless it reaches the end of the directory.
     pub end: Option<NameHash>,
-    /// As in [`FilesReply`].
-    pub is_fetching: bool,
 }
 
 impl Request for QueryHeads {
@@ -228,7 +222,7 @@ impl Request for QueryPastParts {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub head: Arc<CertifiedRecord>,
-    /// The version of the server's previous head, stored or deferred, without that head's intent.
+    /// The version of the server's previous head, without that head's intent.
     pub previous_version: Version,
     /// The intents among the server's heads that `head` has just proved to be versions.
     pub committed_intents: Vec<(FileKey, Version)>,

@@ -74,7 +74,7 @@ impl MetadataReader {
             Arc::new(Context { environment, roster, heads, consensus, liveness, hedger, metrics: Metrics::default() });
         let (feed, changes) = ChangeFeed::new();
         let source: Arc<dyn HeadSource> = match is_server {
-            true => ServerSource::start(context.clone(), feed.clone(), availability.clone()),
+            true => ServerSource::start(context.clone(), feed.clone()),
             false => LaptopSource::start(context.clone(), feed.clone(), availability.clone()),
         };
         let visibility_filter = VisibilityFilter::new(context.clone(), source.clone(), availability);
@@ -116,14 +116,12 @@ impl MetadataReader {
         metadata_reader
     }
 
-    fn handle_change(&self, &HeadChange { head, previous_head, deferred_head, is_pulled }: &HeadChange) {
+    fn handle_change(&self, &HeadChange { head, previous_head, is_pulled }: &HeadChange) {
         self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
         let Some(file_key) = head.get_file_key() else { return };
         let committed_intents =
             self.visibility_filter.observe_head(head, previous_head.map(|previous_head| &**previous_head));
-        let mut change = Change::new(head, previous_head, committed_intents);
-        // No stream covered the file when its head was deferred, so those versions are older than every stream.
-        change.previous_version = change.previous_version.max(deferred_head.map_or(0, |head| head.version));
+        let change = Change::new(head, previous_head, committed_intents);
         let has_part = head.get_intent().is_some() || head.entry.iter().any(|entry| entry.get_last_part_version() > 0);
         if has_part && change.previous_version == 0 && self.source.get_coverage(file_key) == Coverage::Current {
             let mut new_parts = self.new_parts.lock();

@@ -8,7 +8,6 @@ pub(crate) struct Metrics {
     pub broadcast_records: Counter,
     pub late_broadcasts: Counter,
     pub pulled_heads: Counter,
-    pub deferred_heads: Counter,
     pub lookups: Counter,
     pub blocked_versions: Counter,
 }
@@ -19,7 +18,6 @@ impl Metrics {
             ("gossip_broadcast_records", "Records that this server sent to all sites", &self.broadcast_records),
             ("gossip_late_broadcasts", "Records announced here because their proposer did not", &self.late_broadcasts),
             ("gossip_pulled_heads", "Heads that arrived by reconciliation instead of a push", &self.pulled_heads),
-            ("gossip_deferred_heads", "Heads whose records this server left until a read", &self.deferred_heads),
             ("gossip_lookups", "Lookups that this laptop sent to its servers", &self.lookups),
             ("gate_blocked_versions", "Readiness checks that a version did not pass", &self.blocked_versions),
         ] {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use event_listener::Event;
 use hashlink::LruCache;
-use meshdrive_consensus::heads::{HeadChange, defers_shard};
+use meshdrive_consensus::heads::HeadChange;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
@@ -73,14 +73,12 @@ impl OrphanRecovery {
         let removed = entry.directory_id.filter(|_| entry.kind != EntryKind::Directory);
         // The source of an unsettled move still looks like a link, so its end can reveal an orphan too.
         let previous_id = change.previous_head.and_then(|head| head.entry.as_ref()?.directory_id);
-        // Without the newest records of a directory, its deleted entries would look like orphans.
         let is_suspect = |&directory_id: &DirectoryId| {
             if !is_server {
                 // A laptop's heads may lack the other write of the race, so it asks a quorum.
                 return ![DirectoryId::ROOT, DirectoryId::INTERNAL].contains(&directory_id);
             }
-            !defers_shard(&roster, environment.peer_id, roster.get_directory_shard(directory_id))
-                && !self.is_linked(directory_id)
+            !self.is_linked(directory_id)
         };
         for directory_id in parent.into_iter().chain(removed).chain(previous_id).filter(is_suspect) {
             self.new_suspects.lock().extend((!is_server).then_some(directory_id));

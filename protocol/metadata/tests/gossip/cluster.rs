@@ -1,6 +1,6 @@
 //! A simulated drive in which the test decides which content is available.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,7 +41,6 @@ pub const ANNOUNCE: Method = Method::ANNOUNCE_RECORDS;
 pub const COMPARE_SHARDS: Method = Method::COMPARE_SHARDS;
 pub const LOOK_UP_FILES: Method = Method::LOOK_UP_FILES;
 pub const POLL: Method = Method::POLL;
-pub const READ_NOTICES: Method = Method::READ_NOTICES;
 pub const REPORT_SUSPECT: Method = Method::REPORT_SUSPECT;
 pub const PROPOSAL_UPDATE: Method = Method::UPDATE_PROPOSAL;
 
@@ -79,7 +78,6 @@ struct ScriptedAvailability {
     /// If set, the check of an unavailable root takes its whole timeout on this clock.
     stalled_environment: Mutex<Option<Environment>>,
     prefetched_files: Mutex<Vec<FileKey>>,
-    held_files: Mutex<BTreeSet<FileKey>>,
 }
 
 #[async_trait]
@@ -93,10 +91,6 @@ impl Availability for ScriptedAvailability {
             environment.sleep(timeout).await;
         }
         results
-    }
-
-    fn holds_content(&self, file_key: FileKey) -> bool {
-        self.held_files.lock().contains(&file_key)
     }
 
     fn prefetch_recent_content(self: Arc<Self>, file_key: FileKey) {
@@ -215,10 +209,6 @@ impl Cluster {
         *self.availability.stalled_environment.lock() = Some(self.get_peer(peer).environment.clone());
     }
 
-    pub fn hold_content(&self, file_key: FileKey) {
-        self.availability.held_files.lock().insert(file_key);
-    }
-
     pub fn list_prefetched_files(&self) -> Vec<FileKey> {
         self.availability.prefetched_files.lock().clone()
     }
@@ -232,26 +222,9 @@ impl Cluster {
         self.drop_repair_and(&[ANNOUNCE, PROPOSAL_UPDATE]);
     }
 
-    /// Stops anti-entropy, the notices that no quorum sync needs, and `other_methods`.
+    /// Stops anti-entropy and `other_methods`.
     pub fn drop_repair_and(&self, other_methods: &'static [Method]) {
-        /// Covers the comparison with a new upstream server, and the notices after its sync.
-        const REQUESTS_PER_SYNC: u32 = 4;
-        let allowances = Mutex::new(BTreeMap::<PeerId, u32>::new());
-        self.drop_messages(move |message| match message.method {
-            Method::SYNC_FOR_FOLLOWER | READ_NOTICES if message.is_reply => false,
-            Method::SYNC_FOR_FOLLOWER => {
-                allowances.lock().insert(message.source, REQUESTS_PER_SYNC);
-                false
-            }
-            // A server that has just started has no cursor, and asks for a sync after this.
-            READ_NOTICES if message.payload[..] == [0] => false,
-            READ_NOTICES => {
-                let mut allowances = allowances.lock();
-                let allowance = allowances.entry(message.source).or_default();
-                std::mem::replace(allowance, allowance.saturating_sub(1)) == 0
-            }
-            method => [COMPARE_SHARDS, Method::ADD_SUBSCRIPTIONS].contains(&method) || other_methods.contains(&method),
-        });
+        self.drop_messages(move |message| message.method == COMPARE_SHARDS || other_methods.contains(&message.method));
     }
 
     /// Returns the messages that are sent during `action`.

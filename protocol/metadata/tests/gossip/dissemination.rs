@@ -115,18 +115,18 @@ fn record_leaves_a_slow_site_once() {
         let assemblers: BTreeSet<PeerId> = votes.iter().map(|&(_, assembler)| assembler).collect();
         assert!(assemblers.iter().copied().map(get_site).eq(0..SLOW_SITE), "assemblers: {assemblers:?}");
 
-        // The push: to the writer's site, once over its uplink, and from the relay to the well-connected servers.
+        // The push: to the writer's site, once over its uplink, and from the relay to every other server.
         let mut expected = vec![(writer, relay)];
         expected.extend(iterate_site_routes(writer, SLOW_SITE));
-        expected.extend((0..SLOW_SITE).flat_map(|site| iterate_site_routes(relay, site)));
-        // The assembled certificate: within each site.
+        expected.extend((0..SITE_COUNT).flat_map(|site| iterate_site_routes(relay, site)));
+        // The assembled certificate: within each site, and once into the slow site, from the first assembler.
         for &assembler in &assemblers {
             expected.extend(iterate_site_routes(assembler, get_site(assembler)).chain([(assembler, assembler)]));
         }
-        // The upstream server sends it to each server that waits for the file.
-        let (upstream_server, _) =
-            announcements.iter().copied().find(|&route| is_slow(route) == [false, true]).unwrap();
-        expected.extend(iterate_site_routes(upstream_server, SLOW_SITE));
+        // A file selects the same index at every site, and at site 0 a server's ID is its index.
+        let supplier = *assemblers.first().unwrap();
+        let slow_server = get_server(SLOW_SITE, supplier.0);
+        expected.extend(iterate_site_routes(slow_server, SLOW_SITE).chain([(supplier, slow_server)]));
         expected.sort_unstable();
         assert_eq!(announcements, expected);
     }

@@ -10,7 +10,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::content::Availability;
 use meshdrive_core::disk_mutex::DiskMutex;
-use meshdrive_core::environment::TransportError;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Slot};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
@@ -34,8 +33,6 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(750);
 const QUERY_SERVICE_TIME: Duration = Duration::from_millis(25);
 /// Time for a server at a well-connected site to run a quorum sync.
 const SYNC_SERVICE_TIME: Duration = Duration::from_millis(300);
-/// Covers about 10 s of a server that is fetching deferred heads.
-const MAX_CALLS_WHILE_FETCHING: usize = 25;
 
 pub(super) struct LookupClient {
     context: Arc<Context>,
@@ -43,7 +40,6 @@ pub(super) struct LookupClient {
     marks: Arc<CoverageMarks>,
     availability: Arc<dyn Availability>,
     subscriptions: DiskMutex<Subscriptions>,
-    last_prefetched_file: Mutex<Option<FileKey>>,
     unanswered_lookups: Mutex<BTreeMap<Vec<FileKey>, Shared<oneshot::Receiver<()>>>>,
 }
 
@@ -54,8 +50,8 @@ impl LookupClient {
         marks: Arc<CoverageMarks>,
         availability: Arc<dyn Availability>,
     ) -> Arc<Self> {
-        let (subscriptions, last_prefetched_file, unanswered_lookups) = Default::default();
-        Arc::new(Self { context, poller, marks, availability, subscriptions, last_prefetched_file, unanswered_lookups })
+        let (subscriptions, unanswered_lookups) = Default::default();
+        Arc::new(Self { context, poller, marks, availability, subscriptions, unanswered_lookups })
     }
 
     /// Returns whether a read of `file_key` needs no lookup. It renews a partial subscription in the background.
@@ -120,7 +116,11 @@ impl LookupClient {
             }
         }
         for &session in &servers {
-            calls.push(self.call_until_fetched(session.0, &request).map(move |result| (session, result)));
+            calls.push(
+                environment
+                    .call(session.0, &request, self.compute_timeout(session.0))
+                    .map(move |result| (session, result)),
+            );
         }
         metrics.lookups.inc_by(u64::from(!servers.is_empty()));
         let mut early_result = None;
@@ -159,33 +159,6 @@ impl LookupClient {
             }
         }
         release_callers();
-    }
-
-    /// Each of the servers reports the same first use.
-    fn prefetch_content(&self, file_key: FileKey) {
-        if self.last_prefetched_file.lock().replace(file_key) != Some(file_key) {
-            self.availability.clone().prefetch_recent_content(file_key);
-        }
-    }
-
-    /// Sends `request` at once, and again while `server` is fetching deferred heads for it.
-    fn call_until_fetched(
-        &self,
-        server: PeerId,
-        request: &LookUpFiles,
-    ) -> impl Future<Output = Result<FilesReply, TransportError>> {
-        let send_request = move || self.context.environment.call(server, request, self.compute_timeout(server));
-        let first_call = send_request();
-        async move {
-            let (mut reply, mut call_count) = (first_call.await?, 1);
-            if let Some(&(file_key, _)) = request.known_slots.first().filter(|_| reply.is_first_use) {
-                self.prefetch_content(file_key);
-            }
-            while reply.is_fetching && call_count < MAX_CALLS_WHILE_FETCHING {
-                (reply, call_count) = (send_request().await?, call_count + 1);
-            }
-            Ok(reply)
-        }
     }
 
     /// Returns whether `reply` is valid and makes every requested file current.
@@ -244,14 +217,8 @@ impl LookupClient {
         let timing =
             HedgeTiming { service_time: if is_latest { SYNC_SERVICE_TIME } else { QUERY_SERVICE_TIME }, timeout };
         let request = QueryHeads { boot_id: environment.boot_id, query, is_latest };
-        let is_final = |reply: &QueryReply| reply.coverage == Coverage::Current || reply.is_fetching;
-        // The read's deadline bounds this loop.
-        let (server, reply) = loop {
-            let (server, reply) = hedger.call_any(servers.clone(), &request, timing, is_final).await?;
-            if !reply.is_fetching {
-                break (server, reply);
-            }
-        };
+        let is_final = |reply: &QueryReply| reply.coverage == Coverage::Current;
+        let (server, reply) = hedger.call_any(servers, &request, timing, is_final).await?;
         self.context.add_records(&reply.heads, server).await.ok()?;
         let page = CoveredPage { coverage: reply.coverage, end: reply.end };
         if let HeadQuery::Page { directory, after, .. } = request.query {

@@ -11,7 +11,7 @@ mod table;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_consensus::heads::{HeadChange, defers_shard};
+use meshdrive_consensus::heads::HeadChange;
 use meshdrive_consensus::paxos::ProposedWrite;
 use meshdrive_core::certificate::{CertifiedRecord, SignedVote};
 use meshdrive_core::codec::encode;
@@ -76,7 +76,7 @@ impl Request for AwaitProposal {
 struct SiteServers {
     /// Those of the well-connected sites.
     assemblers: Vec<PeerId>,
-    /// Those of the other sites. Each gets the finished certificate from one assembler, unless it defers the shard.
+    /// Those of the other sites. Each gets the finished certificate from one assembler.
     slow_servers: Vec<PeerId>,
 }
 
@@ -195,8 +195,6 @@ impl ProposalExchange {
         let supplied = upstream_servers
             .filter(|(_, upstream_server)| *upstream_server == environment.peer_id)
             .map(|(server, _)| server);
-        let (roster, shard) = (self.context.roster.get_roster(), self.context.get_shard(file_key.directory));
-        let supplied = supplied.filter(|&server| !defers_shard(&roster, server, shard));
         environment.notify(supplied, &Announce { forwarding: Forwarding::OwnSite, ..announcement });
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_consensus::heads::{Fingerprint, HeadError, defers_shard};
+use meshdrive_consensus::heads::HeadError;
 use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
 use tokio::sync::Semaphore;
@@ -21,24 +21,11 @@ const MAX_CONCURRENT_PULLS: usize = 3;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn start_anti_entropy(context: &Arc<Context>) {
-    context.environment.serve(context, |context, partner, CompareShards(fingerprint)| async move {
-        let shards = list_common_shards(&context, partner);
-        let shards = if fingerprint == sum_fingerprints(&context, &shards) { Vec::new() } else { shards };
+    context.environment.serve(context, |context, _, CompareShards(fingerprint)| async move {
+        let shards = if fingerprint == context.heads.get_fingerprint() { Vec::new() } else { context.list_shards() };
         shards.into_iter().map(|shard| context.heads.get_shard_fingerprint(shard).get_digest()).collect()
     });
     context.environment.spawn(run_rounds(context.clone()));
-}
-
-/// Returns the shards that neither this server nor `partner` defers.
-fn list_common_shards(context: &Context, partner: PeerId) -> Vec<ShardId> {
-    let (roster, mut shards) = (context.roster.get_roster(), context.list_shards());
-    let servers = [context.environment.peer_id, partner];
-    shards.retain(|&shard| !servers.iter().any(|&server| defers_shard(&roster, server, shard)));
-    shards
-}
-
-fn sum_fingerprints(context: &Context, shards: &[ShardId]) -> Fingerprint {
-    shards.iter().map(|&shard| context.heads.get_shard_fingerprint(shard)).sum()
 }
 
 async fn run_rounds(context: Arc<Context>) {
@@ -73,11 +60,8 @@ fn select_partner(context: &Context, is_unrestricted: bool) -> Option<PeerId> {
 async fn pull_differences(context: &Context, partner: PeerId, pulls: &Semaphore) -> Result<(), HeadError> {
     let Context { environment, heads, liveness, .. } = context;
     let timeout = REQUEST_TIMEOUT + liveness.estimate_round_trip(partner) * 8;
-    let shards = list_common_shards(context, partner);
-    if shards.is_empty() {
-        return Ok(());
-    }
-    let digests = environment.call(partner, &CompareShards(sum_fingerprints(context, &shards)), timeout).await?;
+    let shards = context.list_shards();
+    let digests = environment.call(partner, &CompareShards(heads.get_fingerprint()), timeout).await?;
     let select_different =
         |(shard, digest)| (heads.get_shard_fingerprint(shard).get_digest() != digest).then_some(shard);
     let shards: Vec<ShardId> = shards.into_iter().zip(digests).filter_map(select_different).collect();

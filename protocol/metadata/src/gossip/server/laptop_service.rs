@@ -1,7 +1,7 @@
 //! Answers laptops' lookups, queries and polls.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,11 +9,9 @@ use futures::future::select_all;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash, PeerId, Slot};
 use meshdrive_core::record::LogId;
 
-use super::notices::{Deferrals, LaptopSubscriptions};
 use super::quorum_sync::{QuorumSync, Round, SYNC_TIMEOUT};
 use super::session::{SESSION_TIMEOUT, Session};
 use crate::gossip::context::Context;
@@ -27,9 +25,6 @@ use crate::gossip::messages::{
 /// server adds to an event.
 const STANDBY_BATCH_INTERVAL: Duration = Duration::from_millis(80);
 
-/// How long a request waits for deferred heads. After it the laptop asks again, so that its timeout can be short.
-const FETCH_HOLD_TIME: Duration = Duration::from_millis(400);
-
 #[derive(Default)]
 struct State {
     /// Each laptop's boot ID, with the first round that began after that start. It outlives the session, so a laptop
@@ -41,13 +36,12 @@ struct State {
 pub(crate) struct LaptopService {
     context: Arc<Context>,
     sync: Arc<QuorumSync>,
-    deferrals: Arc<Deferrals>,
     state: DiskMutex<State>,
 }
 
 impl LaptopService {
-    pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>, deferrals: Arc<Deferrals>) -> Arc<Self> {
-        let service = Arc::new(Self { context, sync, deferrals, state: DiskMutex::default() });
+    pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>) -> Arc<Self> {
+        let service = Arc::new(Self { context, sync, state: DiskMutex::default() });
         let environment = &service.context.environment;
         environment.serve(&service, Self::look_up_files);
         environment.serve(&service, Self::query_heads);
@@ -107,40 +101,28 @@ impl LaptopService {
         });
     }
 
-    fn compute_fetch_deadline(&self) -> MonotonicTime {
-        self.context.environment.get_time() + FETCH_HOLD_TIME
-    }
-
     async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> FilesReply {
         let Context { environment, heads, .. } = &*self.context;
         let LookUpFiles { boot_id, known_slots: mut slots } = request;
         slots.truncate(MAX_LOOKUP_LENGTH);
-        let file_keys = Vec::from_iter(slots.iter().map(|&(file_key, _)| file_key));
-        // The laptop begins to fetch the content while this server fetches the record.
-        let is_first_use = matches!(file_keys[..], [file_key] if self.deferrals.is_unused(file_key));
-        let deadline = if is_first_use { environment.get_time() } else { self.compute_fetch_deadline() };
-        let is_fetching = self.deferrals.fetch_files(&file_keys, deadline).await;
-        // Nothing would fetch and push a head that is still deferred.
-        let is_fetched = file_keys.iter().all(|&file_key| heads.get_deferred_head(file_key).is_none());
         // A change waits for the session's lock, so it is either in the reply or pushed.
         self.access_session(laptop, boot_id, |session, required_round| {
             let (mut coverages, mut newer_heads) = (Vec::new(), Vec::new());
             let (file_count, mut budget) = (slots.len(), ByteBudget::new());
             for (file_key, slot) in &mut slots {
-                let coverage = self.deferrals.get_coverage(*file_key, required_round);
+                let coverage = self.sync.get_coverage(self.context.get_shard(file_key.directory), required_round);
                 if let Some(head) = heads.get_head(LogId::File(*file_key)).filter(|head| head.slot > *slot) {
                     if !budget.admit_record(&head) {
                         coverages.resize(file_count, Coverage::Unknown);
-                        return FilesReply { coverages, newer_heads, subscribed_in: None, is_fetching, is_first_use };
+                        return FilesReply { coverages, newer_heads, subscribed_in: None };
                     }
                     *slot = head.slot;
                     newer_heads.push(head);
                 }
                 coverages.push(coverage);
             }
-            let subscribed_in =
-                (is_fetched && session.add_subscriptions(&slots, environment.get_time())).then_some(session.id);
-            FilesReply { coverages, newer_heads, subscribed_in, is_fetching, is_first_use }
+            let subscribed_in = session.add_subscriptions(&slots, environment.get_time()).then_some(session.id);
+            FilesReply { coverages, newer_heads, subscribed_in }
         })
     }
 
@@ -160,24 +142,12 @@ impl LaptopService {
         };
         match request.query {
             HeadQuery::Page { directory, after, limit, known_slots } => {
-                let (page, is_fetching) =
-                    self.deferrals.fetch_page(directory, after, required_round, self.compute_fetch_deadline()).await;
                 let (heads, end) = self.read_page(directory, after, limit.clamp(1, MAX_PAGE_LENGTH), &known_slots);
-                QueryReply {
-                    coverage: coverage.min(page.coverage),
-                    heads,
-                    end: end.into_iter().chain(page.end).min(),
-                    is_fetching,
-                }
+                QueryReply { coverage, heads, end }
             }
             HeadQuery::DirectoryLogs(directory) => {
                 let logs = heads.find_directory_logs(directory).into_iter().map(LogId::File);
-                QueryReply {
-                    coverage,
-                    heads: logs.filter_map(|log| heads.get_head(log)).collect(),
-                    end: None,
-                    is_fetching: false,
-                }
+                QueryReply { coverage, heads: logs.filter_map(|log| heads.get_head(log)).collect(), end: None }
             }
         }
     }
@@ -284,27 +254,5 @@ impl LaptopService {
             unsynced_shards,
             lease_offer: None,
         }
-    }
-}
-
-impl LaptopSubscriptions for LaptopService {
-    fn list_watched_trees(&self) -> BTreeSet<DirectoryId> {
-        let (state, mut trees) = (self.state.lock(), BTreeSet::new());
-        for session in state.sessions.values() {
-            trees.extend(
-                session.watched_trees.iter().copied().chain(session.is_watching_all().then_some(DirectoryId::ROOT)),
-            );
-        }
-        trees
-    }
-
-    fn list_subscribed_directories(&self) -> BTreeSet<DirectoryId> {
-        self.state
-            .lock()
-            .sessions
-            .values()
-            .flat_map(Session::iterate_subscribed_files)
-            .map(|key| key.directory)
-            .collect()
     }
 }

@@ -2,21 +2,17 @@
 
 mod anti_entropy;
 mod laptop_service;
-mod notices;
 mod quorum_sync;
 mod session;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
-use meshdrive_core::content::Availability;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
 
 pub(crate) use self::laptop_service::LaptopService;
-use self::notices::{Deferrals, Follower, UpstreamServer};
-pub(crate) use self::quorum_sync::{FIRST_ROUND, QuorumSync, Round, SYNC_TIMEOUT};
+pub(crate) use self::quorum_sync::{FIRST_ROUND, QuorumSync};
 use crate::gossip::ReadError;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::Context;
@@ -24,57 +20,21 @@ use crate::gossip::messages::{Change, Coverage, PartRange};
 use crate::gossip::policy::Read;
 use crate::gossip::source::{CoveredPage, HeadSource};
 
-/// Time between a read's attempts to fetch deferred heads.
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-
-/// A server's heads are fit to read once their shard has had a quorum sync, and the deferred ones are fetched.
+/// A server's heads are fit to read once their shard has had a quorum sync.
 pub(crate) struct ServerSource {
     context: Arc<Context>,
     feed: Arc<ChangeFeed>,
     sync: Arc<QuorumSync>,
-    deferrals: Arc<Deferrals>,
     laptop_service: Arc<LaptopService>,
-    _upstream_server: Arc<UpstreamServer>,
 }
 
 impl ServerSource {
-    pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>, availability: Arc<dyn Availability>) -> Arc<Self> {
+    pub fn start(context: Arc<Context>, feed: Arc<ChangeFeed>) -> Arc<Self> {
         let sync = QuorumSync::new(context.clone());
-        let deferrals = Deferrals::new(context.clone(), sync.clone());
-        let laptop_service = LaptopService::start(context.clone(), sync.clone(), deferrals.clone());
-        let follower = Follower::start(
-            context.clone(),
-            sync.clone(),
-            deferrals.clone(),
-            laptop_service.clone(),
-            feed.clone(),
-            availability,
-        );
-        let rounds = sync.clone();
-        context.environment.spawn(async move { rounds.run_rounds(|shards| follower.sync_shards(shards)).await });
+        let laptop_service = LaptopService::start(context.clone(), sync.clone());
+        context.environment.spawn(sync.clone().run_rounds());
         anti_entropy::start_anti_entropy(&context);
-        let _upstream_server = UpstreamServer::start(context.clone(), sync.clone());
-        Arc::new(Self { context, feed, sync, deferrals, laptop_service, _upstream_server })
-    }
-
-    /// Repeats `fetch` until its coverage satisfies `read`. An `offline` read tries once.
-    async fn retry_fetch<F: Future<Output = CoveredPage>>(
-        &self,
-        read: Read,
-        fetch: impl Fn() -> F,
-    ) -> Result<CoveredPage, ReadError> {
-        let environment = &self.context.environment;
-        loop {
-            let (page, remaining_time) = (fetch().await, environment.get_remaining_time(read.deadline));
-            if page.coverage.satisfies(read) {
-                return Ok(page);
-            } else if read.is_offline() || remaining_time.is_zero() {
-                return Err(ReadError::Unavailable(
-                    "this server cannot fetch a newer record from another site".to_owned(),
-                ));
-            }
-            environment.sleep(remaining_time.min(RETRY_INTERVAL)).await;
-        }
+        Arc::new(Self { context, feed, sync, laptop_service })
     }
 
     /// Waits until the coverage of `shards` satisfies `read`.
@@ -111,26 +71,18 @@ impl HeadSource for ServerSource {
     async fn refresh_files(&self, file_keys: &[FileKey], read: Read) -> Result<(), ReadError> {
         let shards: Vec<ShardId> =
             file_keys.iter().map(|file_key| self.context.get_shard(file_key.directory)).collect();
-        self.wait_for_shards(&shards, read).await?;
-        let fetch = || async {
-            self.deferrals.fetch_files(file_keys, read.deadline).await;
-            let coverage = file_keys.iter().map(|&file_key| self.get_coverage(file_key)).min();
-            CoveredPage { coverage: coverage.unwrap_or(Coverage::Current), end: None }
-        };
-        self.retry_fetch(read, fetch).await.map(drop)
+        self.wait_for_shards(&shards, read).await.map(drop)
     }
 
     async fn refresh_page(
         &self,
         directory: DirectoryId,
-        after: Option<NameHash>,
+        _: Option<NameHash>,
         _: usize,
         read: Read,
     ) -> Result<CoveredPage, ReadError> {
         let coverage = self.refresh_shards(&[self.context.get_shard(directory)], read).await?;
-        let fetch = || async { self.deferrals.fetch_page(directory, after, FIRST_ROUND, read.deadline).await.0 };
-        let page = self.retry_fetch(read, fetch).await?;
-        Ok(CoveredPage { coverage: coverage.min(page.coverage), ..page })
+        Ok(CoveredPage { coverage, end: None })
     }
 
     async fn refresh_directory_logs(&self, _: DirectoryId, read: Read) -> Result<(), ReadError> {
@@ -141,7 +93,7 @@ impl HeadSource for ServerSource {
     async fn refresh_past_parts(&self, _: PartRange, _: Read) {}
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage {
-        self.deferrals.get_coverage(file_key, FIRST_ROUND)
+        self.sync.get_coverage(self.context.get_shard(file_key.directory), FIRST_ROUND)
     }
 
     /// A server tracks coverage by shard only.

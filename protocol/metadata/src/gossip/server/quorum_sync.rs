@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
-use futures::future::join;
-use meshdrive_consensus::heads::defers_shard;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Table, WriteBatch, wait_until};
 use meshdrive_core::ids::ShardId;
@@ -31,7 +29,6 @@ pub(crate) const FIRST_ROUND: Round = 1;
 
 struct State {
     started_round: Round,
-    finished_round: Round,
     requested_round: Round,
     /// For each shard, the last round that synced it.
     synced_rounds: Vec<Round>,
@@ -54,8 +51,7 @@ impl QuorumSync {
     /// No round begins before [`Self::run_rounds`].
     pub fn new(context: Arc<Context>) -> Arc<Self> {
         let synced_rounds = vec![0; context.list_shards().len()];
-        let state =
-            DiskMutex::new(State { started_round: 0, finished_round: 0, requested_round: FIRST_ROUND, synced_rounds });
+        let state = DiskMutex::new(State { started_round: 0, requested_round: FIRST_ROUND, synced_rounds });
         Arc::new(Self { context, state, progress: Event::new() })
     }
 
@@ -67,14 +63,8 @@ impl QuorumSync {
         state.requested_round
     }
 
-    /// Returns whether `round` has ended within `timeout`, with or without success.
-    pub async fn wait_for_round(&self, round: Round, timeout: Duration) -> bool {
-        let deadline = self.context.environment.get_time() + timeout;
-        self.context.wait_for_condition(&self.progress, deadline, || self.state.lock().finished_round >= round).await
-    }
-
     /// Returns the last round that synced `shard`, or 0.
-    pub fn get_synced_round(&self, shard: ShardId) -> Round {
+    fn get_synced_round(&self, shard: ShardId) -> Round {
         self.state.lock().synced_rounds[usize::from(shard.0)]
     }
 
@@ -98,12 +88,8 @@ impl QuorumSync {
         shards.iter().map(|&shard| self.get_coverage(shard, required_round)).min().unwrap_or(Coverage::Current)
     }
 
-    /// `sync_deferred` syncs the shards that this server defers.
-    pub async fn run_rounds<F: Future<Output = Vec<ShardId>>>(
-        self: Arc<Self>,
-        sync_deferred: impl Fn(Vec<ShardId>) -> F,
-    ) {
-        let Context { environment, roster, consensus, liveness, .. } = &*self.context;
+    pub async fn run_rounds(self: Arc<Self>) {
+        let Context { environment, consensus, liveness, .. } = &*self.context;
         for shard in self.context.list_shards() {
             self.context.wait_for_acceptors(shard).await;
         }
@@ -114,13 +100,7 @@ impl QuorumSync {
                 let _ = environment.run_with_timeout(timeout, consensus.recovery.wait_for_catch_up()).await;
             }
             let (round, shards) = wait_until(&self.progress, || self.begin_round()).await;
-            let roster = roster.get_roster();
-            let (deferred_shards, stored_shards): (Vec<_>, Vec<_>) =
-                shards.into_iter().partition(|&shard| defers_shard(&roster, environment.peer_id, shard));
-            let synced_shards =
-                join(sync_deferred(deferred_shards), consensus.recovery.sync_shards(&stored_shards, SYNC_TIMEOUT))
-                    .await;
-            self.finish_round(round, &[synced_shards.0, synced_shards.1].concat());
+            self.finish_round(round, &consensus.recovery.sync_shards(&shards, SYNC_TIMEOUT).await);
             environment.sleep(PAUSE_PER_SERVER * server_count).await;
         }
     }
@@ -136,7 +116,6 @@ impl QuorumSync {
 
     fn finish_round(&self, round: Round, synced_shards: &[ShardId]) {
         let mut state = self.state.lock();
-        state.finished_round = round;
         let mut batch = WriteBatch::default();
         for shard in synced_shards {
             if std::mem::replace(&mut state.synced_rounds[usize::from(shard.0)], round) < FIRST_ROUND {

@@ -69,10 +69,6 @@ impl Session {
         true
     }
 
-    pub fn iterate_subscribed_files(&self) -> impl Iterator<Item = FileKey> {
-        self.subscriptions.keys().copied()
-    }
-
     pub fn expire_subscriptions(&mut self, now: MonotonicTime) {
         self.subscriptions.retain(|_, subscription| subscription.expiry_time > now);
     }
