@@ -4,12 +4,16 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{Consistency, Drive, FileSetPart, ReadOptions, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::interface::{
+    Administration, Consistency, Drive, FileSetPart, MoveRequest, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
+use crate::past_trees::move_path;
 use crate::pins::wait_for_pinned_bytes;
 use crate::support::{
-    LONG_TIMEOUT, build_content, build_read_options, launch_drives, parse_path, read_file, save_file, set_config_value,
+    LONG_TIMEOUT, build_content, build_read_options, launch_drives, list_names, parse_path, read_file, save_file,
+    set_config_value,
 };
 
 /// Bytes that the laptop of [`launch_slow_pin`] downloads in a second.
@@ -154,4 +158,149 @@ async fn hint_does_not_supersede_the_pinned_version() -> Result<()> {
     let options = ReadOptions { prefer_pinned: true, ..build_read_options(Consistency::Offline) };
     assert_eq!(laptop.get_info(&base.path, options).await?.version, 1);
     Ok(())
+}
+
+/// Waits until the only pin of `laptop` has begun to download a large file.
+async fn wait_for_download(laptop: &HttpDrive) -> Result<()> {
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pins = laptop.list_pins().await?;
+        ensure!(pins.iter().any(|pin| pin.local_bytes > 2 * DOWNLOAD_RATE as u64), "{pins:?}");
+        Ok(())
+    })
+    .await
+}
+
+/// Returns the name and the version of each entry of `path`, as the mount lists it.
+async fn list_pinned_versions(drive: &HttpDrive, path: &str, consistency: Consistency) -> Result<Vec<String>> {
+    let options = ReadOptions { prefer_pinned: true, ..build_read_options(consistency) };
+    let page = drive.list_directory(&parse_path(path), Default::default(), options).await?;
+    Ok(page.entries.iter().map(|entry| format!("{} {}", entry.name, entry.version.unwrap_or(0))).collect())
+}
+
+#[tokio::test]
+async fn file_set_with_a_new_file_replaces_no_pinned_version_until_it_is_local() -> Result<()> {
+    let (fleet, drives, [base, _]) = launch_slow_pin().await?;
+    let laptop = &drives[4];
+    let parts = [("maps/a", Some(base.etag), 10), ("maps/new", None, 100 * DOWNLOAD_RATE)];
+    let parts = parts.map(|(path, base_etag, length)| {
+        let (path, body) = (parse_path(path), Bytes::from(build_content(1, length)).into());
+        let (attributes, change) = Default::default();
+        Ok(FileSetPart { path, base_etag, lease_epoch: None, attributes, change, body })
+    });
+    drives[0].write_file_set(Box::pin(futures::stream::iter(parts)), WriteOptions::default()).await?;
+    wait_for_download(laptop).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_eq!(read_file(laptop, "maps/a", build_read_options(Consistency::Offline)).await?, b"first");
+    Ok(())
+}
+
+#[tokio::test]
+async fn renamed_file_is_readable_offline_while_the_pin_is_busy() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop, content) = (&drives[0], &drives[4], build_content(1, 3 * DOWNLOAD_RATE));
+    save_file(writer, "maps/old", None, &content).await?;
+    wait_for_pinned_bytes(laptop, 10 + content.len() as u64).await?;
+    // These occupy all of the pin's concurrent downloads for minutes.
+    for index in 0..16 {
+        save_file(writer, &format!("maps/{index}"), None, &build_content(index + 2, 1_000_000)).await?;
+    }
+    move_path(writer, "maps/old", "maps/new").await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        ensure!(list_names(laptop, "maps").await?.contains(&"new".to_owned()), "maps/new is not listed");
+        Ok(())
+    })
+    .await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    let offline = build_read_options(Consistency::Offline);
+    let results = [read_file(laptop, "maps/old", offline).await, read_file(laptop, "maps/new", offline).await];
+    assert!(results.iter().flatten().eq([&content]), "{:?}", results.map(|result| result.map(|content| content.len())));
+    Ok(())
+}
+
+#[tokio::test]
+async fn replaced_directory_is_readable_offline_until_the_new_one_is_local() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    save_file(writer, "staging/a", None, b"second").await?;
+    save_file(writer, "staging/b", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    move_path(writer, "maps", "archive").await?;
+    move_path(writer, "staging", "maps").await?;
+    wait_for_download(laptop).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    let offline = build_read_options(Consistency::Offline);
+    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await?, ["a 1", "b 1"]);
+    for path in ["maps/a", "maps/b"] {
+        let info = laptop.get_info(&parse_path(path), offline).await?;
+        assert_eq!((info.path.as_str(), info.size), (path, 5));
+        assert_eq!(read_file(laptop, path, offline).await?, b"first");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn listing_shows_the_pinned_versions_after_a_restart_and_a_save_by_rename() -> Result<()> {
+    let (fleet, drives, [overwritten, replaced]) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    fleet.peers[4].kill()?;
+    fleet.peers[4].start()?;
+    wait_for_pinned_bytes(laptop, 10).await?;
+    save_file(writer, "maps/a", Some(&overwritten), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    let temporary = save_file(writer, "maps/b.tmp", None, &build_content(2, 100 * DOWNLOAD_RATE)).await?;
+    let (from_etag, to_etag) = (Some(temporary.etag), Some(replaced.etag));
+    let request = MoveRequest { from: temporary.path, to: replaced.path, from_etag, to_etag, ..Default::default() };
+    writer.move_entry(request, WriteOptions::default()).await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = laptop.list_pins().await?.remove(0);
+        ensure!(pin.total_bytes == 200 * DOWNLOAD_RATE as u64, "{pin:?}");
+        Ok(())
+    })
+    .await?;
+    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Local).await?, ["a 1", "b 1"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn listing_shows_the_newest_version_of_a_file_beside_a_pin() -> Result<()> {
+    let (_fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    let mut base = None;
+    for expected in ["notes 1", "notes 2"] {
+        base = Some(save_file(writer, "notes", base.as_ref(), expected.as_bytes()).await?);
+        retry_until_ok(LONG_TIMEOUT, async || {
+            let entries = list_pinned_versions(laptop, "", Consistency::Local).await?;
+            ensure!(entries == ["maps 1", expected], "{entries:?}");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn pin_downloads_a_log_that_keeps_growing() -> Result<()> {
+    const LENGTH: usize = 6 << 20;
+    let mut spec = FleetSpec::new(1, 4, 1);
+    spec.peers[4].download_limit = Some(500_000);
+    let (_fleet, drives) = launch_drives(spec).await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    let path = save_file(writer, "log", None, &build_content(1, LENGTH)).await?.path;
+    laptop.add_pin(&path).await?;
+    let append_lines = async {
+        loop {
+            writer.write_file(&path, WriteMode::Append, Bytes::from("line").into(), WriteOptions::default()).await?;
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    let wait_for_log = retry_until_ok(LONG_TIMEOUT * 2, async || {
+        let stored_bytes = laptop.get_status().await?.stored_bytes;
+        ensure!(stored_bytes >= LENGTH as u64, "{stored_bytes} bytes are stored");
+        Ok(())
+    });
+    tokio::select! {
+        result = append_lines => result,
+        result = wait_for_log => result,
+    }
 }

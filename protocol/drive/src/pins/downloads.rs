@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meshdrive_core::content::TreeRoot;
+use meshdrive_core::entry::EntryKind;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, PathHash, Version};
 use meshdrive_core::interface::DriveError;
@@ -12,7 +13,7 @@ use meshdrive_metadata::gossip::ReadPolicy;
 use meshdrive_metadata::namespace::FileVersion;
 
 use crate::pins::pinned_trees::{PinnedFile, SweepGuard};
-use crate::pins::{PEEK, Pins};
+use crate::pins::{ActivePin, PEEK, Pins};
 use crate::reading::{OpenContent, convert_content_error};
 
 /// A local and synced version.
@@ -43,7 +44,8 @@ impl<E: Into<DriveError>> From<E> for UpdateError {
 impl Pins {
     /// Makes `pin` keep the newest version of `file_key`, which is at least `min_version`, and returns that version.
     ///
-    /// Showing one part of a file set or move hides the older versions of the other parts, so it updates those too.
+    /// Showing one part of a file set or move hides the older versions of the other parts, so it updates those too, and
+    /// adds the new ones.
     pub(super) async fn update_file(
         &self,
         pin: PathHash,
@@ -82,13 +84,34 @@ impl Pins {
                 }
                 result => result?,
             };
-            for (part_key, part_version) in self.metadata_reader.list_unreturned_parts(file_key, &file.version.entry) {
-                let pins = self.list_outdated_pins(part_key, part_version);
+            let entry = &file.version.entry;
+            let own_parts = entry.transaction.iter().flat_map(|transaction| transaction.other_parts.iter().copied());
+            let mut parts = self.metadata_reader.list_unreturned_parts(file_key, entry);
+            parts.extend(own_parts.filter(|(part_key, _)| !part_key.is_internal()));
+            for (part_key, part_version) in parts {
+                let pins = self.list_pins_without_part(part_key, part_version);
                 unvisited.extend(pins.into_iter().map(|pin| (pin, part_key, part_version)));
             }
             files.insert((pin, file_key), file);
         }
         Ok(files)
+    }
+
+    /// Returns the pins that cover `file_key`, and have neither `version` nor a later one.
+    fn list_pins_without_part(&self, file_key: FileKey, version: Version) -> Vec<PathHash> {
+        let newest = self.get_newest_entry(file_key);
+        if newest.as_ref().is_some_and(|entry| self.metadata_reader.may_be_lost(entry)) {
+            return Vec::new();
+        }
+        let is_file = newest.is_some_and(|entry| entry.kind == EntryKind::File);
+        let lacks_part = |&(&pin, active): &(&PathHash, &ActivePin)| match self.trees.get_file(pin, file_key) {
+            Some(file) => file.version < version,
+            None => {
+                let ancestor = active.progress.lock().ancestor;
+                is_file && ancestor.is_some_and(|ancestor| self.covers_file(ancestor, file_key))
+            }
+        };
+        self.active.lock().iter().filter(lacks_part).map(|(&pin, _)| pin).collect()
     }
 
     /// Returns the pins with a version of `file_key` that reads may return only until `version` is returned.
@@ -158,6 +181,9 @@ impl Pins {
             let is_repair = known_root.is_none() && progress.damaged.contains_key(&file_key);
             let is_outdated = |row: &PinnedFile| row.version < file.version || is_repair && row.version == file.version;
             if replaced.as_ref().is_none_or(is_outdated) {
+                if let Some(pending) = progress.pending.get_mut(&file_key) {
+                    pending.may_be_successor &= pending.part_version > file.version;
+                }
                 self.metadata_reader.record_pinned(file_key, &version.entry);
                 self.metadata_reader.record_returned(file_key, version.entry);
                 self.trees.put_file(pin, &file, guard);

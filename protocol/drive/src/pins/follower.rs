@@ -19,6 +19,7 @@ use meshdrive_metadata::gossip::Visibility;
 use meshdrive_metadata::namespace::{DeepestAncestor, FileVersion};
 
 use crate::pins::downloads::UpdateError;
+use crate::pins::previous_trees::PinnedDirectories;
 use crate::pins::progress::{PendingFile, PinProgress};
 use crate::pins::{PEEK, Pins};
 use crate::task::Task;
@@ -50,12 +51,30 @@ pub(super) struct PinFollower {
     listed_ancestors: BTreeSet<DirectoryId>,
     /// The existing directories below the pin whose files are tracked.
     tracked_directories: BTreeSet<DirectoryId>,
+    /// The directories on the pinned path at the last listing.
+    path_directories: PinnedDirectories,
+    /// The files of which a download was abandoned since their last complete one.
+    abandoned: BTreeSet<FileKey>,
 }
 
 impl PinFollower {
     pub fn new(pins: Arc<Pins>, pin: PathHash, path: DrivePath, progress: Arc<DiskMutex<PinProgress>>) -> Self {
-        let (queued, failed, running, listed_ancestors, tracked_directories) = Default::default();
-        Self { pins, pin, path, progress, pause: None, queued, failed, running, listed_ancestors, tracked_directories }
+        let (queued, failed, running, listed_ancestors, tracked_directories, path_directories, abandoned) =
+            Default::default();
+        Self {
+            pins,
+            pin,
+            path,
+            progress,
+            pause: None,
+            queued,
+            failed,
+            running,
+            listed_ancestors,
+            tracked_directories,
+            path_directories,
+            abandoned,
+        }
     }
 
     pub async fn follow_pin(mut self) {
@@ -73,6 +92,10 @@ impl PinFollower {
     async fn follow_ancestor(&mut self) -> DriveResult<()> {
         let namespace = self.pins.namespace.clone();
         let ancestor = namespace.find_deepest_ancestor(&self.path, PEEK).await?;
+        {
+            let mut progress = self.progress.lock();
+            progress.is_listed &= progress.ancestor.replace(ancestor) == Some(ancestor);
+        }
         if ancestor.next_component.is_some() && self.has_entries() {
             self.pins.follow_move(&self.path, ancestor, &self.progress).await?;
             if namespace.find_deepest_ancestor(&self.path, PEEK).await? != ancestor {
@@ -81,9 +104,13 @@ impl PinFollower {
         }
         let mut changes = namespace.watch_tree(ancestor.directory, Visibility::Peek).await?;
         self.list_ancestors().await?;
+        if self.resolve_path_directories(ancestor).await?.is_break() {
+            return Ok(());
+        }
         self.list_files(ancestor).await?;
         let mut recheck = self.pins.environment.sleep(Duration::ZERO);
         loop {
+            self.release_retired_files();
             self.start_downloads();
             tokio::select! {
                 biased;
@@ -111,6 +138,24 @@ impl PinFollower {
         }
     }
 
+    /// Finds the directories on the pinned path, and whether they replace others. Breaks if `ancestor` is outdated.
+    async fn resolve_path_directories(&mut self, ancestor: DeepestAncestor) -> DriveResult<ControlFlow<()>> {
+        let parent = self.path.split_last().filter(|_| ancestor.next_component.is_some()).map(|(parent, _)| parent);
+        let (file_keys, directories) =
+            self.pins.namespace.resolve_directories(parent.as_ref().unwrap_or(&self.path)).await?;
+        if *directories.last().unwrap_or(&DirectoryId::ROOT) != ancestor.directory {
+            self.pins.environment.sleep(RECHECK_INTERVAL).await;
+            return Ok(ControlFlow::Break(()));
+        }
+        self.path_directories = file_keys.into_iter().zip(directories).collect();
+        let has_previous_tree = self.pins.find_replaced_directories(self.pin).is_some();
+        self.progress.lock().has_previous_tree = has_previous_tree;
+        if !has_previous_tree {
+            self.pins.store_directories(self.pin, &self.path_directories);
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
     /// Returns whether the last listing found something at the pinned path.
     fn has_entries(&self) -> bool {
         !self.tracked_directories.is_empty()
@@ -126,6 +171,7 @@ impl PinFollower {
             self.tracked_directories.remove(&directory);
         } else if self.tracked_directories.insert(directory) || version.entry.transaction.is_some() {
             self.list_tree(directory, &mut BTreeSet::new()).await?;
+            self.pins.metadata_reader.record_returned(version.file_key, version.entry.clone());
         }
         Ok(())
     }
@@ -181,7 +227,7 @@ impl PinFollower {
         let mut tracked: BTreeSet<FileKey> = self.progress.lock().pending.keys().copied().collect();
         tracked.extend(self.progress.lock().outdated.keys());
         tracked.extend(self.pins.trees.iterate_files(self.pin).map(|file| file.file_key));
-        tracked.difference(&listed).for_each(|&file_key| self.untrack_file(file_key));
+        tracked.difference(&listed).for_each(|&file_key| self.retire_file(file_key));
         self.progress.lock().is_listed = true;
         Ok(())
     }
@@ -200,6 +246,10 @@ impl PinFollower {
                 let version = self.pins.namespace.open_any_version(entry.file_key, entry.entry, "")?;
                 unvisited.extend(version.get_directory_id().map(|child| (child, None)));
                 listed.insert(version.file_key);
+                if entry.is_available && version.get_directory_id().is_some() {
+                    // Offline reads fall back to it if a later version arrives without the rest of its move.
+                    self.pins.metadata_reader.record_returned(version.file_key, version.entry.clone());
+                }
                 if !version.is_damaged {
                     self.track_version(&version);
                 }
@@ -246,8 +296,9 @@ impl PinFollower {
 
     fn track_version(&mut self, version: &FileVersion) {
         let file_key = version.file_key;
+        self.reset_undone_version(version);
         if !version.is_file() && version.entry.version > self.get_tracked_version(file_key) {
-            self.untrack_file(file_key);
+            self.retire_file(file_key);
         }
         if self.has_newer_head(file_key, version.entry.version) {
             self.progress.lock().outdated.insert(file_key, version.entry.version);
@@ -257,22 +308,35 @@ impl PinFollower {
         if !version.is_file() {
             return;
         }
+        self.progress.lock().retired.remove(&file_key);
         if version.entry.version <= self.get_tracked_version(file_key) {
             // A pin from an older release has not recorded its entries.
             if self.pins.trees.get_file(self.pin, file_key).is_some_and(|file| file.version == version.entry.version) {
                 self.pins.metadata_reader.record_pinned(file_key, &version.entry);
+                // After a start, `local` reads prefer the pinned version only once it is confirmed.
+                self.pins.metadata_reader.record_returned(file_key, version.entry.clone());
             }
             return;
         }
-        // Only a download with far to go is abandoned, or else a file that is saved often would never be complete.
-        let is_long = |file: &PendingFile| file.size.saturating_sub(file.local_bytes) > MAX_SUPERSEDED_BYTES;
-        if self.progress.lock().pending.get(&file_key).is_some_and(is_long) {
+        // Only a download with far to go is abandoned, and only once unless the new version is shorter than its rest.
+        // Otherwise a file that is saved often would never be complete.
+        let missing_bytes =
+            self.progress.lock().pending.get(&file_key).map_or(0, |file| file.size.saturating_sub(file.local_bytes));
+        if missing_bytes > MAX_SUPERSEDED_BYTES
+            && (self.abandoned.insert(file_key) || version.manifest.size < missing_bytes / 2)
+        {
             self.cancel_download(file_key);
         }
         let mut progress = self.progress.lock();
-        let replaced_size = self.pins.trees.get_file(self.pin, file_key).map_or(0, |file| file.size);
-        let file =
-            PendingFile { version: version.entry.version, size: version.manifest.size, local_bytes: 0, replaced_size };
+        let (row, part_version) = (self.pins.trees.get_file(self.pin, file_key), version.entry.get_last_part_version());
+        let file = PendingFile {
+            version: version.entry.version,
+            size: version.manifest.size,
+            local_bytes: 0,
+            replaced_size: row.as_ref().map_or(0, |row| row.size),
+            may_be_successor: row.is_none_or(|row| row.version < part_version),
+            part_version,
+        };
         progress.pending.insert(file_key, file);
         self.failed.remove(&file_key);
         if !self.running.contains_key(&file_key) {
@@ -280,13 +344,63 @@ impl PinFollower {
         }
     }
 
-    fn untrack_file(&mut self, file_key: FileKey) {
+    /// Resets the row of a version that a recovery of the drive has undone, since its number is used again.
+    fn reset_undone_version(&self, version: &FileVersion) {
+        // Rows are written under this lock, and after their heads.
+        let _progress = self.progress.lock();
+        let Some(row) = self.pins.trees.get_file(self.pin, version.file_key) else { return };
+        let root = version.entry.content.as_ref().map(|content| content.root);
+        let is_reused = row.version == version.entry.version && (!version.is_file() || row.root != root);
+        if is_reused || self.pins.get_newest_entry(row.file_key).is_some_and(|newest| newest.version < row.version) {
+            self.pins.trees.reset_version(self.pin, row);
+        }
+    }
+
+    /// Stops following `file_key`. Keeps its content if it has moved within the pin, or belongs to the previous tree.
+    fn retire_file(&mut self, file_key: FileKey) {
         self.cancel_download(file_key);
+        self.abandoned.remove(&file_key);
+        let ancestor = self.progress.lock().ancestor;
+        let tombstone = self.pins.get_newest_entry(file_key).filter(|entry| entry.kind == EntryKind::Tombstone);
+        let mut successors = Vec::from_iter(
+            tombstone.and_then(|entry| entry.transaction).into_iter().flat_map(|transaction| transaction.other_parts),
+        );
+        successors.retain(|&(key, _)| ancestor.is_some_and(|ancestor| self.pins.covers_file(ancestor, key)));
         let mut progress = self.progress.lock();
         progress.pending.remove(&file_key);
         progress.outdated.remove(&file_key);
         progress.damaged.remove(&file_key);
         progress.blocked.remove(&file_key);
+        let Some(file) = self.pins.trees.get_file(self.pin, file_key) else { return };
+        if progress.has_previous_tree || !successors.is_empty() {
+            progress.retired.insert(file_key, file.size);
+            // Their events may follow that of the tombstone.
+            progress.unannounced.extend(successors.into_iter().map(|(key, _)| key));
+        } else {
+            drop(progress);
+            self.remove_file(file_key);
+        }
+    }
+
+    /// Gives up the retired files and the previous tree, once the pin has every file that may succeed them.
+    fn release_retired_files(&mut self) {
+        let mut progress = self.progress.lock();
+        let is_waiting =
+            || !progress.unannounced.is_empty() || progress.pending.values().any(|file| file.may_be_successor);
+        if (progress.retired.is_empty() && !progress.has_previous_tree) || is_waiting() {
+            return;
+        }
+        self.pins.store_directories(self.pin, &self.path_directories);
+        progress.has_previous_tree = false;
+        let file_keys = Vec::from_iter(progress.retired.keys().copied());
+        drop(progress);
+        file_keys.into_iter().for_each(|file_key| self.remove_file(file_key));
+    }
+
+    fn remove_file(&self, file_key: FileKey) {
+        let mut progress = self.progress.lock();
+        progress.retired.remove(&file_key);
+        progress.damaged.remove(&file_key);
         if let Some(file) = self.pins.trees.get_file(self.pin, file_key) {
             progress.complete_bytes -= file.size;
             self.pins.trees.remove_file(self.pin, file_key);
@@ -350,6 +464,9 @@ impl PinFollower {
 
     fn finish_download(&mut self, file_key: FileKey, result: DownloadResult) {
         self.running.remove(&file_key);
+        if result.is_ok() {
+            self.abandoned.remove(&file_key);
+        }
         let mut progress = self.progress.lock();
         match (result, progress.pending.get_mut(&file_key)) {
             (Err(UpdateError::DoesNotFit(byte_count)), _) => _ = progress.blocked.insert(file_key, byte_count),

@@ -1,9 +1,12 @@
 //! Pins: paths whose newest versions this peer downloads and never evicts.
 
+mod changes;
+mod coverage;
 mod downloads;
 mod follower;
 mod own_saves;
 mod pinned_trees;
+mod previous_trees;
 mod progress;
 mod relocation;
 mod space;
@@ -17,10 +20,10 @@ use std::time::Duration;
 use meshdrive_blocks::transfer::BlockService;
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_core::disk_mutex::DiskMutex;
-use meshdrive_core::entry::{Manifest, SealedManifest};
+use meshdrive_core::entry::SealedManifest;
 use meshdrive_core::environment::{Environment, Table};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PathHash};
-use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, PinStatus};
+use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveResult, PinStatus};
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::gossip::{MetadataReader, ReadPolicy, Visibility};
 use meshdrive_metadata::namespace::Namespace;
@@ -35,8 +38,6 @@ use crate::task::Task;
 
 /// Maps each pin's path hash to a sealed manifest whose name is the path.
 const PINS: Table = Table(100);
-/// Each pin has a task and a subscription. A pin of a directory covers any number of files.
-const MAX_PIN_COUNT: usize = 256;
 /// How often a stored pin asks for the drive key that seals its path.
 const KEY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A pin sees new versions without raising the read watermark, so the last complete version stays readable offline.
@@ -61,6 +62,8 @@ pub struct Pins {
     /// The store's count of lost pinned objects when the last finished verification began.
     verified_lost_count: AtomicU64,
     active: DiskMutex<BTreeMap<PathHash, ActivePin>>,
+    /// Held during each addition or removal, so that `active` and the rows of [`PINS`] agree.
+    change_lock: tokio::sync::Mutex<()>,
 }
 
 struct ActivePin {
@@ -98,9 +101,10 @@ impl Pins {
             trees,
             verified_lost_count,
             active: DiskMutex::default(),
+            change_lock: tokio::sync::Mutex::default(),
         });
         let database = &pins.environment.database;
-        for (_, (pin, sealed)) in database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, MAX_PIN_COUNT) {
+        for (_, (pin, sealed)) in database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, usize::MAX) {
             if pins.roster.get_drive_key(sealed.key_version).is_some() {
                 pins.resume_pin(pin, &sealed);
             } else {
@@ -115,7 +119,15 @@ impl Pins {
         let drive_key = self.roster.get_drive_key(sealed.key_version);
         let manifest = drive_key.and_then(|drive_key| sealed.open(&drive_key, get_seal_position(pin)).ok());
         match manifest.and_then(|manifest| manifest.name.parse().ok()) {
-            Some(path) => drop(self.activate_pin(pin, path)),
+            Some(path) => {
+                // An older release used the newest key.
+                if sealed.key_version != changes::SEAL_KEY_VERSION
+                    && let Ok(resealed) = self.seal_path(pin, &path)
+                {
+                    self.environment.database.put_value(PINS, pin.0, &(pin, resealed));
+                }
+                self.activate_pin(pin, path);
+            }
             None => tracing::warn!(%pin, "cannot decrypt the path of a pin"),
         }
     }
@@ -125,40 +137,10 @@ impl Pins {
         while self.roster.get_drive_key(sealed.key_version).is_none() {
             self.environment.sleep(KEY_POLL_INTERVAL).await;
         }
+        let _guard = self.change_lock.lock().await;
         if self.environment.database.get(PINS, &pin.0).is_some() {
             self.resume_pin(pin, &sealed);
         }
-    }
-
-    /// Pins `path` durably, and begins its download.
-    pub async fn add_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<PinStatus> {
-        let pin = self.hash_path(path)?;
-        if self.active.lock().keys().filter(|&&other| other != pin).count() >= MAX_PIN_COUNT {
-            return Err(DriveError::TooLarge(format!("this peer has {MAX_PIN_COUNT} pins; pin a directory instead")));
-        }
-        let key_version = self.roster.get_roster().key_version;
-        let manifest = Manifest { name: path.to_string(), ..Manifest::default() };
-        let drive_key = self.namespace.get_drive_key(key_version)?;
-        let sealed = manifest.seal(&drive_key, key_version, get_seal_position(pin), self.environment.generate_bytes());
-        self.environment.database.put_value(PINS, pin.0, &(pin, sealed));
-        self.environment.database.sync().await?;
-        Ok(self.activate_pin(pin, path.clone()))
-    }
-
-    /// Ends the pin of `path`.
-    pub async fn remove_pin(&self, path: &DrivePath) -> DriveResult<()> {
-        let pin = self.hash_path(path)?;
-        let removed = self.change_active_pins(|active| active.remove(&pin));
-        let build_error =
-            || DriveError::NotFound { detail: format!("{:?} is not pinned", path.as_str()), version: None };
-        let follower = removed.ok_or_else(build_error)?.follower;
-        // The follower must have stopped before its rows are deleted.
-        follower.cancel().await;
-        self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
-        self.trees.remove_pin(pin);
-        self.environment.database.delete_value(verification::VERIFIED_PINS, pin.0);
-        self.environment.database.delete_value(PINS, pin.0);
-        Ok(self.environment.database.sync().await?)
     }
 
     /// Returns the progress of each pin, ordered by path.

@@ -123,6 +123,11 @@ impl PinnedTrees {
         self.request_sweep();
     }
 
+    /// Makes every version newer than the row of `file`. Its objects stay retained until one replaces it.
+    pub fn reset_version(&self, pin: PathHash, file: PinnedFile) {
+        self.database.put_value(PINNED_FILES, build_key(pin, file.file_key), &PinnedFile { version: 0, ..file });
+    }
+
     pub fn remove_file(&self, pin: PathHash, file_key: FileKey) {
         self.database.delete_value(PINNED_FILES, build_key(pin, file_key));
         self.request_sweep();

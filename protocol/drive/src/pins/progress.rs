@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{PinStatus, Problem};
 use meshdrive_core::path::DrivePath;
+use meshdrive_metadata::namespace::DeepestAncestor;
 
 /// A version that is not completely local yet.
 pub(super) struct PendingFile {
@@ -14,6 +15,10 @@ pub(super) struct PendingFile {
     pub local_bytes: u64,
     /// The size of the complete version that it will replace.
     pub replaced_size: u64,
+    /// Whether the pin lacks the file, or its newest part of a transaction. It may then be the successor of a retired file.
+    pub may_be_successor: bool,
+    /// The version of that part, or 0.
+    pub part_version: Version,
 }
 
 #[derive(Default)]
@@ -26,6 +31,12 @@ pub(super) struct PinProgress {
     /// The older version that was read of each log whose newest version did not pass the visibility filter. That one
     /// gets no event if it preceded the subscription.
     pub outdated: BTreeMap<FileKey, Version>,
+    /// The size of each file that has left its path, and that the pin keeps until it has the file's successor.
+    pub retired: BTreeMap<FileKey, u64>,
+    /// Where the pinned path led at the last listing.
+    pub ancestor: Option<DeepestAncestor>,
+    /// Whether other directories have taken the pinned path, and offline reads still get the previous tree.
+    pub has_previous_tree: bool,
     /// Whether `pending` covers the whole pinned tree.
     pub is_listed: bool,
     /// Whether the rows of an earlier run have been compared with the store.
@@ -49,6 +60,7 @@ impl PinProgress {
     pub fn replace_file(&mut self, file_key: FileKey, old_size: u64, new_size: u64) {
         self.complete_bytes = self.complete_bytes - old_size + new_size;
         self.damaged.remove(&file_key);
+        self.retired.remove(&file_key);
         match self.pending.get_mut(&file_key) {
             Some(file) => file.replaced_size = new_size,
             None => _ = self.unannounced.insert(file_key),
@@ -58,8 +70,10 @@ impl PinProgress {
     /// `is_verified` says that `damaged` is up to date.
     pub fn describe_pin(&self, path: &DrivePath, is_verified: bool) -> PinStatus {
         let sum_pending = |get_bytes: fn(&PendingFile) -> u64| self.pending.values().map(get_bytes).sum::<u64>();
-        let current_bytes = self.complete_bytes - sum_pending(|file| file.replaced_size);
-        let damaged = self.damaged.iter().filter(|(file_key, _)| !self.pending.contains_key(file_key));
+        let retired_bytes: u64 = self.retired.values().sum();
+        let current_bytes = self.complete_bytes - retired_bytes - sum_pending(|file| file.replaced_size);
+        let damaged = (self.damaged.iter())
+            .filter(|(file_key, _)| !self.pending.contains_key(file_key) && !self.retired.contains_key(file_key));
         let intact_bytes = current_bytes - damaged.map(|(_, size)| size).sum::<u64>();
         PinStatus {
             path: path.clone(),
@@ -68,6 +82,7 @@ impl PinProgress {
             local_bytes: intact_bytes + sum_pending(|file| file.local_bytes.min(file.size.saturating_sub(1))),
             complete: is_verified
                 && self.is_listed
+                && !self.has_previous_tree
                 && self.pending.is_empty()
                 && self.outdated.is_empty()
                 && self.damaged.is_empty(),

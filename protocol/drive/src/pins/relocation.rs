@@ -48,12 +48,9 @@ impl Pins {
                 self.active.lock().get(&new_pin).map(|pin| pin.progress.lock().describe_pin(&pin.path, true));
             let is_released = successor.is_none_or(|pin| pin.complete || pin.problem.is_some());
             if is_released && self.environment.get_time() >= end_time {
-                break;
+                // The removal cancels the task that runs this function.
+                self.remove_moved_pin(path).await?;
             }
         }
-        // The removal cancels the task that runs this function.
-        let (pins, path) = (self.clone(), path.clone());
-        self.environment.spawn(async move { drop(pins.remove_pin(&path).await) });
-        std::future::pending().await
     }
 }

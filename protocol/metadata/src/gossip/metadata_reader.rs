@@ -295,6 +295,11 @@ impl MetadataReader {
         self.visibility_filter.list_unreturned_parts(file_key, entry)
     }
 
+    /// Returns whether a recovery of the drive may have lost the content of `entry`, which then blocks no other part.
+    pub fn may_be_lost(&self, entry: &Entry) -> bool {
+        self.visibility_filter.may_be_lost(entry)
+    }
+
     /// Makes `entry`, which a read with [`Visibility::Peek`] returned, the version that reads fall back to.
     pub fn record_returned(&self, file_key: FileKey, entry: Entry) {
         self.visibility_filter.record_returned(file_key, &entry);

@@ -17,6 +17,8 @@ pub enum Visibility {
     /// Returns the version at the read watermark if it and the newest version are files and it is provably not
     /// backward. Otherwise it acts as [`Visibility::Newest`].
     Returned,
+    /// Acts as [`Visibility::Returned`] for a file that a pin keeps, and as [`Visibility::Newest`] for any other.
+    Pinned,
 }
 
 /// Selects the version that a read returns.

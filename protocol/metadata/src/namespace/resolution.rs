@@ -130,7 +130,7 @@ impl Namespace {
     }
 
     /// Returns `None` if no valid path leads to `directory_id`.
-    pub(crate) async fn find_directory_path(
+    pub async fn find_directory_path(
         &self,
         mut directory_id: DirectoryId,
         policy: ReadPolicy,

@@ -1,4 +1,4 @@
-//! What a move of a directory costs a pin.
+//! Pins under moves of directories, concurrent changes and restarts.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -66,4 +66,62 @@ fn pin_follows_a_directory_that_leaves_it_and_returns_with_a_new_file() {
     simulation.block_on(move_directory(&cluster, SERVER, "outside", "tree/3")).unwrap();
     simulation.heal_network();
     assert_pinned_file_count(&simulation, &cluster, 5);
+}
+
+/// Restarts [`LAPTOP`] with all that it has written, and returns its pinned paths before and after that.
+fn list_pins_around_restart(simulation: &Simulation, cluster: &Arc<Cluster>) -> [Vec<DrivePath>; 2] {
+    let list_paths = || {
+        simulation.run_for(DEFAULT_TIMEOUT);
+        Vec::from_iter(cluster.get_services(LAPTOP).unwrap().pins.list_pins().into_iter().map(|pin| pin.path))
+    };
+    let paths = list_paths();
+    simulation.block_on(cluster.get_services(LAPTOP).unwrap().environment.database.sync()).unwrap();
+    cluster.stop_peer(LAPTOP, World::crash_peer);
+    cluster.start_peer(LAPTOP);
+    [paths, list_paths()]
+}
+
+#[test]
+fn concurrent_pins_respect_the_limit_and_survive_a_restart() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let pins = cluster.get_services(LAPTOP).unwrap().pins.clone();
+    let paths = Vec::from_iter((0..300).map(|index| parse_path(&index.to_string())));
+    let results = simulation.block_on(join_all(paths.iter().map(|path| pins.add_pin(path))));
+    assert_eq!(results.iter().flatten().count(), 256);
+    let [before, after] = list_pins_around_restart(&simulation, &cluster);
+    assert!(before.len() == 256 && before == after);
+}
+
+#[test]
+fn concurrent_or_cancelled_removal_leaves_the_same_pins_before_and_after_a_restart() {
+    for is_cancelled in [false, true] {
+        let simulation = Simulation::new(1);
+        let cluster = start_pinned_tree(&simulation, 1);
+        let (pins, path) = (cluster.get_services(LAPTOP).unwrap().pins.clone(), parse_path("tree"));
+        simulation.block_on(async {
+            if is_cancelled {
+                assert!(pins.remove_pin(&path).now_or_never().is_none());
+            } else {
+                futures::try_join!(pins.remove_pin(&path), pins.add_pin(&path)).unwrap();
+            }
+        });
+        let [before, after] = list_pins_around_restart(&simulation, &cluster);
+        assert_eq!(before, after);
+    }
+}
+
+#[test]
+fn pin_downloads_a_version_whose_number_a_recovery_has_freed() {
+    let simulation = Simulation::new(1);
+    let cluster = start_pinned_tree(&simulation, 1);
+    // A recovery keeps the rows of the pinned files: a file key, a version, a size and a root.
+    type PinnedFile = (meshdrive_core::ids::FileKey, u64, u64, Option<meshdrive_core::content::TreeRoot>);
+    let table = meshdrive_core::environment::Table(101);
+    let database = cluster.get_services(LAPTOP).unwrap().environment.database.clone();
+    let (key, (file_key, _, size, root)) = database.scan_prefix::<PinnedFile>(table, &[], None, 1).remove(0);
+    database.put_value(table, key, &(file_key, 3_u64, size, root));
+    list_pins_around_restart(&simulation, &cluster);
+    simulation.block_on(append_body(&cluster, SERVER, "tree/0/file", WriteOptions::default())).unwrap();
+    assert_pinned_file_count(&simulation, &cluster, 2);
 }

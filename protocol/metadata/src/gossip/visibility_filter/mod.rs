@@ -11,13 +11,14 @@ mod transactions;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitOr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
 use futures::{StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::content::Availability;
+use meshdrive_core::content::{Availability, Content, Holder, StripeSet};
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::StorageError;
@@ -71,7 +72,8 @@ pub(crate) enum Verdict {
     /// The log has no version.
     Absent,
     Visible(Entry),
-    /// No version from the read watermark on passes, so the read gets this older one, which a pin keeps.
+    /// No version from the read watermark on passes, so the read gets this older one, which a pin keeps. Or it gets
+    /// a tombstone that does not count as returned, since its transaction replaces such a version.
     Pinned(Entry),
     /// No permitted version passes. It holds the newest one.
     Blocked(Entry, Blocker),
@@ -135,7 +137,8 @@ impl VisibilityFilter {
             let undecided = candidates.iter_mut().flatten().filter(|candidate| candidate.result.is_err());
             self.make_choices_visible(undecided.collect(), rank, read).await;
         }
-        let build_verdict = |Candidate { entry, watermark, result, .. }| match result {
+        let build_verdict = |Candidate { file_key, entry, watermark, result, .. }| match result {
+            Ok(visible) if self.would_hide_pinned_version(file_key, &visible, read) => Verdict::Pinned(visible),
             Ok(visible) if visible.version < watermark.version => Verdict::Pinned(visible),
             Ok(visible) => Verdict::Visible(visible),
             Err(blocker) => Verdict::Blocked(entry.clone(), blocker),
@@ -152,7 +155,10 @@ impl VisibilityFilter {
         let results = self.check_versions(&versions, read).await;
         for ((entry, candidate), result) in choices.into_iter().zip(results) {
             let is_newest = candidate.is_settled && entry.version == candidate.entry.version;
-            if result.is_ok() && read.policy.visibility != Visibility::Peek {
+            if result.is_ok()
+                && read.policy.visibility != Visibility::Peek
+                && !self.would_hide_pinned_version(candidate.file_key, &entry, read)
+            {
                 self.record_visibility(candidate.file_key, &entry, is_newest && candidate.is_confirmed);
             }
             if result.is_ok() || is_newest {
@@ -207,12 +213,14 @@ impl VisibilityFilter {
         let returned = watermark.entry.as_ref().filter(|_| is_watermark_usable && is_watermark_useful);
         let are_files =
             entry.kind == EntryKind::File && returned.is_some_and(|returned| returned.kind == EntryKind::File);
-        let pinned = pinned.as_ref().filter(|_| is_watermark_usable && entry.kind == EntryKind::File);
-        if read.policy.visibility == Visibility::Returned && are_files {
-            [returned, newest, pinned]
-        } else {
-            [newest, returned, pinned]
-        }
+        let is_moved = entry.kind == EntryKind::Tombstone && entry.transaction.is_some();
+        let pinned = pinned.as_ref().filter(|_| is_watermark_usable && (entry.kind == EntryKind::File || is_moved));
+        let prefers_returned = || match read.policy.visibility {
+            Visibility::Returned => true,
+            Visibility::Pinned => self.get_pinned_entry(candidate.file_key).is_some(),
+            Visibility::Newest | Visibility::Peek => false,
+        };
+        if are_files && prefers_returned() { [returned, newest, pinned] } else { [newest, returned, pinned] }
     }
 
     /// Checks whether each of `versions`, which have all taken effect, passes now.
@@ -238,12 +246,15 @@ impl VisibilityFilter {
         .await;
         let transaction_results = BTreeMap::from_iter(transaction_results);
         for (index, (result, id)) in results.iter_mut().zip(transaction_ids).enumerate() {
-            let is_tombstone = versions[index].1.kind == EntryKind::Tombstone;
+            let (file_key, entry) = versions[index];
+            let is_pinned =
+                || self.find_permitted_pinned_entry(file_key, read).is_some_and(|old| old.version < entry.version);
             *result = match id.map_or(Readiness::Ready, |id| transaction_results[&id]) {
                 _ if blocked_indexes.contains(&index) => Err(Blocker::UnknownPart { is_available: result.is_ok() }),
                 Readiness::Incomplete => Err(Blocker::UnknownPart { is_available: result.is_ok() }),
-                // The destination of a move is listed as unavailable, so its source must not be listed as well.
-                Readiness::Unavailable if is_tombstone => *result,
+                // The destination of a move is listed as unavailable, so its source must not be listed as well,
+                // unless a pin keeps the file under that name.
+                Readiness::Unavailable if entry.kind == EntryKind::Tombstone && !is_pinned() => *result,
                 Readiness::Superseding | Readiness::Unavailable => result.and(Err(Blocker::OtherPart)),
                 Readiness::Ready => *result,
             };
@@ -293,7 +304,8 @@ impl VisibilityFilter {
     async fn check_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> Readiness {
         let Some(parts) = self.fetch_transaction(file_key, entry, read).await else { return Readiness::Incomplete };
         let parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).chain([(file_key, entry)]).collect();
-        if self.check_dependencies(&parts, read).await.iter().all(Result::is_ok) {
+        let results = self.check_dependencies(&parts, read).await;
+        if results.iter().zip(&parts).all(|(result, (_, part))| result.is_ok() || self.may_be_lost(part)) {
             return Readiness::Ready;
         }
         let find_replaced_file = |&(part_key, part): &(FileKey, &Entry)| {
@@ -307,6 +319,19 @@ impl VisibilityFilter {
             true => Readiness::Superseding,
             false => Readiness::Unavailable,
         }
+    }
+
+    /// Returns whether the drive was recovered, and some of the content of `entry` was saved only on removed servers.
+    ///
+    /// If such a part is unavailable, it does not block the others, since it may never return.
+    pub fn may_be_lost(&self, entry: &Entry) -> bool {
+        let roster = self.context.roster.get_roster();
+        let is_enrolled = |holder: &&Holder| roster.get_peer(holder.peer).is_none_or(|peer| peer.removed_at.is_none());
+        let get_stripes = |holder: &Holder| if holder.is_delta_holder() { StripeSet::ALL.0 } else { holder.stripes.0 };
+        let lacks_stripes = |content: &Content| {
+            content.holders.iter().filter(is_enrolled).map(get_stripes).fold(0, BitOr::bitor) != StripeSet::ALL.0
+        };
+        !roster.recovery_versions.is_empty() && entry.content.as_ref().is_some_and(lacks_stripes)
     }
 
     /// Returns the other parts of the transaction of `entry` that are not superseded, or `None` unless every part is

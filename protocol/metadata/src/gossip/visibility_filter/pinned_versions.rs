@@ -30,16 +30,35 @@ impl VisibilityFilter {
         self.context.environment.database.get_value(PINNED_VERSIONS, &file_key.to_bytes())
     }
 
-    /// Returns the pinned version that `read` may get although it is below the read watermark of `file_key`.
-    pub(super) fn find_pinned_fallback(&self, file_key: FileKey, read: Read) -> Option<Entry> {
+    /// Returns the pinned version of `file_key`, if `read` may get it in place of a newer one.
+    pub(super) fn find_permitted_pinned_entry(&self, file_key: FileKey, read: Read) -> Option<Entry> {
         let is_permitted = match read.policy.visibility {
             Visibility::Peek => false,
             Visibility::Newest => read.is_offline(),
-            Visibility::Returned => !read.is_latest(),
+            Visibility::Returned | Visibility::Pinned => !read.is_latest(),
         };
         let PinnedVersion { entry, delivered_version } = is_permitted.then(|| self.read_pinned_version(file_key))??;
-        let min_version = delivered_version.max(read.policy.min_version);
-        (min_version..self.get_watermark_version(file_key)).contains(&entry.version).then_some(entry)
+        (entry.version >= delivered_version.max(read.policy.min_version)).then_some(entry)
+    }
+
+    /// Returns the pinned version that `read` may get although it is below the read watermark of `file_key`.
+    pub(super) fn find_pinned_fallback(&self, file_key: FileKey, read: Read) -> Option<Entry> {
+        self.find_permitted_pinned_entry(file_key, read)
+            .filter(|entry| entry.version < self.get_watermark_version(file_key))
+    }
+
+    /// Returns whether `entry` is the tombstone of a temporary file that this peer never returned, and whose move
+    /// replaces a pinned version that `read` prefers. Raising its read watermarks would hide that version.
+    pub(super) fn would_hide_pinned_version(&self, file_key: FileKey, entry: &Entry, read: Read) -> bool {
+        let is_absent =
+            || self.watermarks.get_watermark(file_key).entry.is_none_or(|old| old.kind == EntryKind::Tombstone);
+        let is_pending = |(part_key, version)| {
+            self.get_watermark_version(part_key) < version && self.find_permitted_pinned_entry(part_key, read).is_some()
+        };
+        read.policy.visibility == Visibility::Pinned
+            && entry.kind == EntryKind::Tombstone
+            && iterate_other_parts(entry).any(is_pending)
+            && is_absent()
     }
 
     /// Returns the oldest version of `file_key` that `read` may get.

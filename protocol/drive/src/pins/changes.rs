@@ -1,0 +1,93 @@
+//! Adds and removes pins, one at a time.
+
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use meshdrive_core::entry::{Manifest, SealedManifest};
+use meshdrive_core::ids::{KeyVersion, PathHash};
+use meshdrive_core::interface::{DriveError, DriveResult, PinStatus};
+use meshdrive_core::path::DrivePath;
+
+use crate::pins::previous_trees::PINNED_DIRECTORIES;
+use crate::pins::verification::VERIFIED_PINS;
+use crate::pins::{PINS, Pins, get_seal_position};
+
+/// Each pin has a task and a subscription. A pin of a directory covers any number of files.
+const MAX_PIN_COUNT: usize = 256;
+/// The key that seals pinned paths. A recovery may undo a rotation, and any newer key is then gone.
+pub(super) const SEAL_KEY_VERSION: KeyVersion = 1;
+
+impl Pins {
+    /// Pins `path` durably, and begins its download.
+    pub async fn add_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<PinStatus> {
+        self.run_change(self.clone().store_pin(path.clone())).await
+    }
+
+    /// Ends the pin of `path`.
+    pub async fn remove_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<()> {
+        self.run_change(self.clone().delete_pin(path.clone())).await
+    }
+
+    /// Ends the pin of `path` if it has moved, and no client has pinned `path` again.
+    pub(super) async fn remove_moved_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<()> {
+        let (pins, pin, path) = (self.clone(), self.hash_path(path)?, path.clone());
+        self.run_change(async move {
+            let is_moved = pins.active.lock().get(&pin).is_some_and(|active| active.progress.lock().is_moved);
+            if is_moved { pins.delete_pin(path).await } else { Ok(()) }
+        })
+        .await
+    }
+
+    /// Runs `change` after all earlier ones, and to its end even if the caller is cancelled.
+    async fn run_change<T: Send + 'static>(
+        self: &Arc<Self>,
+        change: impl Future<Output = DriveResult<T>> + Send + 'static,
+    ) -> DriveResult<T> {
+        let (pins, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.environment.spawn(async move {
+            let _guard = pins.change_lock.lock().await;
+            drop(sender.send(change.await));
+        });
+        receiver.await.unwrap_or(Err(DriveError::OutcomeUnknown))
+    }
+
+    async fn store_pin(self: Arc<Self>, path: DrivePath) -> DriveResult<PinStatus> {
+        let (pin, database) = (self.hash_path(&path)?, &self.environment.database);
+        let is_new = database.get(PINS, &pin.0).is_none();
+        let pin_count = database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, MAX_PIN_COUNT).len();
+        if is_new && pin_count >= MAX_PIN_COUNT {
+            return Err(DriveError::TooLarge(format!("this peer has {MAX_PIN_COUNT} pins; pin a directory instead")));
+        }
+        database.put_value(PINS, pin.0, &(pin, self.seal_path(pin, &path)?));
+        if let Err(error) = database.sync().await {
+            if is_new {
+                database.delete_value(PINS, pin.0);
+            }
+            return Err(error.into());
+        }
+        Ok(self.activate_pin(pin, path))
+    }
+
+    pub(super) fn seal_path(&self, pin: PathHash, path: &DrivePath) -> DriveResult<SealedManifest> {
+        let manifest = Manifest { name: path.to_string(), ..Manifest::default() };
+        let drive_key = self.namespace.get_drive_key(SEAL_KEY_VERSION)?;
+        Ok(manifest.seal(&drive_key, SEAL_KEY_VERSION, get_seal_position(pin), self.environment.generate_bytes()))
+    }
+
+    async fn delete_pin(self: Arc<Self>, path: DrivePath) -> DriveResult<()> {
+        let (pin, database) = (self.hash_path(&path)?, &self.environment.database);
+        if database.get(PINS, &pin.0).is_none() {
+            return Err(DriveError::NotFound { detail: format!("{:?} is not pinned", path.as_str()), version: None });
+        }
+        // The follower must have stopped before its rows are deleted.
+        if let Some(removed) = self.change_active_pins(|active| active.remove(&pin)) {
+            removed.follower.cancel().await;
+        }
+        self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
+        self.trees.remove_pin(pin);
+        for table in [VERIFIED_PINS, PINNED_DIRECTORIES, PINS] {
+            database.delete_value(table, pin.0);
+        }
+        Ok(database.sync().await?)
+    }
+}
