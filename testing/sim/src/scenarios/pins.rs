@@ -125,3 +125,16 @@ fn pin_downloads_a_version_whose_number_a_recovery_has_freed() {
     simulation.block_on(append_body(&cluster, SERVER, "tree/0/file", WriteOptions::default())).unwrap();
     assert_pinned_file_count(&simulation, &cluster, 2);
 }
+
+#[test]
+fn pinned_path_is_sealed_with_a_key_that_no_recovery_discards() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    super::roster_lease::rotate_key(&simulation, &cluster);
+    let services = cluster.get_services(SERVER).unwrap();
+    simulation.block_on(services.pins.add_pin(&parse_path("tree"))).unwrap();
+    type StoredPin = (meshdrive_core::ids::PathHash, meshdrive_core::entry::SealedManifest);
+    let table = meshdrive_core::environment::Table(100);
+    let (_, (_, sealed)) = services.environment.database.scan_prefix::<StoredPin>(table, &[], None, 1).remove(0);
+    assert_eq!(sealed.key_version, 1);
+}
