@@ -198,6 +198,9 @@ async fn file_set_with_a_new_file_replaces_no_pinned_version_until_it_is_local()
 #[tokio::test]
 async fn renamed_file_is_readable_offline_while_the_pin_is_busy() -> Result<()> {
     let (fleet, drives, _) = launch_slow_pin().await?;
+    fleet.kill_all()?;
+    set_config_value(&fleet.peers[4].data_directory, "cache_quota", 1000)?;
+    fleet.start_all().await?;
     let (writer, laptop, content) = (&drives[0], &drives[4], build_content(1, 3 * DOWNLOAD_RATE));
     save_file(writer, "maps/old", None, &content).await?;
     wait_for_pinned_bytes(laptop, 10 + content.len() as u64).await?;
@@ -211,6 +214,8 @@ async fn renamed_file_is_readable_offline_while_the_pin_is_busy() -> Result<()> 
         Ok(())
     })
     .await?;
+    // Gives a sweep the time to release the content, if the pin no longer names it.
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
 
     restart_laptop_offline(&fleet, laptop).await?;
     let offline = build_read_options(Consistency::Offline);
@@ -282,7 +287,8 @@ async fn listing_shows_the_newest_version_of_a_file_beside_a_pin() -> Result<()>
 #[tokio::test]
 async fn pin_downloads_a_log_that_keeps_growing() -> Result<()> {
     const LENGTH: usize = 6 << 20;
-    let mut spec = FleetSpec::new(1, 4, 1);
+    let mut spec = FleetSpec::new(1, 4, 1).with_chunk_size(1 << 20);
+    // One chunk takes longer than the time between two appends.
     spec.peers[4].download_limit = Some(500_000);
     let (_fleet, drives) = launch_drives(spec).await?;
     let (writer, laptop) = (&drives[0], &drives[4]);
