@@ -306,3 +306,17 @@ fn quarantined_copy_ends_with_its_replacement_or_its_release() {
     wait_until(|| count_pack_bytes(directory.path()) == KIB);
     assert!(are_readable(&store, &ids[..1]));
 }
+
+#[test]
+fn one_probe_quarantines_all_copies_on_a_failed_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    // Each run has packs of its own.
+    let ids = [0..3, 3..6].map(|numbers| retain_new_objects(&open_store(directory.path(), MIB), numbers, KIB)).concat();
+    let store = open_store(directory.path(), MIB);
+    for path in list_packs(directory.path()) {
+        // The pack still has a length, but opening it fails with `EISDIR`.
+        let _ = std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path));
+    }
+    block_on(store.probe_retained_copies());
+    assert!(ids.iter().all(|&id| !store.is_retained(Retention::Replica, id)));
+}

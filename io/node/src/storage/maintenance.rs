@@ -18,6 +18,7 @@ use crate::Node;
 const LAPTOP_CACHE_LIFETIME: Duration = Duration::from_secs(5);
 const METADATA_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const QUARANTINE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a check is this many times its duration, within [`MIN_CHECK_PAUSE`] and [`MAX_CHECK_PAUSE`].
 const CHECK_PAUSE_FACTOR: u32 = 1000;
@@ -39,7 +40,10 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
             tokio::spawn(charge_metadata(store(), node.directory.get_state_directory().join(DATABASE_FILE)));
             tokio::spawn(expire_memory_cache(store()))
         }
-        PeerKind::Server => tokio::spawn(maintain_disk(store())),
+        PeerKind::Server => {
+            tokio::spawn(probe_retained_copies(store()));
+            tokio::spawn(maintain_disk(store()))
+        }
     };
     tokio::spawn(repeat_check(store(), |store| async move { store.check_pack_files().await }));
     tokio::spawn(repeat_check(store(), |store| async move { scrub_objects(&store, Retention::Pin).await }));
@@ -69,6 +73,14 @@ async fn maintain_disk(store: Weak<ChunkStore>) {
     while let Some(store) = store.upgrade() {
         store.maintain_disk().await;
         sleep(SPACE_CHECK_INTERVAL).await;
+    }
+}
+
+async fn probe_retained_copies(store: Weak<ChunkStore>) {
+    while let Some(store) = store.upgrade() {
+        store.probe_retained_copies().await;
+        drop(store);
+        sleep(PROBE_INTERVAL).await;
     }
 }
 

@@ -170,6 +170,7 @@ impl ChunkStore {
             io_queue: JobQueue::new(io_mode, MAX_IO_THREADS),
             unwritten_bytes: 0.into(),
             corrupt_count: 0.into(),
+            probe_count: 0.into(),
             quarantine_cursor: Mutex::default(),
             synced_change_count: 0.into(),
         });
@@ -384,6 +385,11 @@ impl ChunkStore {
         if self.packs.index.lock().packs.values().any(|pack| pack.quarantined_count > 0) {
             self.packs.run_blocking(|packs| packs.reread_quarantined_copies()).await;
         }
+    }
+
+    /// Reads a byte of one retained copy, and if that fails, quarantines the copies in all packs that cannot be read.
+    pub async fn probe_retained_copies(&self) {
+        self.packs.run_blocking(|packs| packs.probe_retained_copies()).await;
     }
 
     /// Drops or quarantines the objects of the pack files that were deleted or truncated.

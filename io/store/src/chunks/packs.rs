@@ -1,5 +1,6 @@
 //! Operations that combine the index with the pack files.
 
+mod probing;
 mod quarantine;
 pub(crate) mod reclamation;
 
@@ -56,6 +57,7 @@ pub(super) struct Packs {
     pub corrupt_count: AtomicU64,
     /// The key of the last quarantined copy that was read again.
     pub quarantine_cursor: Mutex<Option<Vec<u8>>>,
+    pub probe_count: AtomicU64,
     pub lost_pin_count: AtomicU64,
     pub pin_lost: Event,
     /// The value of [`Index::retention_change_count`] that is known to be durable.
