@@ -113,3 +113,17 @@ async fn old_rosters_and_old_tickets_do_not_undo_a_removal() -> Result<()> {
     assert_eq!((saved.version, saved.key_version), (1, 2));
     Ok(())
 }
+
+#[tokio::test]
+async fn removal_does_not_wait_for_servers_that_never_started() -> Result<()> {
+    let mut spec = create_spec(9, 0);
+    let unstarted_servers = spec.peers.split_off(6);
+    let fleet = Fleet::launch(BINARY, spec).await?;
+    let admin = &fleet.peers[0].data_directory;
+    let ticket = run_meshdrive(admin, "invite ops --kind server --uses 3").await?;
+    for server in &unstarted_servers {
+        let command = format!("join {ticket} --name {} --site {} --listen {}", server.name, server.site, server.listen);
+        run_meshdrive(&fleet.get_data_directory(&server.name), &command).await?;
+    }
+    run_meshdrive(admin, &format!("peer remove {}", unstarted_servers[0].name)).await.map(drop)
+}

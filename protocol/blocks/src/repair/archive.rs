@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshdrive_core::codec::{hash_value, truncate_hash};
-use meshdrive_core::content::{Holder, TreeRoot};
+use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::environment::{Table, WriteBatch};
-use meshdrive_core::ids::{BootId, FileKey, PeerId};
+use meshdrive_core::ids::{BootId, FileKey, ObjectId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::repair::checkpoints::Checkpoints;
@@ -33,8 +33,8 @@ const ARCHIVE_STATE: Table = Table(97);
 const LOSS_COUNT_KEY: [u8; 1] = [0];
 /// The key in [`MEMBERS`] of the last audited replica reference.
 const AUDIT_CURSOR_KEY: [u8; 1] = [1];
-/// A file with fewer replica references in a page stays out of the archive, so there are far fewer groups than replica
-/// references.
+/// A file with fewer replica references in a page does not enter the archive, so there are far fewer groups than
+/// replica references.
 pub(crate) const MIN_ARCHIVED_REFERENCE_COUNT: usize = 64;
 
 const GROUP_ID_BYTES: usize = 16;
@@ -65,6 +65,12 @@ impl Repair {
         self.list_groups().iter().map(|group| group.member_count).sum()
     }
 
+    fn has_archived_references(&self, file_key: FileKey) -> bool {
+        let root = TreeRoot { id: ObjectId([0; 32]), height: 0 };
+        let cursor = ReplicaReference { file_key, root, stripes: StripeSet::default(), nonce: 0 };
+        self.block_service.list_archived_references(Some(&cursor), 1).iter().any(|next| next.file_key == file_key)
+    }
+
     /// Archives those of `references` that need no further work. Their retention states are stored.
     pub(crate) async fn archive_references(&self, references: &[EvaluatedReference], view: &ServerView) {
         let is_archivable = |evaluated: &&EvaluatedReference| {
@@ -75,8 +81,11 @@ impl Repair {
         };
         let references: Vec<_> = references.iter().filter(is_archivable).collect();
         let files = references.chunk_by(|left, right| left.reference.file_key == right.reference.file_key);
-        let references =
-            files.filter(|references| references.len() >= MIN_ARCHIVED_REFERENCE_COUNT).collect::<Vec<_>>().concat();
+        let has_many_versions = |references: &&[&EvaluatedReference]| {
+            references.len() >= MIN_ARCHIVED_REFERENCE_COUNT
+                || self.has_archived_references(references[0].reference.file_key)
+        };
+        let references = files.filter(has_many_versions).collect::<Vec<_>>().concat();
         let holders = references.iter().flat_map(|evaluated| &evaluated.state.holders);
         let servers = holders.filter(|holder| view.is_confirmed(holder)).map(|holder| (holder.peer, BTreeSet::new()));
         let checkpoints = self.fetch_checkpoints(servers.collect()).await;

@@ -15,6 +15,7 @@ mod deltas;
 mod disk_problems;
 mod history_search;
 mod laptop_reports;
+mod lost_files;
 mod passes;
 mod problems;
 mod replica_reports;
@@ -62,6 +63,7 @@ pub struct Repair {
     replica_reports: replica_reports::ReplicaReports,
     laptops: DiskMutex<laptop_reports::LaptopTable>,
     copy_queue: copy_queue::CopyQueue,
+    lost_files: Mutex<lost_files::LostFiles>,
     /// Serializes the changes to the archive's index.
     archive_lock: tokio::sync::Mutex<()>,
     checkpoint_lock: DiskMutex<()>,
@@ -97,12 +99,14 @@ impl Repair {
             replica_reports: replica_reports::ReplicaReports::default(),
             laptops: DiskMutex::default(),
             copy_queue,
+            lost_files: Mutex::default(),
             archive_lock: Default::default(),
             checkpoint_lock: DiskMutex::default(),
             grown_files: DiskMutex::default(),
             reported_files: Mutex::default(),
         });
         if repair.is_server() {
+            repair.initialize_known_disks();
             repair.environment.serve(&repair, Self::handle_copy_request);
             repair.environment.serve(&repair, Self::handle_retention_request);
             repair.environment.serve(&repair, Self::handle_checkpoint_request);
@@ -119,6 +123,7 @@ impl Repair {
             repair.environment.spawn(repair.clone().run_passes());
             repair.environment.spawn(repair.clone().observe_servers());
             repair.environment.spawn(repair.clone().run_scrubs());
+            repair.environment.spawn(repair.clone().watch_lost_files());
         } else {
             repair.environment.spawn(repair.clone().send_laptop_reports());
         }

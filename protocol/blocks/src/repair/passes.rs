@@ -20,7 +20,7 @@ use crate::repair::{PAGE_LENGTH, Repair};
 use crate::transfer::ReplicaReference;
 
 /// How often the view of the servers is compared with that of the last pass.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After a change, further passes follow at these delays. They find versions whose records gossip has skipped.
 const FOLLOW_UP_DELAYS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
 /// The delay after a pass that left work undone.
@@ -380,7 +380,7 @@ impl Repair {
         let holders = &evaluated.state.holders;
         let lacks_replicas = view.lacks_replicas(holders, ServerView::is_confirmed);
         let has_deficit = lacks_replicas || view.lacks_sites(holders);
-        report.under_replicated_count += u64::from(has_deficit && !evaluated.state.has_expired_elsewhere());
+        report.under_replicated_count += u64::from(has_deficit && !evaluated.state.has_expired_elsewhere(view));
         // A tree that is lost already does not hold up a removal.
         let is_source = |holder: &Holder| view.is_expected(holder) || view.get_boot_id(holder.peer).is_some();
         let is_draining = view.has_draining_holder(holders) || view.is_retired() && evaluated.reference.stripes.0 == 0;

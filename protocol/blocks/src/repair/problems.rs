@@ -18,6 +18,7 @@ impl Repair {
     pub async fn list_problems(&self) -> Vec<Problem> {
         let summary = self.fetch_summary().await;
         let mut problems = Vec::from_iter(summary.as_ref().and_then(|summary| self.describe_deficit(summary)));
+        problems.extend(summary.as_ref().and_then(describe_lost_files));
         problems.extend(self.describe_pending_count(summary.as_ref()));
         if let Some(summary) = &summary {
             let instabilities = [Instability::RestartLoop, Instability::DuplicateIdentity];
@@ -106,4 +107,11 @@ impl Repair {
     fn format_names(&self, peers: impl IntoIterator<Item = PeerId>) -> String {
         format_peer_names(&self.roster.get_roster(), peers)
     }
+}
+
+fn describe_lost_files(summary: &Summary) -> Option<Problem> {
+    let detail = format!("no reachable server has the newest version of at least {} files", summary.lost_file_count);
+    let remedy = "Start the servers that are down. If their disks are lost, `GET /v1/replicas/DIRECTORY` shows those files \
+                  as unavailable: replace each from a backup, restore an earlier version, or remove it.";
+    (summary.lost_file_count > 0).then(|| create_problem("content_unavailable", detail, remedy))
 }

@@ -88,6 +88,9 @@ pub(crate) struct ServerReport {
     /// began after its last handover and its last receipt.
     is_current: bool,
     pending_reference_count: u64,
+    /// The files of its shards that no live server holds, if it has checked that under the current servers.
+    lost_file_count: Option<u64>,
+    unstarted_servers: BTreeSet<PeerId>,
     is_catching_up: bool,
     servers_digest: ServersDigest,
     roster_version: RosterVersion,
@@ -110,6 +113,8 @@ impl Request for SummaryRequest {
 pub(crate) struct Summary {
     /// Several servers count the same tree, so this highest count is a lower bound of the drive's.
     pub under_replicated_count: u64,
+    /// The same for the files whose newest version no live server holds.
+    pub lost_file_count: u64,
     /// The live servers that have not completed a count under `servers_digest`.
     pub pending_servers: BTreeSet<PeerId>,
     pub servers_digest: ServersDigest,
@@ -137,7 +142,12 @@ impl Repair {
             (&pass.view, pass.late_save_count) == (&view, late_save_count.load(Ordering::SeqCst))
                 && (view.is_retired() || !view.draining.contains(&self.environment.peer_id))
         };
+        let lost_files = self.lost_files.lock();
+        let lost_file_count = (lost_files.view.as_ref() == Some(&view)).then_some(lost_files.file_count);
+        drop(lost_files);
         ServerReport {
+            lost_file_count,
+            unstarted_servers: self.list_unstarted_servers(&view),
             last_pass: last_pass.as_ref().map(|pass| pass.report.clone()).unwrap_or_default(),
             is_current: last_pass.as_ref().is_some_and(is_current),
             pending_reference_count: self.replica_reports.pending_reference_count.load(Ordering::Relaxed),
@@ -212,7 +222,9 @@ impl Repair {
                 summary.suspect_laptops.insert(laptop, LaptopState { clock_offset, ..state });
             }
             summary.under_replicated_count = summary.under_replicated_count.max(under_replicated_count);
+            summary.lost_file_count = summary.lost_file_count.max(report.lost_file_count.unwrap_or(0));
             if report.is_current
+                && report.lost_file_count.is_some()
                 && report.servers_digest == summary.servers_digest
                 && !report.is_catching_up
                 && (draining_count, unevaluated_count) == (0, 0)
@@ -233,12 +245,10 @@ impl ReplicaReporter for Repair {
     async fn count_remaining_replicas(&self, servers: &[PeerId], timeout: Duration) -> Option<u64> {
         let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
         let mut reporters = servers.to_vec();
+        let mut unreachable_servers = Vec::new();
         if servers.iter().any(|&server| view.get_boot_id(server).is_none()) {
-            // The other holders report for an unreachable server, unless all holders of a tree may be unreachable.
-            reporters = view.iterate_live_servers().collect();
-            if view.servers.len() - reporters.len() >= REPLICA_COUNT {
-                return None;
-            }
+            (reporters, unreachable_servers) =
+                view.servers.keys().partition(|&&server| view.get_boot_id(server).is_some());
         }
         let requests = reporters.into_iter().map(|server| self.environment.call(server, &ReportRequest, timeout));
         let count_remaining = |report: ServerReport| {
@@ -248,7 +258,15 @@ impl ReplicaReporter for Repair {
                 Some(report.pending_reference_count).filter(|&count| count > 0)
             }
         };
-        let counts = try_join_all(requests).await.ok()?.into_iter().map(count_remaining);
-        counts.into_iter().try_fold(0, |total: u64, count| Some(total.saturating_add(count?)))
+        let reports = try_join_all(requests).await.ok()?;
+        // The other holders report for an unreachable server, unless all holders of a tree may be unreachable. A server
+        // that none has seen running holds nothing.
+        let has_started = |server: &PeerId| {
+            reports.is_empty() || reports.iter().any(|report| !report.unstarted_servers.contains(server))
+        };
+        if unreachable_servers.into_iter().filter(has_started).count() >= REPLICA_COUNT {
+            return None;
+        }
+        reports.into_iter().map(count_remaining).try_fold(0, |total: u64, count| Some(total.saturating_add(count?)))
     }
 }

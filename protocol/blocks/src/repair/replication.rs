@@ -50,7 +50,7 @@ impl Repair {
             self.request_copies(evaluated, &[Assignment { peer, stripes }]).await;
         }
         self.complete_delta(evaluated, view).await;
-        if evaluated.state.has_expired_elsewhere() {
+        if evaluated.state.has_expired_elsewhere(view) {
             return;
         }
         let source_stripes = view.find_source_stripes(&evaluated.state.holders);

@@ -8,6 +8,7 @@ use meshdrive_core::environment::{Environment, MonotonicTime, Table};
 use meshdrive_core::ids::{BootId, Slot, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::repair::server_view::ServerView;
 use crate::transfer::ReplicaReference;
 
 /// Maps a file key and a tree root to a [`RetentionState`].
@@ -55,10 +56,11 @@ impl RetentionState {
         }
     }
 
-    /// Returns whether the tree is superseded, and has a stripe without any holder. Each holder counts retention on its
-    /// own uptime, so that stripe may be gone for good.
-    pub fn has_expired_elsewhere(&self) -> bool {
-        self.idle_since.is_some() && count_replicas(&self.holders, |_| true) == 0
+    /// Returns whether the tree is superseded, and has a stripe that none of the servers of `view` holds. Each holder
+    /// counts retention on its own uptime, so that stripe may be gone for good, as it is with removed servers.
+    pub fn has_expired_elsewhere(&self, view: &ServerView) -> bool {
+        self.idle_since.is_some()
+            && count_replicas(&self.holders, |holder| view.servers.contains_key(&holder.peer)) == 0
     }
 
     pub fn restart_retention(&mut self) {

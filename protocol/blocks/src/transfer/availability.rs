@@ -25,6 +25,8 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Confirmations {
     holders: Vec<Holder>,
+    /// Stripes without any chunk.
+    empty_stripes: StripeSet,
     next_search_at: MonotonicTime,
     /// All batches of a download fail together, and one search serves them.
     next_download_search_at: MonotonicTime,
@@ -75,11 +77,14 @@ impl Availability for BlockService {
 
 impl BlockService {
     pub(crate) async fn handle_confirm(self: Arc<Self>, _sender: PeerId, request: ConfirmRequest) -> ConfirmReply {
-        let mut stripes = Vec::new();
+        let (mut stripes, mut empty_stripes) = (Vec::new(), Vec::new());
         for (file_key, root) in request.trees.into_iter().take(MAX_REQUEST_ITEMS) {
-            stripes.push(self.find_retained_stripes(file_key, root).await);
+            let retained = self.find_retained_stripes(file_key, root).await;
+            let other_stripes = StripeSet(if retained.0 == 0 { 0 } else { !retained.0 });
+            empty_stripes.push(self.find_empty_stripes(root, other_stripes).await);
+            stripes.push(retained);
         }
-        ConfirmReply { boot_id: self.environment.boot_id, stripes }
+        ConfirmReply { boot_id: self.environment.boot_id, stripes, empty_stripes }
     }
 
     /// Returns `content` with the holders that have it now, which repair may have chosen since the save.
@@ -111,16 +116,27 @@ impl BlockService {
         }
     }
 
-    /// Asks `server` which stripes of each of `trees` it holds completely. Returns `None` if it does not answer.
+    /// Asks `server` which stripes of each of `trees` it holds completely, empty ones included. Returns `None` if it does
+    /// not answer.
     pub async fn confirm_references(&self, server: PeerId, trees: &[(FileKey, TreeRoot)]) -> Option<Vec<Holder>> {
+        let add_empty_stripes =
+            |(holder, empty): (Holder, StripeSet)| Holder { stripes: StripeSet(holder.stripes.0 | empty.0), ..holder };
+        Some(self.confirm_shares(server, trees).await?.into_iter().map(add_empty_stripes).collect())
+    }
+
+    /// Like [`Self::confirm_references`], but returns the empty stripes outside the share of `server` separately. A save
+    /// that builds on the tree must not assign them to it.
+    async fn confirm_shares(&self, server: PeerId, trees: &[(FileKey, TreeRoot)]) -> Option<Vec<(Holder, StripeSet)>> {
         /// Covers a server that reads the index pages of many large files from disk.
         const CONFIRM_TIMEOUT: Duration = Duration::from_secs(30);
         let mut holders = Vec::with_capacity(trees.len());
         for batch in trees.chunks(MAX_REQUEST_ITEMS) {
             let request = ConfirmRequest { trees: batch.to_vec() };
-            let ConfirmReply { boot_id, stripes } =
+            let ConfirmReply { boot_id, stripes, empty_stripes } =
                 self.call_while_responsive(server, request, CONFIRM_TIMEOUT).await.ok()?;
-            holders.extend(stripes.into_iter().map(|stripes| Holder { peer: server, boot_id, stripes }));
+            holders.extend(
+                stripes.into_iter().map(|stripes| Holder { peer: server, boot_id, stripes }).zip(empty_stripes),
+            );
         }
         (holders.len() == trees.len()).then_some(holders)
     }
@@ -154,6 +170,11 @@ impl BlockService {
         }
         if !query.is_resolved() {
             self.apply_holders(&mut query, &self.list_confirmed_holders(file_key, content.root));
+            // The holder of any other stripe has the index pages.
+            if query.missing != StripeSet::ALL {
+                query.missing.0 &=
+                    !self.confirmations.0.lock().peek(&query.tree).map_or(0, |entry| entry.empty_stripes.0);
+            }
         }
         query
     }
@@ -216,15 +237,16 @@ impl BlockService {
         let mut replies = FuturesUnordered::new();
         for (server, indexes) in indexes_by_server {
             let trees: Vec<_> = indexes.iter().map(|&index| queries[index].tree).collect();
-            replies.push(async move { (indexes, self.confirm_references(server, &trees).await.unwrap_or_default()) });
+            replies.push(async move { (indexes, self.confirm_shares(server, &trees).await.unwrap_or_default()) });
         }
         while !queries.iter().all(Query::is_resolved)
             && let Some((indexes, holders)) = replies.next().await
         {
             let mut cache = self.confirmations.0.lock();
-            for (index, holder) in indexes.into_iter().zip(holders) {
-                queries[index].missing.0 &= !holder.stripes.0;
+            for (index, (holder, empty_stripes)) in indexes.into_iter().zip(holders) {
+                queries[index].missing.0 &= !(holder.stripes.0 | empty_stripes.0);
                 let entry = cache.entry(queries[index].tree).or_insert_with(Confirmations::default);
+                entry.empty_stripes.0 |= empty_stripes.0;
                 entry.holders.retain(|other| other.peer != holder.peer);
                 entry.holders.extend((holder.stripes.0 != 0).then_some(holder));
             }

@@ -273,6 +273,8 @@ pub struct ConfirmRequest {
 pub struct ConfirmReply {
     pub boot_id: BootId,
     pub stripes: Vec<StripeSet>,
+    /// For each tree, the further stripes in which it has no chunk. They need no holder.
+    pub empty_stripes: Vec<StripeSet>,
 }
 
 /// What the receiver of a small save's objects does besides storing them.

@@ -11,6 +11,8 @@ use meshdrive_simenv::Verdict;
 
 use super::cluster::{Cluster, list_other_servers};
 use crate::repair::replication::CopyRequest;
+use crate::repair::server_view::ServerView;
+use crate::transfer::ReplicaReference;
 
 const SETTLING_TIME: Duration = Duration::from_secs(60);
 
@@ -91,4 +93,19 @@ fn superseded_tree_that_has_expired_elsewhere_is_not_copied() {
     cluster.restart_peer(server);
     cluster.simulation.run_for(SETTLING_TIME);
     assert_eq!(request_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn superseded_tree_whose_other_stripes_were_on_removed_servers_is_no_deficit() {
+    let cluster = Cluster::start();
+    let (file_key, content) = cluster.save_file("file");
+    let (repair, own_share) = (cluster.get_repair(PeerId(0)), StripeSet(1));
+    let reference = ReplicaReference { file_key, root: content.root, stripes: own_share, nonce: 0 };
+    let mut state = repair.retention_states.load_retention_state(reference).state;
+    state.idle_since = Some(Duration::ZERO);
+    state.holders = vec![repair.build_own_holder(own_share), Holder { peer: PeerId(1), ..content.holders[0] }];
+    let mut view = ServerView::clone(&repair.build_view());
+    assert!(!state.has_expired_elsewhere(&view));
+    view.servers.remove(&PeerId(1));
+    assert!(state.has_expired_elsewhere(&view));
 }

@@ -1,11 +1,11 @@
-//! Sweeps on a server whose copy of a tree is damaged or incomplete.
+//! Servers whose copy of a tree is damaged or incomplete.
 
-use meshdrive_core::content::{StripeSet, TreeRoot};
+use meshdrive_core::content::{Availability, Content, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::ids::ObjectId;
 use meshdrive_store::Retention;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, WRITER, list_other_servers};
 use crate::repair::STEP_TIMEOUT;
 use crate::transfer::Placement;
 
@@ -62,4 +62,23 @@ fn failed_copy_with_a_cached_root_does_not_stop_sweeps() {
 
     cluster.drop_replica(server, file_key, content.root);
     assert_eq!(repair.store.get_usage().retained_bytes, 0);
+}
+
+#[test]
+fn tree_is_available_without_the_holders_of_its_empty_stripes() {
+    let cluster = Cluster::start();
+    let (file_key, content) = cluster.save_file("file");
+    let (simulation, server) = (&cluster.simulation, list_other_servers(&content)[0]);
+    let page = simulation.block_on(cluster.get_repair(content.holders[0].peer).store.get(content.root.id)).unwrap();
+    let chunks = list_children(&page).unwrap();
+    let used_stripes = chunks.iter().fold(0, |stripes, chunk| stripes | 1 << StripeSet::get_stripe(chunk.id));
+    cluster.request_stripes(server, (file_key, &content), StripeSet(used_stripes), 1, None).unwrap();
+    // No other server holds a stripe, and the reader has nothing in its cache.
+    content.holders.iter().for_each(|holder| cluster.drop_replica(holder.peer, file_key, content.root));
+    let mut cluster = cluster;
+    cluster.wipe_peer(WRITER);
+    cluster.simulation.run_for(STEP_TIMEOUT / 4);
+    let contents = [(file_key, Content { root: content.root, holders: Vec::new() })];
+    let check = cluster.get_repair(WRITER).block_service.check_contents(&contents, STEP_TIMEOUT);
+    assert_eq!(cluster.simulation.block_on(check), [true]);
 }

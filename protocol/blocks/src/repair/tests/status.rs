@@ -8,6 +8,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_simenv::Verdict;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
+use crate::repair::replication::CopyRequest;
 
 impl Cluster {
     fn find_problem_detail(&self, peer: PeerId, code: &str) -> Option<String> {
@@ -84,4 +85,25 @@ fn peers_with_wrong_clocks_are_named() {
         let detail = cluster.find_problem_detail(peer, "wrong_clock").unwrap();
         assert!(detail.ends_with(": peer-0, peer-6"), "{detail}");
     }
+}
+
+#[test]
+fn file_whose_holders_have_all_lost_their_disks_is_reported_until_it_is_replaced() {
+    let mut cluster = Cluster::start();
+    let (_, content) = cluster.save_file("file");
+    cluster.wait_for_clean_status();
+    // One at a time, so that the shards keep their quorums, but without repair.
+    cluster.simulation.set_message_filter(|message| match message.is_request::<CopyRequest>() {
+        true => Verdict::Drop,
+        false => Verdict::Deliver,
+    });
+    for holder in &content.holders {
+        cluster.wipe_peer(holder.peer);
+        cluster.simulation.run_for(Duration::from_secs(30));
+    }
+    cluster.simulation.clear_message_filter();
+    cluster.simulation.run_for(Duration::from_secs(120));
+    assert_eq!(cluster.list_problem_codes(WRITER), ["content_unavailable"]);
+    cluster.save_file("file");
+    cluster.wait_for_clean_status();
 }

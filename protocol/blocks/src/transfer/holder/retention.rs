@@ -92,6 +92,20 @@ impl BlockService {
         stripes
     }
 
+    /// Returns those of `stripes` in which `root` has no chunk, or none if an index page is missing.
+    pub(crate) async fn find_empty_stripes(&self, root: TreeRoot, mut stripes: StripeSet) -> StripeSet {
+        let mut stack = vec![root];
+        while let Some(object) = stack.pop().filter(|_| stripes.0 != 0) {
+            if object.height == 0 {
+                stripes.0 &= !(1 << StripeSet::get_stripe(object.id));
+            } else {
+                let Ok(children) = read_children(&self.store, object).await else { return StripeSet::default() };
+                stack.extend(children);
+            }
+        }
+        stripes
+    }
+
     /// Returns those of `stripes` whose objects below `subtree` are all retained.
     async fn check_subtree(&self, subtree: TreeRoot, mut stripes: StripeSet, epoch: RetentionEpoch) -> StripeSet {
         {

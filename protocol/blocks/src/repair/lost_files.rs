@@ -1,0 +1,167 @@
+//! Finds the files whose holders have all failed. No pass counts those, because each server visits only what it holds.
+//!
+//! That takes at least 3 failed disks. So each server remembers a checkpoint of every disk, and when 3 of those are
+//! gone, it looks for the content of the newest version of each file in its shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::content::{Content, REPLICA_COUNT, StripeSet};
+use meshdrive_core::environment::Table;
+use meshdrive_core::ids::{BootId, FileKey, PeerId};
+use meshdrive_roster::list_served_shards;
+use serde::{Deserialize, Serialize};
+
+use crate::repair::passes::POLL_INTERVAL;
+use crate::repair::server_view::{Presence, ServerView};
+use crate::repair::{PAGE_LENGTH, Repair};
+
+/// One row: the [`KnownDisks`].
+const KNOWN_DISKS: Table = Table(63);
+/// A search that has found lost files is repeated after this pause, and this many times its duration.
+const MIN_SEARCH_PAUSE: Duration = Duration::from_secs(5);
+const SEARCH_PAUSE_FACTOR: u32 = 20;
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct KnownDisks {
+    /// A checkpoint of each server that has not failed, with the boot that made it.
+    checkpoints: BTreeMap<PeerId, (BootId, u64)>,
+    /// The disks that have failed since the last search that found no lost file.
+    failure_count: usize,
+    /// The servers that may have run: those that were seen live, and all that were enrolled before this row existed.
+    started_servers: BTreeSet<PeerId>,
+}
+
+/// The result of the last check.
+#[derive(Default)]
+pub(crate) struct LostFiles {
+    /// The view under which it began.
+    pub view: Option<Arc<ServerView>>,
+    pub file_count: u64,
+}
+
+impl Repair {
+    pub(crate) async fn watch_lost_files(self: Arc<Self>) {
+        let mut next_search_time = Duration::ZERO;
+        loop {
+            self.environment.sleep(POLL_INTERVAL).await;
+            let (view, start_time) = (self.build_view(), self.environment.get_time());
+            let is_current = {
+                let lost_files = self.lost_files.lock();
+                lost_files.view.as_ref() == Some(&view) && (lost_files.file_count == 0 || start_time < next_search_time)
+            };
+            if is_current {
+                continue;
+            }
+            self.record_started_servers(&view);
+            if !view.has_majority() {
+                continue;
+            }
+            let Some(file_count) = self.check_lost_files(&view).await else { continue };
+            let end_time = self.environment.get_time();
+            next_search_time = end_time + MIN_SEARCH_PAUSE + (end_time - start_time) * SEARCH_PAUSE_FACTOR;
+            *self.lost_files.lock() = LostFiles { view: Some(view), file_count };
+        }
+    }
+
+    /// Writes the row of a new disk, which cannot tell whether the enrolled servers have run.
+    pub(crate) fn initialize_known_disks(&self) {
+        if self.environment.database.get(KNOWN_DISKS, &[]).is_none() {
+            let started_servers = self.roster.get_roster().iterate_servers().map(|server| server.id).collect();
+            self.environment.database.put_value(KNOWN_DISKS, [], &KnownDisks { started_servers, ..Default::default() });
+        }
+    }
+
+    fn load_known_disks(&self) -> KnownDisks {
+        self.environment.database.get_value(KNOWN_DISKS, &[]).unwrap_or_default()
+    }
+
+    fn record_started_servers(&self, view: &ServerView) {
+        let mut disks = self.load_known_disks();
+        let old_count = disks.started_servers.len();
+        disks.started_servers.extend(view.iterate_live_servers().chain(view.unstable.keys().copied()));
+        if disks.started_servers.len() > old_count {
+            self.environment.database.put_value(KNOWN_DISKS, [], &disks);
+        }
+    }
+
+    /// Returns the servers that this one has not seen live since their enrolment.
+    pub(crate) fn list_unstarted_servers(&self, view: &ServerView) -> BTreeSet<PeerId> {
+        let started_servers = self.load_known_disks().started_servers;
+        let is_unstarted = |server: &PeerId| !started_servers.contains(server) && view.get_boot_id(*server).is_none();
+        view.servers.keys().copied().filter(is_unstarted).collect()
+    }
+
+    /// Returns the number of lost files, or `None` if a live server has not answered the search.
+    async fn check_lost_files(&self, view: &ServerView) -> Option<u64> {
+        let mut disks = self.update_known_disks(view).await;
+        if disks.failure_count < REPLICA_COUNT {
+            return Some(0);
+        }
+        let file_count = self.count_lost_files(view).await?;
+        if file_count == 0 {
+            disks.failure_count = 0;
+            self.environment.database.put_value(KNOWN_DISKS, [], &disks);
+        }
+        Some(file_count)
+    }
+
+    /// Counts the disks that have failed since the last call, and stores the result.
+    async fn update_known_disks(&self, view: &ServerView) -> KnownDisks {
+        let old_disks = self.load_known_disks();
+        let get_known_boot = |server: PeerId| old_disks.checkpoints.get(&server).map(|&(boot_id, _)| boot_id);
+        let servers = view.iterate_live_servers().filter(|&server| get_known_boot(server) != view.get_boot_id(server));
+        let requests: BTreeMap<_, _> =
+            servers.map(|server| (server, BTreeSet::from_iter(get_known_boot(server)))).collect();
+        let replies = self.fetch_checkpoints(requests.clone()).await;
+        let mut disks = old_disks.clone();
+        disks.checkpoints.retain(|server, &mut (boot_id, number)| match replies.get(server) {
+            Some(reply) => reply.get_number(boot_id) >= Some(number),
+            // It may be a full disk, which cannot sync a checkpoint. Counting it costs at most a search.
+            None if requests.contains_key(server) => false,
+            None => view.servers.get(server).is_some_and(|&presence| presence != Presence::Overdue),
+        });
+        disks.failure_count += old_disks.checkpoints.len() - disks.checkpoints.len();
+        for (server, reply) in replies {
+            disks.checkpoints.extend(reply.get_number(reply.boot_id).map(|number| (server, (reply.boot_id, number))));
+        }
+        if disks != old_disks {
+            self.environment.database.put_value(KNOWN_DISKS, [], &disks);
+        }
+        disks
+    }
+
+    async fn count_lost_files(&self, view: &ServerView) -> Option<u64> {
+        let mut file_count = 0;
+        for shard in list_served_shards(&self.roster.get_roster(), self.environment.peer_id) {
+            let mut cursor = None;
+            while let heads @ [.., last_head] = &self.heads.list_shard(shard, cursor, PAGE_LENGTH)[..] {
+                cursor = Some(last_head.log);
+                let contents = heads.iter().filter_map(|head| {
+                    let mut content = head.entry.as_ref()?.content.clone()?;
+                    head.resolve_holders(&mut content, &self.roster.get_roster());
+                    Some((head.get_file_key()?, content))
+                });
+                file_count += self.count_lost_contents(contents.collect(), view).await?;
+                self.yield_to_clients().await;
+            }
+        }
+        Some(file_count)
+    }
+
+    /// Returns how many of `contents` have a stripe that no live server retains.
+    async fn count_lost_contents(&self, contents: Vec<(FileKey, Content)>, view: &ServerView) -> Option<u64> {
+        let find_stripes = |(file_key, content): (FileKey, Content)| {
+            ((file_key, content.root), view.find_source_stripes(&content.list_tree_holders()))
+        };
+        let mut queries: Vec<_> = contents.into_iter().map(find_stripes).collect();
+        for server in view.iterate_live_servers() {
+            queries.retain(|(_, stripes)| *stripes != StripeSet::ALL);
+            let trees: Vec<_> = queries.iter().map(|(tree, _)| *tree).collect();
+            let holders = self.block_service.confirm_references(server, &trees).await?;
+            queries.iter_mut().zip(holders).for_each(|((_, stripes), holder)| stripes.0 |= holder.stripes.0);
+        }
+        Some(queries.iter().filter(|(_, stripes)| *stripes != StripeSet::ALL).count() as u64)
+    }
+}
