@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_consensus::paxos::QueueWait;
+use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, PeerId, Slot, compute_rendezvous_weight};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteMode};
 use meshdrive_core::roster::{LinkClass, Role, Roster};
@@ -28,10 +29,25 @@ const HOT_DURATION: Duration = Duration::from_secs(1);
 /// otherwise queue at the log, and lets a sparse stream return to direct commits.
 const SINGLE_APPEND_HOT_DURATION: Duration = Duration::from_millis(400);
 
+/// A batcher that has saved none of this peer's appends for this long, or a third of an append's timeout if that is more,
+/// plus [`MAX_QUEUE_ROUND_TRIPS`], is replaced. It may be paused or cut off from the other servers, although it looks live.
+const MIN_BATCHER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long this peer then avoids it.
+const BATCHER_AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
+
+/// What this peer knows about a server as a batcher.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BatcherHistory {
+    last_success_time: MonotonicTime,
+    avoidance_end_time: MonotonicTime,
+}
+
 enum Forwarding {
     Saved(Box<VersionInfo>),
     /// The batcher leaves this append to its author.
     Declined,
+    /// The log has the request ID, but the reply does not prove the result. No batcher can do more.
+    Decided,
     Unanswered,
 }
 
@@ -72,6 +88,7 @@ impl FileSaver {
             loop {
                 let is_unleased = write.prepare_forwarding(get_remaining_time()?).await?;
                 let batcher = self.choose_batcher(write.get_file_key()).filter(|_| is_unleased);
+                let mut leaves_queue = batcher.is_some();
                 if let Some(batcher) = batcher {
                     let (request, timeout) = (self.seal_append(write, &body)?, get_remaining_time()?);
                     open_slot = Slot::MAX;
@@ -79,11 +96,12 @@ impl FileSaver {
                         Forwarding::Saved(info) => return Ok(*info),
                         Forwarding::Unanswered => continue,
                         Forwarding::Declined => {}
+                        Forwarding::Decided => leaves_queue = false,
                     }
                 }
                 if let Ok(head) = self.environment.run_with_timeout(get_remaining_time()?, write.predict_head()).await {
                     known_slot = head.record.as_ref().map_or(0, |record| record.slot);
-                    let commit = self.append_directly(write, head, &body, batcher.is_some(), get_remaining_time()?);
+                    let commit = self.append_directly(write, head, &body, leaves_queue, get_remaining_time()?);
                     if let DirectCommit::Saved(info) = commit.await? {
                         return Ok(*info);
                     }
@@ -142,8 +160,8 @@ impl FileSaver {
         }
     }
 
-    /// Waits for as long as `batcher` is live. Writers that gave up on a slow batcher would take its exclusive periods
-    /// at the log, and so make it slower still.
+    /// Waits for as long as `batcher` is live and saves appends. Writers that gave up on a slow batcher would take its
+    /// exclusive periods at the log, and so make it slower still.
     async fn forward_append(
         &self,
         write: &PendingWrite<'_>,
@@ -152,11 +170,12 @@ impl FileSaver {
         timeout: Duration,
     ) -> Forwarding {
         let (file_key, start_time) = (write.get_file_key(), self.environment.get_time());
-        let deadline = start_time.saturating_add(timeout);
+        let (deadline, mut wait_start_time) = (start_time.saturating_add(timeout), start_time);
         let mut reply = pin!(self.environment.call_while_live(&*self.liveness, batcher, request, timeout));
         loop {
             match self.environment.run_with_timeout(SLOW_REPLY_TIME, &mut reply).await {
                 Ok(Ok(Some((entry, head)))) => {
+                    self.batchers.lock().entry(batcher).or_default().last_success_time = self.environment.get_time();
                     // Otherwise one direct commit, as the head, would send this peer back to the log's queue too.
                     if head.list_new_entries().len() > 1 {
                         self.mark_congested(write.get_file_key());
@@ -169,7 +188,7 @@ impl FileSaver {
                         }
                     }
                     let info = write.acknowledge_batch(entry, head, batcher).await;
-                    return info.map_or(Forwarding::Declined, |info| Forwarding::Saved(Box::new(info)));
+                    return info.map_or(Forwarding::Decided, |info| Forwarding::Saved(Box::new(info)));
                 }
                 Ok(Ok(None)) => return Forwarding::Declined,
                 Ok(Err(_)) => {
@@ -181,9 +200,37 @@ impl FileSaver {
                     return Forwarding::Unanswered;
                 }
                 Err(_) if self.choose_batcher(write.get_file_key()).is_none() => return Forwarding::Declined,
-                Err(_) => self.mark_congested(write.get_file_key()),
+                Err(_) => {
+                    self.mark_congested(file_key);
+                    // The request may not have left a busy uplink.
+                    if self.environment.transport.get_uplink_state().is_some_and(|uplink| uplink.is_busy) {
+                        wait_start_time = self.environment.get_time();
+                    } else if self.avoid_if_stalled(batcher, write, wait_start_time) {
+                        return Forwarding::Unanswered;
+                    }
+                }
             }
         }
+    }
+
+    /// Returns whether `batcher` has saved nothing for too long since `start_time`, and if so avoids it.
+    fn avoid_if_stalled(&self, batcher: PeerId, write: &PendingWrite<'_>, start_time: MonotonicTime) -> bool {
+        let timeout = MIN_BATCHER_TIMEOUT.max(write.get_timeout() / 3)
+            + self.estimate_round_trip(write.get_file_key()) * MAX_QUEUE_ROUND_TRIPS;
+        let (now, mut batchers) = (self.environment.get_time(), self.batchers.lock());
+        let history = batchers.entry(batcher).or_default();
+        let is_stalled = now >= start_time.max(history.last_success_time) + timeout;
+        if is_stalled {
+            history.avoidance_end_time = now + BATCHER_AVOIDANCE_PERIOD;
+        }
+        is_stalled
+    }
+
+    fn is_avoided(&self, batcher: PeerId) -> bool {
+        self.batchers
+            .lock()
+            .get(&batcher)
+            .is_some_and(|history| self.environment.get_time() < history.avoidance_end_time)
     }
 
     fn mark_congested(&self, file_key: FileKey) {
@@ -231,7 +278,7 @@ impl FileSaver {
         list_acceptors(&roster, file_key)
             .iter()
             .copied()
-            .filter(can_write)
+            .filter(|&server| can_write(&server) && !self.is_avoided(server))
             .max_by_key(|server| compute_rendezvous_weight(&file_key, server))
     }
 

@@ -13,13 +13,15 @@ mod staged_content;
 mod uploader;
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::environment::{Environment, MonotonicTime};
-use meshdrive_core::ids::FileKey;
-use meshdrive_core::interface::{Body, Consistency, DriveError, DriveResult, FileReader, WriteMode};
+use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::interface::{Body, Consistency, DriveError, DriveResult, FileReader, VersionInfo, WriteMode};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::gossip::{ReadPolicy, Visibility};
@@ -31,6 +33,7 @@ pub(crate) use uploader::Uploader;
 
 use crate::reading::VersionReader;
 use crate::saving::append_batcher::AppendBatcher;
+use crate::saving::append_forwarding::BatcherHistory;
 use crate::saving::chunker::Chunker;
 use crate::saving::references::RecentFiles;
 use crate::saving::resumption::ActiveUploads;
@@ -41,6 +44,7 @@ const MAX_CONCURRENT_SAVES: usize = 1024;
 const MAX_PREFETCHED_BYTES: u64 = 64 << 20;
 /// A file that was saved this recently is likely to have other writers.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(5);
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Saves files for this peer's clients, and commits the appends that other peers forward.
 pub struct FileSaver {
@@ -55,6 +59,7 @@ pub struct FileSaver {
     active_uploads: ActiveUploads,
     /// When an append last had to wait for each file.
     congested_files: Mutex<HashMap<FileKey, MonotonicTime>>,
+    batchers: Mutex<HashMap<PeerId, BatcherHistory>>,
 }
 
 impl FileSaver {
@@ -78,6 +83,7 @@ impl FileSaver {
             recent_files: RecentFiles::new(),
             active_uploads: ActiveUploads::default(),
             congested_files: Mutex::default(),
+            batchers: Mutex::default(),
         }
     }
 
@@ -108,6 +114,35 @@ impl FileSaver {
         };
         let read_range = if length > MAX_PREFETCHED_BYTES { FileReader::stream_range } else { FileReader::read_range };
         Ok(Body { stream: read_range(&reader, 0..length, timeout).await?, length: Some(length) })
+    }
+
+    /// Runs `save` of `file_key` with a permit of the save window. It gives that up if its shard has no live quorum,
+    /// because it then costs the servers nothing, and would block the saves to other shards.
+    async fn run_in_window(
+        &self,
+        file_key: FileKey,
+        timeout: Duration,
+        save: impl Future<Output = DriveResult<VersionInfo>> + Unpin,
+    ) -> DriveResult<VersionInfo> {
+        let permit = self.consensus.proposer.admit_save(timeout).await;
+        let permit = permit.map_err(|error| DriveError::Overloaded(error.to_string()))?;
+        let has_quorum = || {
+            let roster = self.roster.get_roster();
+            let shard = roster.get_shard(roster.get_directory_shard(file_key.directory));
+            shard.is_none_or(|shard| shard.get_acceptor_set().has_quorum(|server| self.liveness.is_live(server)))
+        };
+        let quorum_loss = async {
+            while has_quorum() {
+                self.environment.sleep(QUORUM_CHECK_INTERVAL).await;
+            }
+        };
+        match select(save, pin!(quorum_loss)).await {
+            Either::Left((result, _)) => result.inspect(|_| permit.record_success()),
+            Either::Right(((), save)) => {
+                drop(permit);
+                save.await
+            }
+        }
     }
 
     async fn acquire_permit(&self, timeout: Duration) -> DriveResult<SemaphorePermit<'_>> {

@@ -8,7 +8,7 @@ use futures::future::{OptionFuture, join};
 use meshdrive_blocks::transfer::UploadOptions;
 use meshdrive_consensus::paxos::QueueWait;
 use meshdrive_core::ids::{FileKey, PeerId};
-use meshdrive_core::interface::{Attributes, Body, DriveError, DriveResult, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Attributes, Body, DriveResult, VersionInfo, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 use meshdrive_metadata::namespace::{BaseRule, BodyDigest, ContentBuilder, PendingWrite, PredictedHead, WriteStep};
@@ -75,9 +75,19 @@ impl FileSaver {
             return self.append_across_moves(write, Bytes::copy_from_slice(body)).await;
         }
         // A large save is paced by its upload, and would hold a permit for too long.
-        let admission = chunker.peek_whole_body().map(|_| self.consensus.proposer.admit_save(timeout));
-        let window_permit = OptionFuture::from(admission).await.transpose();
-        let window_permit = window_permit.map_err(|error| DriveError::Overloaded(error.to_string()))?;
+        let (needs_permit, file_key) = (chunker.peek_whole_body().is_some(), write.get_file_key());
+        let save = Box::pin(self.upload_and_commit(write, mode, chunker, is_large));
+        if needs_permit { self.run_in_window(file_key, timeout, save).await } else { save.await }
+    }
+
+    async fn upload_and_commit(
+        &self,
+        mut write: PendingWrite<'_>,
+        mode: WriteMode,
+        mut chunker: Chunker,
+        is_large: bool,
+    ) -> DriveResult<VersionInfo> {
+        let timeout = write.get_timeout();
         let is_small = chunker.get_length().is_some_and(|length| length <= MAX_SPECULATIVE_BYTES);
         let assumed_head = write.assume_new_file().filter(|_| is_small);
         let needs_lookup = assumed_head.is_some();
@@ -98,10 +108,7 @@ impl FileSaver {
         loop {
             let file_key = write.get_file_key();
             match self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing).await {
-                Ok(saved) => {
-                    window_permit.inspect(|permit| permit.record_success());
-                    return Ok(saved);
-                }
+                Ok(saved) => return Ok(saved),
                 // It fails unless another write may have taken the name of a missing directory.
                 Err(error) => write.relocate_after(error).await?,
             }

@@ -58,3 +58,59 @@ fn overlapping_appends_commit_in_order_and_about_one_round_trip_apart() {
         simulation.run_for(DEFAULT_TIMEOUT);
     }
 }
+
+#[test]
+fn appends_go_to_another_batcher_if_a_live_one_never_answers() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (writer, path) = (cluster.get_services(LAPTOP).unwrap(), parse_path("a"));
+    let append = || writer.saver.save_file(&path, WriteMode::Append, Bytes::from("x").into(), WriteOptions::default());
+    simulation.block_on(append()).unwrap();
+    let mut first_batcher = None;
+    simulation.set_message_filter(move |message| {
+        let is_forwarded = message.method == Method::FORWARD_APPEND && !message.is_reply;
+        match is_forwarded && *first_batcher.get_or_insert(message.destination) == message.destination {
+            true => Verdict::Drop,
+            false => Verdict::Deliver,
+        }
+    });
+    let results = simulation.block_on(join_all((0..100).map(|_| append())));
+    assert_eq!(results.iter().find(|result| result.is_err()), None);
+    assert_eq!(cluster.checker.take_results().0, None);
+}
+
+#[test]
+fn saves_that_wait_for_a_shard_without_a_quorum_block_no_other_shard() {
+    let simulation = Simulation::new(1);
+    let cluster = start_sized_cluster(&simulation, 8, 16);
+    let (writer, roster) = (cluster.get_services(PeerId(8)).unwrap(), cluster.find_newest_roster());
+    let save_file = async |path: String, timeout| {
+        let options = WriteOptions { timeout, ..WriteOptions::default() };
+        writer.saver.save_file(&parse_path(&path), WriteMode::Replace, Bytes::from("x").into(), options).await
+    };
+    let list_acceptors = |path: String| {
+        simulation.block_on(save_file(path.clone(), DEFAULT_TIMEOUT)).unwrap();
+        let path = parse_path(&path);
+        let write =
+            simulation.block_on(writer.namespace.begin_write(&path, BaseRule::Optional, WriteOptions::default()));
+        let shard = roster.get_directory_shard(write.unwrap().get_file_key().directory);
+        roster.get_shard(shard).unwrap().get_acceptor_set().acceptors.clone()
+    };
+    // The victims are a quorum of one directory, but not of the root.
+    let root_acceptors = list_acceptors("first".to_owned());
+    let (directory, victims) = (0..16)
+        .find_map(|directory| {
+            let mut acceptors = list_acceptors(format!("{directory}/first"));
+            acceptors.sort_by_key(|acceptor| root_acceptors.contains(acceptor));
+            acceptors.truncate(3);
+            (!root_acceptors.contains(&acceptors[0])).then_some((directory, acceptors))
+        })
+        .unwrap();
+    victims.into_iter().for_each(|victim| cluster.stop_peer(victim, World::crash_peer));
+    let stalled_saves = join_all((0..100).map(|index| save_file(format!("{directory}/{index}"), DEFAULT_TIMEOUT * 6)));
+    let other_save = async {
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        save_file("second".to_owned(), DEFAULT_TIMEOUT).await
+    };
+    simulation.block_on(futures::future::join(stalled_saves, other_save)).1.unwrap();
+}

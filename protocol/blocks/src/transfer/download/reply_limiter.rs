@@ -1,11 +1,14 @@
 //! Bounds the memory of replies that wait for the uplink.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
-use meshdrive_core::environment::{MonotonicTime, Priority, Runtime};
+use futures::future::select;
+use meshdrive_core::environment::{Environment, MonotonicTime, Priority, Runtime};
 use meshdrive_core::ids::{PeerId, SiteId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -21,30 +24,40 @@ const MAX_REPLIES_PER_PEER: usize = 256;
 /// A request that waits for the uplink counts this many times, because only a slow uplink has many of those.
 const READY_REQUEST_WEIGHT: u32 = 2;
 
+/// If no reply has been admitted for this long, the total may belong to requesters that have vanished. The transport
+/// frees their replies only after its idle timeout. It is longer than a neighbor's request waits.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
 type SharedTime = Arc<Mutex<Option<MonotonicTime>>>;
 
-/// Admits replies in order of arrival. Interactive replies never wait for bulk ones.
-pub struct ReplyLimiter {
-    bulk_bytes: Arc<Semaphore>,
-    interactive_bytes: Arc<Semaphore>,
-    /// The sum of all [`RequestLoad`]s.
-    bulk_load: Arc<AtomicU32>,
-    replies_by_peer: Mutex<HashMap<(PeerId, Priority), Arc<Semaphore>>>,
-    /// When the transport last finished a reply to each slow site.
-    completion_times: Mutex<HashMap<SiteId, SharedTime>>,
+struct BytePool {
+    bytes: Arc<Semaphore>,
+    admission_count: AtomicU64,
 }
 
-impl Default for ReplyLimiter {
+impl Default for BytePool {
     fn default() -> Self {
-        let create_total = || Arc::new(Semaphore::new(MAX_TOTAL_BYTES));
-        Self {
-            bulk_bytes: create_total(),
-            interactive_bytes: create_total(),
-            bulk_load: Arc::default(),
-            replies_by_peer: Mutex::default(),
-            completion_times: Mutex::default(),
-        }
+        Self { bytes: Arc::new(Semaphore::new(MAX_TOTAL_BYTES)), admission_count: AtomicU64::new(0) }
     }
+}
+
+#[derive(Clone)]
+struct PeerPermits {
+    replies: Arc<Semaphore>,
+    /// One reply that needs no bytes of a stalled pool.
+    reserve: Arc<Semaphore>,
+}
+
+/// Admits replies in order of arrival. Interactive replies never wait for bulk ones.
+#[derive(Default)]
+pub struct ReplyLimiter {
+    bulk_pool: BytePool,
+    interactive_pool: BytePool,
+    /// The sum of all [`RequestLoad`]s.
+    bulk_load: Arc<AtomicU32>,
+    replies_by_peer: Mutex<HashMap<(PeerId, Priority), PeerPermits>>,
+    /// When the transport last finished a reply to each slow site.
+    completion_times: Mutex<HashMap<SiteId, SharedTime>>,
 }
 
 /// One request's part of [`ReplyLimiter::get_bulk_load`], until it is dropped.
@@ -90,6 +103,7 @@ impl ReplyLimiter {
     /// enough permits to fill a round trip.
     pub async fn acquire_permit(
         &self,
+        environment: &Environment,
         peer: PeerId,
         priority: Priority,
         length: u32,
@@ -97,14 +111,27 @@ impl ReplyLimiter {
     ) -> ReplyPermit {
         let max_count = if is_fast_wan { MAX_REPLIES_PER_PEER } else { MIN_REPLIES_PER_PEER };
         let reply_count = (MAX_BYTES_PER_PEER / length as usize).clamp(MIN_REPLIES_PER_PEER, max_count);
-        let create_semaphore = || Arc::new(Semaphore::new(reply_count));
-        let replies = self.replies_by_peer.lock().entry((peer, priority)).or_insert_with(create_semaphore).clone();
-        let total = if priority == Priority::Bulk { &self.bulk_bytes } else { &self.interactive_bytes };
-        ReplyPermit {
-            _reply: replies.acquire_owned().await.expect("the semaphore is never closed"),
-            bytes: total.clone().acquire_many_owned(length).await.expect("the semaphore is never closed"),
-            completion: None,
-        }
+        let create_permits =
+            || PeerPermits { replies: Arc::new(Semaphore::new(reply_count)), reserve: Arc::new(Semaphore::new(1)) };
+        let permits = self.replies_by_peer.lock().entry((peer, priority)).or_insert_with(create_permits).clone();
+        let pool = if priority == Priority::Bulk { &self.bulk_pool } else { &self.interactive_pool };
+        let _reply = permits.replies.acquire_owned().await.expect("the semaphore is never closed");
+        let take_bytes = async {
+            let bytes = pool.bytes.clone().acquire_many_owned(length).await;
+            pool.admission_count.fetch_add(1, Ordering::Relaxed);
+            bytes
+        };
+        let take_reserve = async {
+            loop {
+                let admission_count = pool.admission_count.load(Ordering::Relaxed);
+                environment.sleep(STALL_TIMEOUT).await;
+                if pool.admission_count.load(Ordering::Relaxed) == admission_count {
+                    return permits.reserve.acquire_owned().await;
+                }
+            }
+        };
+        let bytes = select(pin!(take_bytes), pin!(take_reserve)).await.factor_first().0;
+        ReplyPermit { _reply, bytes: bytes.expect("the semaphore is never closed"), completion: None }
     }
 
     /// Makes the end of `permit` count in [`Self::get_completion_time`] of `site`.
@@ -136,7 +163,7 @@ impl Drop for ReplyPermit {
 impl ReplyPermit {
     /// Returns `payload` as bytes that keep the permit and `load` until the transport has dropped them.
     pub fn attach_to(mut self, payload: Vec<u8>, load: RequestLoad) -> Bytes {
-        drop(self.bytes.split(self.bytes.num_permits().saturating_sub(payload.len())));
+        drop(self.bytes.split(self.bytes.num_permits().saturating_sub(payload.len().max(1))));
         Bytes::from_owner(LimitedPayload { payload, _permit: self, _load: load })
     }
 }
@@ -156,16 +183,33 @@ impl AsRef<[u8]> for LimitedPayload {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use meshdrive_simenv::Simulation;
 
     use super::*;
 
     #[test]
     fn small_chunks_get_more_replies_only_on_a_fast_wan() {
         for (length, is_fast_wan, expected_count) in [(4096, true, 256), (4096, false, 8), (1 << 20, true, 8)] {
-            let limiter = ReplyLimiter::default();
+            let (limiter, simulation) = (ReplyLimiter::default(), Simulation::new(1));
+            let environment = &simulation.start_peer(PeerId(0));
             let acquire_permit =
-                || limiter.acquire_permit(PeerId(0), Priority::Bulk, length, is_fast_wan).now_or_never();
+                || limiter.acquire_permit(environment, PeerId(0), Priority::Bulk, length, is_fast_wan).now_or_never();
             assert_eq!(Vec::from_iter(std::iter::from_fn(acquire_permit)).len(), expected_count);
         }
+    }
+
+    #[test]
+    fn requester_gets_replies_while_vanished_ones_hold_the_total() {
+        let (limiter, simulation) = (ReplyLimiter::default(), Simulation::new(1));
+        let environment = &simulation.start_peer(PeerId(0));
+        let acquire_permit = |peer| limiter.acquire_permit(environment, PeerId(peer), Priority::Bulk, 1 << 20, false);
+        let held_permits: Vec<_> = (0..48).filter_map(|index| acquire_permit(index / 8).now_or_never()).collect();
+        assert_eq!(held_permits.len(), 48);
+        let wait_for_permit =
+            || simulation.block_on(environment.run_with_timeout(STALL_TIMEOUT * 2, acquire_permit(6)));
+        let permit = wait_for_permit();
+        assert!(permit.is_ok() && wait_for_permit().is_err());
+        drop(permit);
+        assert!(wait_for_permit().is_ok());
     }
 }

@@ -33,7 +33,13 @@ impl BlockService {
         let is_fast_wan = !topology.is_local(sender)
             && [sender, self.environment.peer_id].into_iter().all(|peer| topology.is_well_connected(peer));
         let mut load = self.downloads.reply_limiter.open_request(request.priority);
-        let permit = self.downloads.reply_limiter.acquire_permit(sender, request.priority, chunk_size, is_fast_wan);
+        let permit = self.downloads.reply_limiter.acquire_permit(
+            &self.environment,
+            sender,
+            request.priority,
+            chunk_size,
+            is_fast_wan,
+        );
         let encode_empty_reply = || encode::<[Bytes]>(&[]).into();
         let Ok(ids) = self.environment.run_with_timeout(MAX_FETCH_TIME, self.obtain_objects(request)).await else {
             return encode_empty_reply();

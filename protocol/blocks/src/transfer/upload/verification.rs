@@ -40,7 +40,7 @@ impl BlockService {
     /// Returns whether every holder of `content` retains its share. It asks those without a recent receipt from their
     /// current boot.
     pub async fn verify_receipts(&self, file_key: FileKey, content: &Content) -> bool {
-        let (request, now) = (ConfirmRequest { trees: vec![(file_key, content.root)] }, self.environment.get_time());
+        let now = self.environment.get_time();
         let verify_holder = async |holder: &Holder| {
             let receipt = self.recent_receipts.0.lock().peek(&(file_key, content.root, holder.peer)).copied();
             let is_recent = |(boot_id, time): (BootId, MonotonicTime)| {
@@ -50,8 +50,13 @@ impl BlockService {
             if receipt.is_some_and(is_recent) {
                 return true;
             }
-            // A holder that is only busy must not be replaced, because that would add to the load.
-            let reply = self.environment.call_while_live(&*self.liveness, holder.peer, &request, CONFIRM_TIMEOUT).await;
+            let request = ConfirmRequest { trees: vec![(file_key, content.root)] };
+            let reply = match self.liveness.is_live(holder.peer) {
+                // A holder that is only busy must not be replaced, because that would add to the load.
+                true => self.environment.call_while_live(&*self.liveness, holder.peer, &request, CONFIRM_TIMEOUT).await,
+                // Liveness lags when this peer has just reconnected.
+                false => self.call_while_responsive(holder.peer, request, CONFIRM_TIMEOUT).await,
+            };
             let Ok(ConfirmReply { boot_id, stripes, .. }) = reply else { return false };
             let is_retained = stripes.first().is_some_and(|stripes| holder.stripes.0 & !stripes.0 == 0);
             if is_retained {
