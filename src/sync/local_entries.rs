@@ -10,7 +10,7 @@ use meshdrive_client::sync::names::strip_sidecar_suffix;
 use meshdrive_client::sync::{Kind, Stamp};
 use meshdrive_platform::{FileStatus, HAS_DEFERRED_DELETION, LocalKind, OpenState, get_open_state, get_path_status};
 
-const SIDECAR_PREFIX_BYTES: usize = 8;
+pub const SIDECAR_PREFIX_BYTES: usize = 8;
 
 pub fn is_executable(mode: u32) -> bool {
     mode & 0o100 != 0

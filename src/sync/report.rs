@@ -27,6 +27,7 @@ pub enum Change {
     FetchedRename { from: DrivePath },
     RefusedEdit { kept_path: String },
     RefusedDeletion,
+    OutdatedLog { kept_path: String },
     SavedCopy { copy_path: DrivePath },
 }
 
@@ -49,7 +50,13 @@ impl Notice {
     }
 
     pub fn is_conflict(&self) -> bool {
-        matches!(self.change, Change::RefusedEdit { .. } | Change::RefusedDeletion | Change::SavedCopy { .. })
+        matches!(
+            self.change,
+            Change::RefusedEdit { .. }
+                | Change::RefusedDeletion
+                | Change::OutdatedLog { .. }
+                | Change::SavedCopy { .. }
+        )
     }
 
     /// A closed standard output does not stop the synchronization.
@@ -66,6 +73,9 @@ impl Notice {
                 format!("conflict: {path} has changed on the drive; your edit is kept as {kept_path}")
             }
             Change::RefusedDeletion => format!("conflict: {path} has changed on the drive, so it is not deleted"),
+            Change::OutdatedLog { kept_path } => {
+                format!("conflict: {path} is older than its database, so it is not applied; it is kept as {kept_path}")
+            }
             Change::SavedCopy { copy_path } => {
                 format!("conflict: your edit of {path} lacks a colleague's changes, which are kept as {copy_path}")
             }

@@ -344,6 +344,24 @@ async fn older_dataset_that_is_copied_back_leaves_a_copy_of_the_whole_unit() -> 
 }
 
 #[tokio::test]
+async fn stored_log_of_an_older_version_is_not_applied() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let connection = rusqlite::Connection::open(ben.get_path("points.db"))?;
+    connection.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE points AS SELECT 1 AS x")?;
+    ben.run_script("mkdir old; cp points.db points.db-wal old; touch -d 2026-01-01 old/*").await?;
+    connection.execute_batch("INSERT INTO points VALUES (2)")?;
+    drop(connection);
+    ana.run_script("echo first | meshdrive put - jobs/north/points.db").await?;
+    ana.run_script(&format!("meshdrive put --force - jobs/north/points.db < {}", ben.get_path("points.db").display()))
+        .await?;
+    // It comes last, because a `put` of the database would delete it.
+    ben.run_script("meshdrive put old/points.db-wal jobs/north/points.db-wal").await?;
+    assert_contains(&ana.run_failing_script(SYNC, 3).await?, &["is older than its database"]);
+    ben.run_script(&format!("{SYNC}; cmp points.db work/points.db; cmp old/points.db-wal work/points*.db.wal")).await?;
+    ben.run_failing_script("test -e work/points.db-wal", 1).await.map(drop)
+}
+
+#[tokio::test]
 async fn hot_journal_that_is_stored_with_its_database_is_rolled_back() -> Result<()> {
     let (_fleet, ana, _) = launch_drive().await?;
     edit_and_sync(&ana, "true").await?;

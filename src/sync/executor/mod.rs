@@ -7,6 +7,7 @@ mod pull;
 mod push;
 mod replacement;
 mod reversion;
+mod stored_logs;
 mod units;
 
 use std::fmt;

@@ -12,6 +12,7 @@ use meshdrive_platform::{OpenState, get_open_state, get_path_status, set_mode};
 use tempfile::TempPath;
 
 use super::replacement::{PlacedFile, Replacement, copy_to_conflict_paths, replace_files};
+use super::stored_logs::keep_outdated_sidecar;
 use super::units::{Sharing, check_local_parts, convert_hash, read_local_file};
 use super::{Effects, Executor, run_blocking};
 use crate::sync::Part;
@@ -98,12 +99,18 @@ impl Executor {
                 .await?;
         let resolution = resolve_pull(&Vec::from_iter(downloads.iter().map(|download| download.contents.clone())));
         let (mut effects, mut replacements) = (Effects::default(), Vec::new());
+        let (main_version, mut outdated_sidecars) = (downloads[0].version.clone(), Vec::new());
         for (index, Download { part, version, contents, file, .. }) in downloads.iter_mut().enumerate() {
             if resolution == Resolution::Rebase || contents.local == contents.remote {
                 continue;
             }
             if let Some(version) = version.as_ref().filter(|_| file.is_none()) {
                 *file = Some(self.fetch_version(part, version).await?.0);
+            }
+            if let Some((version, path)) = version.as_ref().zip(file.as_ref())
+                && self.is_outdated_sidecar(main_version.as_ref(), version, path).await?
+            {
+                outdated_sidecars.extend(file.take().map(|path| (index, path)));
             }
             replacements.push(Replacement { index, new_file: file.take() });
             effects
@@ -122,6 +129,9 @@ impl Executor {
         let label = self.find_conflict_label(parts);
         let mut placed_files =
             run_blocking(parts, move |parts| replace_files(parts, replacements, select_sharing(parts), &label)).await?;
+        for (index, path) in outdated_sidecars {
+            keep_outdated_sidecar(&parts[index], &path, &self.find_conflict_label(parts), &mut effects)?;
+        }
         for (index, download) in downloads.iter().enumerate() {
             let placed_file = placed_files.remove(&index);
             if placed_file.is_none() {
