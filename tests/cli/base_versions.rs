@@ -120,3 +120,15 @@ async fn lookup_before_a_save_waits_for_a_peer_that_is_catching_up() -> Result<(
     assert!(start_time.elapsed().as_millis() >= 1500);
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "the older copy was saved")]
+async fn older_copy_that_an_editor_has_replaced_is_refused() {
+    let (_fleet, ana, _) = launch_drive().await.unwrap();
+    let script = "
+        echo 1 | meshdrive put - plan; meshdrive get plan; mv plan old
+        echo 2 | meshdrive append plan; meshdrive get plan
+        mv old plan; sleep 0.1; sed -i '$a edit' plan";
+    ana.run_script(script).await.unwrap();
+    ana.run_failing_script("meshdrive put plan", 3).await.expect("the older copy was saved");
+}

@@ -298,3 +298,14 @@ async fn delayed_save_of_an_abandoned_version_keeps_the_later_one() {
     editor.expect_status(204, "PUT plan", &[], "first delayed").await;
     assert_eq!(drive.read_latest("plan (version 3 by user-0)").await, Some((1, "first ben second".into())));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the later save is only in the history")]
+async fn delayed_save_keeps_the_clients_own_later_one() {
+    let drive = TestDrive::start_fleet().await;
+    let editor = drive.create_client("editor");
+    editor.expect_status(201, "PUT plan", &[], "first").await;
+    editor.expect_status(204, "PUT plan", &[], "first second third").await;
+    let is_refused = editor.send_request("PUT plan", &[], "first second").await.status == 412;
+    assert!(is_refused || !list_conflict_copies(&drive).await.is_empty(), "the later save is only in the history");
+}
