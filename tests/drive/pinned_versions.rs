@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, FileSetPart, MoveRequest, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Consistency, Drive, FileSetPart, MoveRequest, ReadOptions, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
@@ -286,12 +286,13 @@ async fn listing_shows_the_newest_version_of_a_file_beside_a_pin() -> Result<()>
 
 #[tokio::test]
 async fn pin_downloads_a_log_that_keeps_growing() -> Result<()> {
-    const LENGTH: usize = 6 << 20;
-    let mut spec = FleetSpec::new(1, 4, 1).with_chunk_size(1 << 20);
-    // One chunk takes longer than the time between two appends.
+    const LENGTH: usize = 8 << 20;
+    let mut spec = FleetSpec::new(1, 4, 1);
+    // One chunk of the default size takes longer than the time between two appends.
     spec.peers[4].download_limit = Some(500_000);
-    let (_fleet, drives) = launch_drives(spec).await?;
-    let (writer, laptop) = (&drives[0], &drives[4]);
+    let fleet = Fleet::launch(env!("CARGO_BIN_EXE_meshdrive"), spec).await?;
+    let connect_drive = |index: usize| HttpDrive::from_data_directory(&fleet.peers[index].data_directory);
+    let (writer, laptop) = (&connect_drive(0)?, &connect_drive(4)?);
     let path = save_file(writer, "log", None, &build_content(1, LENGTH)).await?.path;
     laptop.add_pin(&path).await?;
     let append_lines = async {
@@ -300,9 +301,9 @@ async fn pin_downloads_a_log_that_keeps_growing() -> Result<()> {
             tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         }
     };
-    let wait_for_log = retry_until_ok(LONG_TIMEOUT * 2, async || {
-        let stored_bytes = laptop.get_status().await?.stored_bytes;
-        ensure!(stored_bytes >= LENGTH as u64, "{stored_bytes} bytes are stored");
+    let wait_for_log = retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = laptop.list_pins().await?.remove(0);
+        ensure!(pin.local_bytes >= LENGTH as u64 - (2 << 20), "{pin:?}");
         Ok(())
     });
     tokio::select! {
