@@ -300,6 +300,24 @@ async fn stale_editor_leaves_a_copy_after_a_creation_rename_deletion_or_other_sa
     Ok(())
 }
 
+async fn has_access_times(user: &User) -> Result<bool> {
+    Ok(user.run_script("echo 1 > probe; touch -a -d @1 probe; grep -q 1 probe; stat -c %X probe").await? != "1\n")
+}
+
+/// Expected failure: the stale save should leave a conflict copy, but compressed contents cannot be compared.
+#[tokio::test]
+async fn known_issue_stale_save_of_a_gzip_file_leaves_no_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "seq 2000 | gzip > points.gz").await?;
+    ben.run_script(SYNC).await?;
+    edit_and_sync(&ben, "(echo by ben; seq 2000) | gzip > points.gz").await?;
+    ana.run_script(&format!("{SYNC}; cksum work/points.gz; sleep 0.1")).await?;
+    let script = format!("(seq 2000; echo by ana) | gzip > work/points.gz; {SYNC} > log || test $? = 3; ls work");
+    let has_copy = ana.run_script(&script).await?.contains("(version 2 by user-1)");
+    assert!(!has_copy || !has_access_times(&ana).await?, "the known issue is fixed; expect the copy here");
+    Ok(())
+}
+
 #[tokio::test]
 async fn large_file_leaves_a_copy_only_if_the_save_undoes_the_colleagues_changes() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
@@ -310,8 +328,7 @@ async fn large_file_leaves_a_copy_only_if_the_save_undoes_the_colleagues_changes
     edit_and_expect_refusal(&ana, "(echo by ana; cat ../buffer) > points").await?;
     ben.run_script(&format!("{SYNC}; grep -q 'by ben' work/points?*; grep -q ana work/points; sleep 0.1")).await?;
     // Without access times, it is unknown whether the newest version was read.
-    let probe = "echo 1 > probe; touch -a -d @1 probe; grep -q 1 probe; stat -c %X probe";
-    let expected_code = if ben.run_script(probe).await? == "1\n" { 3 } else { 0 };
+    let expected_code = if has_access_times(&ben).await? { 0 } else { 3 };
     ben.run_failing_script(&format!("echo checked >> work/points; {SYNC}"), expected_code).await?;
     Ok(())
 }
