@@ -76,12 +76,14 @@ impl UnsavedStore {
 
     /// Saves one of [`Self::list_units`] in one transaction, and removes its edits from the store.
     pub async fn retry_unit(&self, unit: &[UnsavedEdit], base: RetryBase) -> Result<Vec<VersionInfo>> {
+        for edit in unit {
+            self.check_retry(edit, unit.len()).await?;
+        }
         // Format 2 saved each file of a unit by itself, and any of those saves may have been applied.
         let has_separate_saves = unit.len() > 1 && unit[0].unit.is_none();
         let mut edits = Vec::new();
         for (index, edit) in unit.iter().enumerate() {
             let base = if index > 0 && base != RetryBase::Original { RetryBase::Newest } else { base };
-            self.check_retry(edit, unit.len()).await?;
             ensure!(
                 !edit.is_interrupted || base != RetryBase::Original,
                 "the edit {} may be incomplete; export and check it, and save it with --force",
