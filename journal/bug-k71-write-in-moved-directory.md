@@ -5,7 +5,8 @@
 **Cause.** Parents were resolved from local heads, and a commit asks a quorum only about the file's own log. A `latest` read asked about each
 component, but at different instants.
 
-**Fix.** Every write resolves its parents at a quorum after the call begins, as one snapshot. The parts of a file set and both ends of a move
+**Fix.** Every write resolves its parents at a quorum after the call begins, as one snapshot. A first version compared the directories' versions, so that
+frequent attribute changes starved a distant peer; it now compares their IDs and last moves. The parts of a file set and both ends of a move
 must agree on the directories that they share. The check cannot run beside a fast proposal, because two votes may already force a decision.
 
 **Cost.** One more round trip for each write and lease call below the root directory, and a quorum for the shard of every directory on the path.

@@ -36,6 +36,24 @@ impl PathLink {
     }
 }
 
+/// Decides the directory to which a log leads. Unlike the version, it stays the same when attributes change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct LinkTarget {
+    directory_id: Option<DirectoryId>,
+    last_part_version: Version,
+}
+
+impl LinkTarget {
+    fn new(entry: Option<&Entry>) -> Self {
+        let last_part_version = entry.map_or(0, Entry::get_last_part_version);
+        Self { directory_id: entry.and_then(|entry| entry.directory_id), last_part_version }
+    }
+
+    fn from_component(component: &Component) -> Self {
+        Self::new(component.version.as_ref().map(|version| &version.entry))
+    }
+}
+
 /// Returns whether no move lies between the instants at which `links` and `other_links` were read.
 pub(crate) fn are_links_consistent(links: &[PathLink], other_links: &[PathLink]) -> bool {
     let links_by_key = BTreeMap::from_iter(links.iter().map(|link| (link.file_key, link)));
@@ -62,6 +80,8 @@ pub(crate) struct ConfirmedPath {
     pub links: Vec<PathLink>,
     /// A slot of the log at `location` that was decided before that instant, or 0.
     pub known_slot: Slot,
+    /// A time before that instant.
+    pub start_time: MonotonicTime,
 }
 
 impl ConfirmedPath {
@@ -73,6 +93,12 @@ impl ConfirmedPath {
     /// Returns whether the parent and all directories above it exist.
     pub fn has_parent(&self) -> bool {
         self.components.iter().all(|component| component.get_directory_id().is_some())
+    }
+
+    /// Returns by how many versions the last move in the log `file_key`, which is on the path, follows `version`.
+    pub fn get_version_age(&self, file_key: FileKey, version: Version) -> Version {
+        let link = self.links.iter().find(|link| link.file_key == file_key);
+        link.map_or(0, |link| link.last_part_version.saturating_sub(version))
     }
 
     /// Returns the component that is a file.
@@ -94,7 +120,8 @@ impl Namespace {
         paths: [&DrivePath; N],
         timeout: Duration,
     ) -> DriveResult<[ConfirmedPath; N]> {
-        let deadline = self.environment.get_time().saturating_add(timeout);
+        let start_time = self.environment.get_time();
+        let deadline = start_time.saturating_add(timeout);
         let predictions = join_all(paths.map(|path| self.predict_file_keys(path, timeout))).await;
         let get_slot = |&file_key: &FileKey| (file_key, self.heads.get_slot(LogId::File(file_key)));
         let known_slots = BTreeMap::from_iter(predictions.iter().filter_map(|keys| keys.last()).map(get_slot));
@@ -105,7 +132,7 @@ impl Namespace {
                 file_keys.truncate(parent.iterate_names().count());
                 let policy = ReadPolicy::new(Consistency::Latest, timeout);
                 let components = self.resolve_at_quorum(&parent, file_keys, policy, deadline).await?;
-                self.complete_path(path, components, known_slots)
+                self.complete_path(path, components, known_slots, start_time)
             }
         });
         let mut confirmed = try_join_all(confirmations).await?.into_iter();
@@ -118,6 +145,7 @@ impl Namespace {
         path: &DrivePath,
         components: Vec<Component>,
         known_slots: &BTreeMap<FileKey, Slot>,
+        start_time: MonotonicTime,
     ) -> DriveResult<ConfirmedPath> {
         let ((parent, name), mut directory, mut links) = (split_path(path)?, Directory::ROOT, Vec::new());
         for (index, name) in parent.iterate_names().enumerate() {
@@ -132,13 +160,13 @@ impl Namespace {
         }
         let location = self.locate_child(&directory, name)?;
         let known_slot = known_slots.get(&location.file_key).copied().unwrap_or(0);
-        Ok(ConfirmedPath { location, components, links, known_slot })
+        Ok(ConfirmedPath { location, components, links, known_slot, start_time })
     }
 
     /// Returns the components of `path` as they all were at one instant. `file_keys` predicts their logs, so that the
     /// quorum reads share one round trip.
     ///
-    /// Versions only rise. So a log that still has a version which was known before the reads has had it all along.
+    /// Versions only rise. So a log that still has a version or a target which was known before the reads has had it all along.
     pub(crate) async fn resolve_at_quorum(
         &self,
         path: &DrivePath,
@@ -146,20 +174,27 @@ impl Namespace {
         policy: ReadPolicy,
         deadline: MonotonicTime,
     ) -> DriveResult<Vec<Component>> {
-        let get_known_version = |&file_key: &FileKey| {
-            let head_version = self.heads.get_head(LogId::File(file_key)).map_or(0, |head| head.get_version());
-            (file_key, head_version.max(self.metadata_reader.get_watermark_version(file_key)))
+        let get_known_state = |&file_key: &FileKey| {
+            let head = self.heads.get_head(LogId::File(file_key));
+            let entry = head.as_ref().and_then(|head| head.entry.as_ref());
+            let version =
+                entry.map_or(0, |entry| entry.version).max(self.metadata_reader.get_watermark_version(file_key));
+            (file_key, (version, LinkTarget::new(entry)))
         };
-        let mut known_versions = BTreeMap::from_iter(file_keys.iter().map(get_known_version));
+        let mut known_states = BTreeMap::from_iter(file_keys.iter().map(get_known_state));
         loop {
             let policy = ReadPolicy { timeout: self.environment.get_remaining_time(deadline), ..policy };
             let entries = try_join_all(file_keys.iter().map(|&file_key| self.read_component(file_key, policy))).await?;
             let components = self.walk_path(path, policy, file_keys.into_iter().zip(entries).collect()).await?;
-            let is_known = |component: &Component| {
-                known_versions.get(&component.location.file_key).copied().unwrap_or(0) == component.get_version()
+            let get_state = |component: &Component| known_states.get(&component.location.file_key).copied();
+            let is_known =
+                |component: &Component| get_state(component).map_or(0, |state| state.0) == component.get_version();
+            let has_known_target = |component: &Component| {
+                is_known(component)
+                    || get_state(component).is_some_and(|state| state.1 == LinkTarget::from_component(component))
             };
             let Some((last, ancestors)) = components.split_last() else { return Ok(components) };
-            if ancestors.iter().all(is_known)
+            if ancestors.iter().all(has_known_target)
                 && (is_known(last) || self.are_components_current(ancestors, deadline).await?)
             {
                 return Ok(components);
@@ -168,11 +203,13 @@ impl Namespace {
                 return Err(build_moved_error(path));
             }
             file_keys = components.iter().map(|component| component.location.file_key).collect();
-            known_versions = file_keys.iter().copied().zip(components.iter().map(Component::get_version)).collect();
+            let states =
+                components.iter().map(|component| (component.get_version(), LinkTarget::from_component(component)));
+            known_states = file_keys.iter().copied().zip(states).collect();
         }
     }
 
-    /// Returns whether a quorum still shows the versions of `components`.
+    /// Returns whether a quorum shows that `components` still lead to the same directories.
     pub(crate) async fn are_components_current(
         &self,
         components: &[Component],
@@ -180,14 +217,22 @@ impl Namespace {
     ) -> DriveResult<bool> {
         let timeout = self.environment.get_remaining_time(deadline);
         let reads = components.iter().map(|component| self.read_directory_entry(component.location.file_key, timeout));
-        let versions = try_join_all(reads).await?.into_iter().map(|entry| entry.map_or(0, |entry| entry.version));
-        Ok(versions.eq(components.iter().map(Component::get_version)))
+        let targets = try_join_all(reads).await?.into_iter().map(|entry| LinkTarget::new(entry.as_ref()));
+        Ok(targets.eq(components.iter().map(LinkTarget::from_component)))
     }
 
     /// Returns whether a quorum shows no move after any of `links`.
     pub(crate) async fn are_links_current(&self, links: &[PathLink], timeout: Duration) -> DriveResult<bool> {
+        Ok(self.measure_link_age(links, timeout).await? == 0)
+    }
+
+    /// Returns the most versions by which a quorum's last move in the log of one of `links` follows that link's.
+    pub(crate) async fn measure_link_age(&self, links: &[PathLink], timeout: Duration) -> DriveResult<Version> {
         let entries = try_join_all(links.iter().map(|link| self.read_directory_entry(link.file_key, timeout))).await?;
-        Ok(links.iter().zip(entries).all(|(link, entry)| *link == PathLink::new(link.file_key, entry.as_ref())))
+        let get_age = |(link, entry): (&PathLink, Option<Entry>)| {
+            PathLink::new(link.file_key, entry.as_ref()).last_part_version.abs_diff(link.last_part_version)
+        };
+        Ok(links.iter().zip(entries).map(get_age).max().unwrap_or(0))
     }
 
     async fn read_component(&self, file_key: FileKey, policy: ReadPolicy) -> DriveResult<Option<Entry>> {

@@ -5,13 +5,13 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, Version};
 use meshdrive_core::interface::{Consistency, DriveResult, HistoryPage, MoveTracing, PageRequest, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::errors::build_not_found;
-use crate::namespace::reads::{MAX_PAGE_LENGTH, parse_page_request};
+use crate::namespace::reads::{BoundCursor, MAX_PAGE_LENGTH, parse_page_request};
 use crate::namespace::resolution::Location;
 use crate::namespace::{FileVersion, Namespace, Selection};
 
@@ -30,7 +30,7 @@ impl Namespace {
         selection: Selection,
         policy: ReadPolicy,
     ) -> DriveResult<HistoryPage> {
-        let (cursor, length) = parse_page_request::<Version>(page)?;
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, Version>>(page)?;
         let mut found = self.find_log(path, selection, policy).await?;
         if found.is_none()
             && selection.moves == MoveTracing::Follow
@@ -39,6 +39,8 @@ impl Namespace {
             found = self.find_log(&new_path, selection, policy).await?;
         }
         let (location, newest) = found.ok_or_else(|| build_not_found(path, None))?;
+        let directory_id = location.file_key.directory;
+        let cursor = BoundCursor::get_position(&cursor, directory_id, path)?.copied();
         let (newest_version, span) = (newest.entry.version, length as Version - 1);
         let (range, final_version) = if selection.is_newest_first {
             let last = cursor.map_or(newest_version, |cursor| cursor.saturating_sub(1).min(newest_version));
@@ -71,7 +73,10 @@ impl Namespace {
             versions.append(&mut trace);
             last_version = version;
         }
-        Ok(HistoryPage { versions, next_cursor: (last_version != final_version).then(|| last_version.to_string()) })
+        Ok(HistoryPage {
+            versions,
+            next_cursor: (last_version != final_version).then(|| format!("{directory_id}-{last_version}")),
+        })
     }
 
     /// Returns where `path` is now, if it or a directory above it is a directory that has been moved away.

@@ -43,7 +43,12 @@ impl Namespace {
             return Err(write.build_key_reuse_error());
         }
         let lease_epoch = committed.record.lease_epoch;
-        if write.is_saved() {
+        if write.is_saved()
+            && self
+                .find_location(path, write.get_timeout())
+                .await?
+                .is_none_or(|current| current.file_key != write.get_file_key())
+        {
             // An earlier call has leased a file to which `path` no longer leads.
             return Err(DriveError::StaleLease(lease_epoch));
         }

@@ -7,6 +7,9 @@
 //! - Such a call proposes a record only if it has confirmed its path after the slot before that record was decided.
 //!
 //! So an earlier call's record either precedes the barrier and is found, or is never proposed.
+//!
+//! An empty log gets no barrier after [`MAX_BARRIER_AGE`], or each new file would add a record to every former directory.
+//! A slow call that creates a file therefore checks that its path is at most half as old before it proposes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -17,10 +20,11 @@ use hashlink::LruCache;
 use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, LeaseClaim};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::record::RecordKind;
+use meshdrive_core::record::{LogId, RecordKind};
 use parking_lot::Mutex;
 
 use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error, predict_directory_id};
@@ -29,6 +33,12 @@ use crate::namespace::resolution::{Directory, Location};
 use crate::namespace::shared_calls::SharedCalls;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
+/// In versions of a directory's log. A rotation adds 2.
+const MAX_BARRIER_AGE: Version = 64;
+/// A creation that takes longer checks the age of its path.
+const MAX_UNCHECKED_DURATION: Duration = Duration::from_secs(1);
+/// Distinguishes a barrier from other no-ops, such as the one that settles an intent.
+const BARRIER_ID_PREFIX: &[u8] = b"barrier";
 const MAX_CACHED_LOGS: usize = 256;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
@@ -53,15 +63,17 @@ impl Default for MoveCache {
 /// What a write knows of the validity of its path.
 #[derive(Default)]
 pub(crate) struct PathStatus {
-    /// A slot of the write's log that was decided before the last confirmation of the path.
+    /// Each barrier up to this slot of the write's log was decided before the last confirmation of the path.
     confirmed_slot: AtomicU64,
     /// Whether a confirmation has found a move.
     is_moved: AtomicBool,
+    /// A time before the first confirmation.
+    start_time: MonotonicTime,
 }
 
 impl PathStatus {
-    pub fn new(confirmed_slot: Slot) -> Self {
-        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into() }
+    pub fn new(confirmed_slot: Slot, start_time: MonotonicTime) -> Self {
+        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into(), start_time }
     }
 }
 
@@ -85,7 +97,8 @@ impl Namespace {
             let location =
                 Location { file_key: self.derive_child_key(directory, &path.location.name)?, ..path.location.clone() };
             let write = self.begin_write_at(location, BaseRule::Optional, options.clone());
-            DriveResult::Ok(write.is_saved_before_barrier(&moves).await?.then_some(write.location))
+            let is_recent = moves.iter().any(|&(key, version)| path.get_version_age(key, version) <= MAX_BARRIER_AGE);
+            DriveResult::Ok(write.is_saved_before_barrier(&moves, is_recent).await?.then_some(write.location))
         };
         let searches = stream::iter(directories).map(search_directory).buffered(MAX_CONCURRENT_LOOKUPS);
         Ok(searches.try_collect::<Vec<_>>().await?.into_iter().flatten().next())
@@ -173,19 +186,22 @@ impl PendingWrite<'_> {
         if directories.is_empty() && !is_removed {
             return Ok(false);
         }
-        self.is_saved_before_barrier(&directories.into_values().flatten().collect()).await
+        self.is_saved_before_barrier(&directories.into_values().flatten().collect(), true).await
     }
 
-    /// Returns whether the log has this write. It first commits the barrier of `moves`, if there are any.
-    async fn is_saved_before_barrier(&self, moves: &Moves) -> DriveResult<bool> {
-        let barrier_id = RequestId(truncate_hash(hash_value("barrier", moves)));
+    /// Returns whether the log has this write. It first commits the barrier of `moves`, if there are any, unless
+    /// the log is empty and no move `is_recent`.
+    async fn is_saved_before_barrier(&self, moves: &Moves, is_recent: bool) -> DriveResult<bool> {
+        let mut barrier_id = RequestId(truncate_hash(hash_value("barrier", moves)));
+        barrier_id.0[..BARRIER_ID_PREFIX.len()].copy_from_slice(BARRIER_ID_PREFIX);
         let request = CommitRequest { batched_request_ids: vec![barrier_id], ..self.build_request() };
         let (namespace, mut has_barrier) = (self.namespace, moves.is_empty());
         loop {
             let records = namespace.consensus.proposer.find_requests(&request).await;
             let records = records.map_err(|error| namespace.convert_consensus_error(error))?;
             let is_saved = records.get(&self.request_id).is_some_and(|record| record.kind != RecordKind::Noop);
-            if is_saved || has_barrier || records.contains_key(&barrier_id) {
+            let is_exempt = !is_recent && namespace.heads.get_slot(LogId::File(self.get_file_key())) == 0;
+            if is_saved || is_exempt || has_barrier || records.contains_key(&barrier_id) {
                 return Ok(is_saved);
             }
             let (key, commit) = ((self.get_file_key(), barrier_id), |timeout| self.commit_barrier(barrier_id, timeout));
@@ -214,12 +230,19 @@ impl PendingWrite<'_> {
 
     /// Fails if the slots up to `head_slot`, which are decided, may include a barrier that excludes this call.
     pub(crate) async fn check_path(&self, head_slot: Slot) -> DriveResult<()> {
-        let PathStatus { confirmed_slot, is_moved } = &*self.path_status;
-        if head_slot <= confirmed_slot.load(Ordering::SeqCst) {
-            return Ok(());
+        let PathStatus { confirmed_slot, is_moved, start_time } = &*self.path_status;
+        let head = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
+        if let Some(head) = head.filter(|head| head.slot > 1 && !head.request_id.0.starts_with(BARRIER_ID_PREFIX)) {
+            _ = confirmed_slot.compare_exchange(head.slot - 1, head.slot, Ordering::SeqCst, Ordering::SeqCst);
         }
-        if self.is_moved() || !self.namespace.are_links_current(self.list_checked_links(), self.options.timeout).await?
-        {
+        let max_age = if head_slot > confirmed_slot.load(Ordering::SeqCst) {
+            0
+        } else if head_slot == 0 && self.namespace.environment.get_time() > *start_time + MAX_UNCHECKED_DURATION {
+            MAX_BARRIER_AGE / 2
+        } else {
+            return Ok(());
+        };
+        if self.namespace.measure_link_age(self.list_checked_links(), self.options.timeout).await? > max_age {
             is_moved.store(true, Ordering::SeqCst);
             return Err(build_moved_error(self.get_path()));
         }

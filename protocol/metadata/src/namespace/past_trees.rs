@@ -14,7 +14,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ListedEntry, ReadPolicy};
 use crate::namespace::errors::{build_conflict, build_not_found};
-use crate::namespace::reads::{MAX_PAGE_LENGTH, parse_page_request};
+use crate::namespace::reads::{BoundCursor, MAX_PAGE_LENGTH, parse_page_request};
 use crate::namespace::resolution::{Component, Directory, Location, split_path};
 use crate::namespace::{FileVersion, Namespace};
 
@@ -25,7 +25,7 @@ const MAX_CONCURRENT_SEARCHES: usize = 32;
 const MAX_FORMER_DIRECTORIES: usize = 64;
 
 /// A position in a listing of several directories: the index of one, and the last name hash that was listed of it.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct DeletedCursor(usize, Option<NameHash>);
 
 impl std::str::FromStr for DeletedCursor {
@@ -205,13 +205,15 @@ impl Namespace {
         page: &PageRequest,
         policy: ReadPolicy,
     ) -> DriveResult<DirectoryPage> {
-        let (cursor, length) = parse_page_request::<DeletedCursor>(page)?;
-        let DeletedCursor(mut index, mut after) = cursor.unwrap_or_default();
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, DeletedCursor>>(page)?;
         let directories = self.list_former_directories(path, policy).await?;
         if directories.is_empty() && self.describe_with_deleted(path, None, policy).await?.kind == FileKind::File {
             return Err(build_conflict(path, "is a file, not a directory"));
         }
-        let mut entries = Vec::new();
+        // The other directories were replaced by this one, so they change only with it.
+        let newest_id = directories.first().copied().unwrap_or(DirectoryId::ROOT);
+        let position = BoundCursor::get_position(&cursor, newest_id, path)?;
+        let (DeletedCursor(mut index, mut after), mut entries) = (position.copied().unwrap_or_default(), Vec::new());
         while entries.is_empty()
             && let Some(&directory) = directories.get(index)
         {
@@ -220,7 +222,10 @@ impl Namespace {
             (index, after) = (index + usize::from(logs.next.is_none()), logs.next);
         }
         let after = after.map(|name_hash| name_hash.to_string()).unwrap_or_default();
-        Ok(DirectoryPage { entries, next_cursor: (index < directories.len()).then(|| format!("{index}-{after}")) })
+        Ok(DirectoryPage {
+            entries,
+            next_cursor: (index < directories.len()).then(|| format!("{newest_id}-{index}-{after}")),
+        })
     }
 
     /// Describes the version of each of `logs` that is the newest, or was at `time_ns`. The result is sorted by name.

@@ -34,18 +34,30 @@ pub(crate) fn parse_page_request<T: FromStr>(page: &PageRequest) -> DriveResult<
     Ok((cursor, page.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH)))
 }
 
-/// A position in one directory, whichever path that has.
-struct DirectoryCursor {
-    directory_id: DirectoryId,
-    after: NameHash,
+/// A position in the pages of one directory or file, whichever path that has.
+pub(crate) struct BoundCursor<I, P> {
+    pub id: I,
+    pub position: P,
 }
 
-impl FromStr for DirectoryCursor {
+impl<I: FromStr, P: FromStr> FromStr for BoundCursor<I, P> {
     type Err = ();
 
     fn from_str(text: &str) -> Result<Self, ()> {
-        let (directory_id, after) = text.split_once('-').ok_or(())?;
-        Ok(Self { directory_id: directory_id.parse().or(Err(()))?, after: after.parse().or(Err(()))? })
+        let (id, position) = text.split_once('-').ok_or(())?;
+        Ok(Self { id: id.parse().or(Err(()))?, position: position.parse().or(Err(()))? })
+    }
+}
+
+impl<I: PartialEq, P> BoundCursor<I, P> {
+    /// Returns the position in `cursor`. It fails unless the earlier pages were of `id`, to which `path` leads now.
+    pub fn get_position<'a>(cursor: &'a Option<Self>, id: I, path: &DrivePath) -> DriveResult<Option<&'a P>> {
+        match cursor {
+            Some(cursor) if cursor.id != id => {
+                Err(build_conflict(path, "was replaced after the earlier pages; list it again"))
+            }
+            _ => Ok(cursor.as_ref().map(|cursor| &cursor.position)),
+        }
     }
 }
 
@@ -359,16 +371,13 @@ impl Namespace {
         page: &PageRequest,
         policy: ReadPolicy,
     ) -> DriveResult<DirectoryPage> {
-        let (cursor, length) = parse_page_request::<DirectoryCursor>(page)?;
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, NameHash>>(page)?;
         let policy = ReadPolicy { min_version: 0, ..policy };
         let deadline = self.environment.get_time().saturating_add(policy.timeout);
         let mut directory_id = self.find_directory_id(path, policy).await?;
         let page = loop {
-            if cursor.as_ref().is_some_and(|cursor| cursor.directory_id != directory_id) {
-                return Err(build_conflict(path, "is another directory than on the earlier pages; list it again"));
-            }
-            let page =
-                self.list_entries(directory_id, cursor.as_ref().map(|cursor| cursor.after), length, policy).await?;
+            let after = BoundCursor::get_position(&cursor, directory_id, path)?.copied();
+            let page = self.list_entries(directory_id, after, length, policy).await?;
             // The directory may have been moved away and emptied while it was listed.
             let listed_id = std::mem::replace(&mut directory_id, self.find_directory_id(path, policy).await?);
             if listed_id == directory_id {

@@ -128,7 +128,7 @@ impl PendingWrite<'_> {
         self.options.timeout
     }
 
-    /// Returns the head that the commit will probably find, without asking a quorum.
+    /// Returns the head that the commit will probably find, without asking a quorum about its log.
     pub async fn predict_head(&self) -> PredictedHead {
         let policy =
             ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, self.options.timeout) };
@@ -140,6 +140,10 @@ impl PendingWrite<'_> {
             self.namespace.read_version(self.get_file_key(), policy).await.ok().flatten()
         };
         let record = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
+        if let Some(record) = record.as_ref().filter(|_| self.options.base_etag.is_some()) {
+            // The commit would do this after the upload, when a move could make it fail. It repeats any failure.
+            _ = self.check_path(record.slot).await;
+        }
         PredictedHead {
             record,
             file: version.filter(FileVersion::is_file).map(|file| self.namespace.resolve_holders(file)),

@@ -101,6 +101,19 @@ fn retried_acquisition_succeeds_only_while_its_lease_is_live() -> DriveResult<()
 }
 
 #[test]
+fn retried_acquisition_returns_its_live_lease_in_a_removed_directory() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let namespace = &cluster.get_services(SERVER).unwrap().namespace;
+    simulation.block_on(async {
+        let epoch = acquire_lease(&cluster, LAPTOP, "x/f", Some("key")).await?;
+        namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
+        assert_eq!(acquire_lease(&cluster, LAPTOP, "x/f", Some("key")).await, Ok(epoch));
+        Ok(())
+    })
+}
+
+#[test]
 fn move_that_changes_only_the_spelling_checks_the_epoch_of_either_end() -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);

@@ -2,6 +2,7 @@
 
 use futures::future::join;
 use meshdrive_core::interface::{DirectoryPage, PageRequest};
+use meshdrive_metadata::namespace::Selection;
 
 use super::*;
 
@@ -78,6 +79,37 @@ fn cursor_is_refused_after_its_directory_was_replaced() -> DriveResult<()> {
         move_directory(&cluster, SERVER, "d", "old").await?;
         move_directory(&cluster, SERVER, "new", "d").await?;
         assert!(matches!(list_after(cursor).await, Err(DriveError::PathConflict(_))));
+        Ok(())
+    })
+}
+
+#[test]
+fn cursor_of_a_history_or_of_deleted_entries_is_refused_after_its_directory_was_replaced() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (services, policy) =
+        (cluster.get_services(SERVER).unwrap(), ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
+    let read_cursor = async |is_history: bool, cursor| {
+        let (page, namespace) = (PageRequest { cursor, limit: Some(1) }, &services.namespace);
+        let selection = Selection { has_deleted: !is_history, ..Selection::default() };
+        DriveResult::Ok(match is_history {
+            true => namespace.list_history(&parse_path("d/a"), &page, selection, policy).await?.next_cursor,
+            false => namespace.list_selection(&parse_path("d"), &page, selection, policy).await?.next_cursor,
+        })
+    };
+    simulation.block_on(async {
+        for path in ["d/a", "d/a", "d/b", "new/a", "new/a", "new/b"] {
+            append_body(&cluster, SERVER, path, WriteOptions::default()).await?;
+        }
+        let cursors = [(true, read_cursor(true, None).await?), (false, read_cursor(false, None).await?)];
+        for (is_history, cursor) in cursors.clone() {
+            read_cursor(is_history, cursor).await?;
+        }
+        move_directory(&cluster, SERVER, "d", "old").await?;
+        move_directory(&cluster, SERVER, "new", "d").await?;
+        for (is_history, cursor) in cursors {
+            assert!(matches!(read_cursor(is_history, cursor).await, Err(DriveError::PathConflict(_))));
+        }
         Ok(())
     })
 }

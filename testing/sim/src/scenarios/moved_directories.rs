@@ -142,6 +142,65 @@ fn retry_after_many_moves_applies_once_although_the_first_call_commits_late() ->
 }
 
 #[test]
+fn creation_applies_once_although_its_first_directory_is_too_old_for_a_barrier() -> DriveResult<()> {
+    const ROTATION_COUNT: usize = 45;
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let count_logs = || cluster.checker.lock_model().list_file_keys().len();
+    simulation.block_on(async {
+        let write = begin_append(&cluster, LAPTOP, "x/f", build_keyed_options(None)).await;
+        for index in 0..ROTATION_COUNT {
+            move_directory(&cluster, SERVER, "x", &format!("old-{index}")).await?;
+        }
+        let log_count = count_logs();
+        append_with_key(&cluster, cluster.plan.topology.get_sibling(LAPTOP), "x/f").await?;
+        assert!(count_logs() - log_count < ROTATION_COUNT);
+        let late = write.await;
+        assert!(matches!(late, Err(DriveError::Unavailable(_))), "{late:?}");
+        assert_eq!(list_etags(&cluster, "old-0").await, []);
+        Ok(())
+    })
+}
+
+#[test]
+fn move_during_an_upload_takes_along_a_file_whose_head_is_unknown_or_unsettled() -> DriveResult<()> {
+    for (creator, delay) in [(SERVER, DEFAULT_TIMEOUT), (LAPTOP, Duration::ZERO)] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        simulation.block_on(async {
+            let base = append_body(&cluster, creator, "x/f", WriteOptions::default()).await?;
+            simulation.sleep(delay).await;
+            let write = begin_append(&cluster, LAPTOP, "x/f", build_keyed_options(Some(&base))).await;
+            simulation.sleep(Duration::from_secs(2)).await;
+            move_directory(&cluster, SERVER, "x", "y").await?;
+            assert_eq!(write.await?.etag, read_latest(&cluster, SERVER, "y/f").await?.etag);
+            Ok::<_, DriveError>(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn attribute_changes_of_a_directory_block_no_distant_write_or_read_below_it() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(append_body(&cluster, SERVER, "x/y/f", WriteOptions::default()))?;
+    (0..5).for_each(|index| simulation.set_latency(LAPTOP, PeerId(index), Duration::from_millis(300)));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let services = cluster.get_services(SERVER).unwrap();
+    let _changes = cluster.world.spawn_on(SERVER, async move {
+        for _ in 0..200 {
+            let (path, options) = (parse_path("x"), WriteOptions::default());
+            let write = services.namespace.begin_write(&path, BaseRule::OptionalButExists, options).await.unwrap();
+            write.commit_attributes().await.unwrap();
+            services.environment.sleep(Duration::from_millis(200)).await;
+        }
+    });
+    simulation.block_on(append_body(&cluster, LAPTOP, "x/y/g", WriteOptions::default()))?;
+    simulation.block_on(read_latest(&cluster, LAPTOP, "x/y/f")).map(drop)
+}
+
+#[test]
 fn write_whose_retry_was_refused_after_a_move_is_never_applied() -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
