@@ -1,8 +1,11 @@
 //! `put`, `get` and `rm` on the directory trees that people really have.
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::user::{assert_contains, launch_drive};
+use crate::user::{User, assert_contains, launch_drive};
 
 #[tokio::test]
 async fn put_publishes_no_key_token_or_partial_download() -> Result<()> {
@@ -231,4 +234,47 @@ async fn forced_put_saves_a_file_that_only_the_cache_has() -> Result<()> {
     ))
     .await
     .map(drop)
+}
+
+/// Forwards one connection to the API at `address`. It moves `job/m` before it forwards a listing of that directory.
+async fn move_before_listing(mut client: TcpStream, address: &str, user: &User) -> Result<()> {
+    let mut server = TcpStream::connect(address).await?;
+    let ((mut requests, mut to_client), (mut replies, mut to_server)) = (client.split(), server.split());
+    let forward_requests = async {
+        let mut buffer = vec![0; 1 << 16];
+        while let length @ 1.. = requests.read(&mut buffer).await? {
+            if buffer[..length].starts_with(b"GET /v1/dirs/job/m?") {
+                user.run_script("meshdrive mv job/m job/n").await?;
+            }
+            to_server.write_all(&buffer[..length]).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = forward_requests => result,
+        result = tokio::io::copy(&mut replies, &mut to_client) => Ok(result.map(drop)?),
+    }
+}
+
+#[tokio::test]
+async fn directory_that_is_renamed_during_the_listing_does_not_end_get() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir -p job/a job/m job/z; touch job/a/file job/m/file job/z/file; meshdrive put -r job").await?;
+    let (listener, laptop) = (TcpListener::bind("127.0.0.1:0").await?, &fleet.peers[4]);
+    let address = laptop.spec.api.as_deref().unwrap_or_default();
+    let connections = stream::repeat(()).then(|()| listener.accept()).filter_map(async |result| result.ok());
+    let proxy = connections.for_each_concurrent(None, async |(client, _)| {
+        move_before_listing(client, address, &ana).await.ok();
+    });
+    let script = format!(
+        "MESHDRIVE_TOKEN='{}' meshdrive --api {} get -r job copy",
+        laptop.read_token()?,
+        listener.local_addr()?
+    );
+    let error = tokio::select! {
+        result = ana.run_failing_script(&script, 4) => result?,
+        () = proxy => unreachable!("the listener accepts for ever"),
+    };
+    assert_contains(&error, &["cannot list /job/m"]);
+    ana.run_script("test -f copy/a/file; test -f copy/z/file").await.map(drop)
 }

@@ -32,7 +32,7 @@ fn run_rclone(drive: &TestDrive, peer_index: usize, arguments: &[&str]) -> anyho
     let password = run_command(Command::new("rclone").args(["obscure", "--", &peer.read_token()?]))?;
     let url = format!("http://{}/dav/", peer.spec.api.as_ref().unwrap());
     let options = ["--config", "", "--webdav-url", &url, "--webdav-user", "user", "--webdav-pass", password.trim()];
-    run_command(Command::new("rclone").args(arguments).args(options).args(["--webdav-vendor", "owncloud"]))
+    run_command(Command::new("rclone").args(arguments).args(options))
 }
 
 #[tokio::test]
@@ -91,7 +91,9 @@ async fn rclone_syncs_an_edit_of_equal_size_and_survives_a_change_of_case() {
     let drive = TestDrive::start_fleet().await;
     let tree = drive.fleet.directory.join("tree");
     fs::create_dir(&tree).unwrap();
-    let sync_tree = || run_rclone(&drive, 4, &["sync", "--retries", "1", tree.to_str().unwrap(), ":webdav:tree"]);
+    let run_as_owncloud =
+        |arguments: &[&str]| run_rclone(&drive, 4, &[arguments, &["--webdav-vendor", "owncloud"]].concat());
+    let sync_tree = || run_as_owncloud(&["sync", "--retries", "1", tree.to_str().unwrap(), ":webdav:tree"]);
     for (time_seconds, text) in [(10, "1"), (12, "2"), (12, "2")] {
         fs::write(tree.join("Plan"), text).unwrap();
         let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time_seconds);
@@ -101,7 +103,7 @@ async fn rclone_syncs_an_edit_of_equal_size_and_survives_a_change_of_case() {
     assert_eq!(drive.read_latest("tree/plan").await, Some((2, "2".into())));
     fs::rename(tree.join("Plan"), tree.join("plan")).unwrap();
     assert!(sync_tree().is_err());
-    run_rclone(&drive, 4, &["moveto", ":webdav:tree/Plan", ":webdav:tree/plan"]).unwrap();
+    run_as_owncloud(&["moveto", ":webdav:tree/Plan", ":webdav:tree/plan"]).unwrap();
     sync_tree().unwrap();
     assert_eq!(drive.read_latest("tree/plan").await, Some((3, "2".into())));
 }
