@@ -9,8 +9,9 @@ use std::{fs, io};
 use meshdrive_platform::{FileStatus, get_path_status};
 use serde::{Deserialize, Serialize};
 
+const SECOND_NS: i64 = 1_000_000_000;
 /// FAT rounds modification times to this.
-const COARSE_TIME_NS: i64 = 2_000_000_000;
+const COARSE_TIME_NS: i64 = 2 * SECOND_NS;
 /// More than the number of backup disks that take turns at one path.
 const MAX_CONTENT_HASHES: usize = 16;
 
@@ -20,6 +21,9 @@ pub struct CopyOrigin {
     /// Identifies the drive and the path on it.
     pub source_hash: [u8; 32],
     pub etag: String,
+    /// Identifies the other paths to which the file has been saved since.
+    #[serde(default)]
+    pub destination_hashes: Vec<[u8; 32]>,
     /// The hashes of the last contents that `get` wrote at the path, in hexadecimal and newest first.
     #[serde(default)]
     content_hashes: Vec<String>,
@@ -35,8 +39,17 @@ impl CopyOrigin {
     /// Describes the download at `temporary_path`, which is about to be renamed within its directory.
     pub fn describe_download(temporary_path: &Path, source_hash: [u8; 32], etag: String) -> io::Result<Self> {
         let (FileStatus { created_ns, changed_ns, modified_ns, .. }, directory) = read_statuses(temporary_path)?;
-        let (content_hashes, directory_created_ns) = (Vec::new(), directory.created_ns);
-        Ok(Self { source_hash, etag, content_hashes, created_ns, changed_ns, modified_ns, directory_created_ns })
+        let (destination_hashes, content_hashes, directory_created_ns) = (Vec::new(), Vec::new(), directory.created_ns);
+        Ok(Self {
+            source_hash,
+            etag,
+            destination_hashes,
+            content_hashes,
+            created_ns,
+            changed_ns,
+            modified_ns,
+            directory_created_ns,
+        })
     }
 
     /// Records the download's `content_hash`, and those of the `earlier` downloads.
@@ -44,6 +57,11 @@ impl CopyOrigin {
         let earlier_hashes = earlier.into_iter().flat_map(|earlier| earlier.content_hashes.iter().cloned());
         let hashes = std::iter::once(content_hash.to_string()).chain(earlier_hashes);
         Self { content_hashes: hashes.take(MAX_CONTENT_HASHES).collect(), ..self }
+    }
+
+    /// Returns whether the file has been fetched from or saved to the path with `path_hash`.
+    pub fn is_copy_of(&self, path_hash: [u8; 32]) -> bool {
+        self.source_hash == path_hash || self.destination_hashes.contains(&path_hash)
     }
 
     pub fn list_content_hashes(&self) -> impl Iterator<Item = blake3::Hash> {
@@ -55,7 +73,10 @@ impl CopyOrigin {
         let (file, directory) = read_statuses(&if follows_link { fs::canonicalize(path)? } else { path.to_owned() })?;
         let fetched_ns = self.created_ns.unwrap_or(self.changed_ns);
         let tolerance_ns = if file.modified_ns % COARSE_TIME_NS == 0 { COARSE_TIME_NS } else { 0 };
-        let is_restored = file.modified_ns != self.modified_ns && file.modified_ns < fetched_ns - tolerance_ns;
+        // A program that preserves the time may round it to seconds.
+        let is_time_kept = file.modified_ns == self.modified_ns
+            || file.modified_ns % SECOND_NS == 0 && file.modified_ns.abs_diff(self.modified_ns) < SECOND_NS as u64;
+        let is_restored = !is_time_kept && file.modified_ns < fetched_ns - tolerance_ns;
         let Some(created_ns) = self.created_ns.and(file.created_ns) else { return Ok(is_restored) };
         let is_in_older_directory = directory.created_ns != self.directory_created_ns
             && directory.created_ns.is_some_and(|created_ns| created_ns < fetched_ns);

@@ -214,7 +214,7 @@ impl Downloader<'_> {
     /// Returns whether `local_path` holds a copy of another file, or an older one than its base describes.
     fn is_replaced(&self, remote_path: &DrivePath, local_path: &Path) -> Result<bool> {
         let source_hash = self.records.hash_source(remote_path);
-        Ok(self.records.get_origin(local_path)?.is_some_and(|origin| origin.source_hash != source_hash)
+        Ok(self.records.get_origin(local_path)?.is_some_and(|origin| !origin.is_copy_of(source_hash))
             || self.records.is_older_copy(remote_path, local_path, false)?)
     }
 

@@ -431,6 +431,12 @@ impl Uploader<'_> {
             self.set_base(item, version, upload.digest)?;
             if upload.is_older_copy {
                 self.records.set_origin(local_path, None)?;
+            } else if let Some(mut origin) = self.records.get_origin(local_path)?
+                && let path_hash = self.records.hash_source(remote_path)
+                && !origin.is_copy_of(path_hash)
+            {
+                origin.destination_hashes.push(path_hash);
+                self.records.set_origin(local_path, Some(&origin))?;
             }
         }
         let modes = Modes { local: content.attributes.mode.unwrap_or(version.mode), remote: version.mode };

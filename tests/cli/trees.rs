@@ -205,7 +205,7 @@ async fn put_with_delete_keeps_the_old_name_of_a_file_that_is_not_saved() -> Res
 async fn put_saves_a_database_with_its_journal_and_a_shapefile_as_one() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     let write_parts = "printf 'SQLite format 3\\0%s' $text > job/db; echo $text | tee job/roads.shp job/roads.dbf
-        { head -c 8 /dev/zero; echo $text; } > job/db-journal";
+        { printf '\\331\\325\\005\\371\\040\\241\\143\\327'; echo $text; } > job/db-journal";
     ana.run_script(&format!("mkdir job; text=1; {write_parts}; meshdrive put -r job")).await?;
     ben.run_script("for name in db-journal roads.shp; do echo ben | meshdrive append job/$name; done").await?;
     ana.run_failing_script(&format!("text=2; {write_parts}; meshdrive put -r job"), 3).await?;
@@ -269,5 +269,21 @@ async fn outdated_log_stays_beside_no_database() -> Result<()> {
     let script = "echo commit >> edited/db-wal
         for copy in same edited; do meshdrive get -r --consistency latest job $copy >&2; LC_ALL=C ls $copy; done";
     assert_eq!(ben.run_script(script).await?, "db\ndb\ndb.local-1\ndb.local-1-wal\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn current_edits_are_neither_displaced_nor_refused() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let edit_template =
+        "echo 1 | meshdrive put - template/plan; meshdrive get -r template work; meshdrive put -r work project
+        echo 2 > work/plan; meshdrive get -r project work; grep 2 work/plan";
+    let round_time = "echo 1 > a; touch -d @1000.5 a; meshdrive put a; meshdrive get a b; sleep 0.1
+        echo 2 > c; touch -d @1000 c; mv c b; meshdrive put b a";
+    let keep_inactive_journal = r"printf 'SQLite format 3\0' > db; meshdrive put db
+        head -c 512 /dev/zero | meshdrive put - db-journal; echo 2 >> db; meshdrive put db";
+    for script in [edit_template, round_time, keep_inactive_journal] {
+        ana.run_script(script).await?;
+    }
     Ok(())
 }

@@ -65,7 +65,7 @@ async fn ranges_come_from_the_listed_version_also_after_a_restart() {
 async fn upload_keeps_its_modification_time() {
     let drive = TestDrive::start_fleet().await;
     let rclone = drive.create_client(RCLONE);
-    rclone.expect_status(201, "PUT plan", &[("x-oc-mtime", "86400")], "1").await;
+    rclone.expect_status(201, "PUT plan", &[("x-oc-mtime", "86400.5")], "1").await;
     let text = rclone.expect_status(207, "PROPFIND plan", &[], "").await.text;
     assert!(text.contains("Fri, 02 Jan 1970 00:00:00 GMT"), "{text}");
 }

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use meshdrive_client::shapefile::PartName;
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, JOURNAL_MAGIC, Sidecar, has_sidecar_prefix};
-use meshdrive_core::interface::FileKind;
+use meshdrive_core::interface::{FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::{BasePolicy, Upload, Uploader};
@@ -79,7 +80,7 @@ impl Uploader<'_> {
                 && let Some(stored) =
                     allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
                 && stored.kind == FileKind::File
-                && stored.size > 0
+                && !self.is_inactive_sidecar(&stored).await
             {
                 let base = self.bases.get_base(&path, &local_path)?;
                 if let Some(base) = base.as_ref().filter(|base| base.etag == stored.etag && local_path.is_file())
@@ -96,6 +97,13 @@ impl Uploader<'_> {
             }
         }
         Ok(sidecars)
+    }
+
+    /// SQLite ignores a sidecar that is empty or begins with a zero, as a persistent journal does between transactions.
+    async fn is_inactive_sidecar(&self, stored: &VersionInfo) -> bool {
+        let reader = self.session.drive.open_version(stored.clone());
+        let read_first_byte = async { reader.read_range(0..1, self.session.timeout).await?.try_next().await };
+        read_first_byte.await.is_ok_and(|bytes| bytes.is_none_or(|bytes| bytes[..] == [0]))
     }
 }
 

@@ -49,7 +49,7 @@ impl WebDav {
 
     pub(crate) async fn write_file(&self, request: &DavRequest, body: Body) -> DavResult<Response> {
         self.rclone_views.record_upload(request, false);
-        let parse_time = |text: &str| text.parse::<i64>().ok()?.checked_mul(1_000_000_000);
+        let parse_time = |text: &str| text.split('.').next()?.parse::<i64>().ok()?.checked_mul(1_000_000_000);
         let modified_ns = request.parse_header(MODIFIED_TIME_HEADER, "seconds since 1970", parse_time)?;
         let target = self.find_target(request).await?;
         if target.is_directory() {
