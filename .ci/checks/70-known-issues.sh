@@ -1,0 +1,11 @@
+#!/bin/bash
+# Runs the scripts that show the README's known issues. They are expected to fail.
+set -euo pipefail
+
+apt-get install -y -qq --no-install-recommends conntrack faketime fuse3 gdal-bin iproute2 nftables rclone sqlite3
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+python3 -m venv "$work_directory/tools"
+"$work_directory/tools/bin/pip" install --quiet --disable-pip-version-check pytest==8.4.2 pytest-xdist==3.8.0 ruff==0.14.0
+"$work_directory/tools/bin/ruff" check --no-cache tests/known_issues
+MESHDRIVE_BIN=$PWD/target/release/meshdrive "$work_directory/tools/bin/pytest" -p no:cacheprovider --numprocesses 8 -rxX tests/known_issues
