@@ -11,7 +11,10 @@ before a retry, still counted. Moves and attribute changes checked no age.
 are asked again, and if one fails, new receipts are collected. Requiring all receipts to be fresh at once was rejected by reasoning: with
 one slow holder it never ends.
 
-**Cost.** One more round trip for a write whose oldest receipt is over 2 s old, and for a retry. A write whose holder fails and cannot be
-replaced is `outcome_unknown`. So is the retry of a write whose content has expired.
+The first version also refused, for good, the retry of a write whose content had expired; the simulator found that. A superseded
+version that no live server retains is now acknowledged as it was decided.
 
-**Test.** `save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum`.
+**Cost.** One more round trip for a write whose oldest receipt is over 2 s old, and for a retry. A write whose holder fails and cannot be
+replaced is `outcome_unknown`.
+
+**Test.** `save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum`, `retry_gets_its_result_after_its_content_has_expired`.

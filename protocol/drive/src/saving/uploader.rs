@@ -202,6 +202,10 @@ impl ContentCopier for Uploader {
     async fn verify_receipts(&self, file_key: FileKey, content: &Content) -> bool {
         self.block_service.verify_receipts(file_key, content).await
     }
+
+    async fn is_retained(&self, file_key: FileKey, content: &Content) -> bool {
+        self.block_service.is_retained_by_servers(file_key, content.root).await
+    }
 }
 
 impl Uploader {

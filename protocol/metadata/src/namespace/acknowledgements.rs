@@ -6,6 +6,7 @@ use meshdrive_consensus::paxos::Committed;
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::record::LogId;
 
 use crate::namespace::{FileVersion, Namespace, PendingWrite, VersionRetainer};
 
@@ -72,11 +73,21 @@ impl PendingWrite<'_> {
         let copier = &self.namespace.copier;
         if let Some(content) = &version.entry.content
             && (content.is_held_by_voters() || !copier.verify_receipts(version.file_key, content).await)
+            && !self.is_collected(&version, content).await
         {
             let copy = copier.confirm_content(&version, self.get_timeout()).await;
             version.entry.content = copy.or(Err(DriveError::OutcomeUnknown))?.content;
         }
         Ok(version)
+    }
+
+    /// Returns whether `version` was decided with the receipts of `content`, and has since been superseded and
+    /// released. A retry then has no replicas to confirm, and must still get its result.
+    async fn is_collected(&self, version: &FileVersion, content: &Content) -> bool {
+        let head = self.namespace.heads.get_head(LogId::File(version.file_key));
+        !content.is_held_by_voters()
+            && head.is_some_and(|head| head.get_version() > version.entry.version)
+            && !self.namespace.copier.is_retained(version.file_key, content).await
     }
 
     /// Precedes [`Self::make_version_visible`] of any part of a transaction. The write is saved, so no error may deny

@@ -69,4 +69,9 @@ pub trait ContentCopier: Send + Sync {
     async fn verify_receipts(&self, _file_key: FileKey, _content: &Content) -> bool {
         true
     }
+
+    /// Returns whether the live servers together retain all of `content` of `file_key`.
+    async fn is_retained(&self, _file_key: FileKey, _content: &Content) -> bool {
+        true
+    }
 }

@@ -230,9 +230,10 @@ impl Namespace {
             }))
             .await?;
         let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
-        let parts: Vec<_> = path_writes.zip(&versions).collect();
-        try_join_all(parts.iter().map(|(write, version)| write.retain_version(version))).await?;
-        Ok(parts.iter().map(|(write, version)| write.make_version_visible(version)).collect())
+        try_join_all(path_writes.clone().zip(&versions).map(|(write, version)| write.retain_version(version))).await?;
+        // A pin's download may have taken long.
+        let versions = try_join_all(versions.iter().map(|version| writes[0].collect_replicas(version))).await?;
+        Ok(path_writes.zip(&versions).map(|(write, version)| write.make_version_visible(version)).collect())
     }
 }
 

@@ -369,3 +369,34 @@ fn save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum() {
     let replicas = simulation.block_on(join(crash_holder, change_mode)).1.unwrap().replicas;
     assert!(replicas.len() >= 3 && !replicas.contains(&get_peer_name(victim)), "{victim}: {replicas:?}");
 }
+
+#[test]
+fn retry_gets_its_result_after_its_content_has_expired() {
+    let simulation = Simulation::new(1);
+    let cluster = start_topology(&simulation, Topology { retention_seconds: 1, ..build_topology(5, 2) });
+    let (writer, path) = (cluster.get_services(LAPTOP).unwrap(), parse_path("a"));
+    let save_file = |base_etag| {
+        let (body, options) =
+            (generate_random_body(&simulation).into(), WriteOptions { base_etag, ..Default::default() });
+        simulation.block_on(writer.saver.save_file(&path, WriteMode::Replace, body, options)).unwrap()
+    };
+    let base_etag = Some(save_file(None).etag);
+    // An attribute change is decided with receipts, and not with votes in their place.
+    let change_mode = || {
+        let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
+        let (base_etag, idempotency_key) = (base_etag.clone(), Some("key".to_owned()));
+        let options = WriteOptions { base_etag, idempotency_key, attributes, ..WriteOptions::default() };
+        simulation.block_on(async {
+            writer.namespace.begin_write(&path, BaseRule::Required, options).await?.commit_attributes().await
+        })
+    };
+    let changed = change_mode().unwrap();
+    let file_key = cluster.checker.lock_model().list_file_keys()[0];
+    let root = writer.heads.get_head(LogId::File(file_key)).unwrap().entry.clone().unwrap().content.unwrap().root;
+    save_file(Some(changed.etag.clone()));
+    simulation.run_for(DEFAULT_TIMEOUT * 12);
+    assert!(!simulation.block_on(writer.block_service.is_retained_by_servers(file_key, root)));
+    // No server can fetch the tree from a cache either.
+    deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
+    assert_eq!(change_mode(), Ok(changed));
+}

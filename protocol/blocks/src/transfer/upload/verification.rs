@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hashlink::LruCache;
-use meshdrive_core::content::{Content, Holder, TreeRoot};
+use meshdrive_core::content::{Content, Holder, TreeRoot, count_replicas};
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{BootId, FileKey, PeerId};
 use parking_lot::Mutex;
@@ -35,6 +35,14 @@ impl BlockService {
     /// Records that `holder` retained its share of `root` at `time`.
     pub fn record_receipt(&self, file_key: FileKey, root: TreeRoot, holder: &Holder, time: MonotonicTime) {
         self.recent_receipts.0.lock().insert((file_key, root, holder.peer), (holder.boot_id, time));
+    }
+
+    /// Asks all live servers, and returns whether they together retain every stripe of `root`.
+    pub async fn is_retained_by_servers(&self, file_key: FileKey, root: TreeRoot) -> bool {
+        let (topology, trees) = (self.get_topology(), [(file_key, root)]);
+        let servers = topology.iterate_servers().filter(|server| self.liveness.is_live(server.id));
+        let replies = join_all(servers.map(|server| self.confirm_references(server.id, &trees))).await;
+        count_replicas(&Vec::from_iter(replies.into_iter().flatten().flatten()), |holder| holder.stripes.0 != 0) > 0
     }
 
     /// Returns whether every holder of `content` retains its share. It asks those without a recent receipt from their
