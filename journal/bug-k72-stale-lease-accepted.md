@@ -7,7 +7,7 @@ only the case, and `PUT /v1/dirs` ignored preconditions. A retried acquisition s
 
 **Fix.** Below the root directory, the first lease of a log takes its epoch from the clock. A floor from the path's former logs would miss a directory
 that is moved in with a live lease, and a jump at each acquisition would hide from the mount whether anybody held the lease in between.
-Acceptors record an expiry as a release, and so does a refusal. A retried acquisition renews its lease. Every route checks or refuses each precondition header.
+Acceptors record an expiry as a release, and so does a refusal. A query of the holder waits up to 3 s for that record. A retried acquisition renews its lease. Every route checks or refuses each precondition header.
 
 **Cost.** Epochs below the root directory have 16 digits. An expired lease adds one record.
 

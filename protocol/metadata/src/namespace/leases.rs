@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use meshdrive_consensus::paxos::{Draft, LiveLease};
+use meshdrive_consensus::paxos::{Draft, LatestState, LiveLease};
+use meshdrive_core::environment::Senders;
 use meshdrive_core::ids::{DirectoryId, LeaseEpoch};
 use meshdrive_core::interface::{DriveError, DriveResult, LeaseGrant, LeaseHolder, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -15,6 +16,9 @@ use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite}
 const LEASE_TTL_RANGE: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_secs(3600);
 /// Above any epoch that a log reaches by counting its writes.
 const MIN_INITIAL_EPOCH: LeaseEpoch = 1 << 40;
+/// Longer than the last acceptor of a shard takes to release an expired lease.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Namespace {
     /// Acquires the lease of `path` for `ttl`.
@@ -88,8 +92,19 @@ impl Namespace {
     /// Asks a quorum who holds the lease of `path`.
     pub async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>> {
         let Some(location) = self.find_location(path, timeout).await? else { return Ok(None) };
-        let latest = self.consensus.reader.read_latest(LogId::File(location.file_key), timeout).await;
-        Ok(latest.map_err(|error| self.convert_consensus_error(error))?.lease.map(|lease| self.describe_lease(&lease)))
+        let deadline = self.environment.get_time() + RELEASE_TIMEOUT.min(timeout / 2);
+        loop {
+            let latest = self.consensus.reader.read_latest(LogId::File(location.file_key), timeout).await;
+            let LatestState { head, lease } = latest.map_err(|error| self.convert_consensus_error(error))?;
+            // Until the acceptors have recorded an expiry, their restart would revive the lease.
+            let recorded_lease = head.and_then(|head| head.lease);
+            let may_revive =
+                recorded_lease.is_some_and(|lease| Senders::Writers.contains(&self.roster.get_roster(), lease.holder));
+            if lease.is_some() || !may_revive || self.environment.get_time() >= deadline {
+                return Ok(lease.map(|lease| self.describe_lease(&lease)));
+            }
+            self.environment.sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 
     pub(crate) fn describe_lease(&self, lease: &LiveLease) -> LeaseHolder {

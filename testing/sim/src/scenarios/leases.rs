@@ -43,7 +43,7 @@ fn epoch_of_a_moved_file_matches_no_lease_of_the_file_that_takes_its_path() -> D
 
 #[test]
 fn expired_lease_stays_expired_after_a_restart_of_all_servers() -> DriveResult<()> {
-    // A refusal records the expiry at once. Without one, the acceptors do that.
+    // The expiry is reported by a refusal, or else by a query of the holder.
     for is_refused_before in [true, false] {
         let simulation = Simulation::new(1);
         let cluster = start_cluster(&simulation);
@@ -52,11 +52,12 @@ fn expired_lease_stays_expired_after_a_restart_of_all_servers() -> DriveResult<(
         let has_lease =
             || simulation.block_on(holder.namespace.get_lease_holder(&parse_path("a"), TTL)).unwrap().is_some();
         let append = || simulation.block_on(append_body(&cluster, LAPTOP, "a", build_leased_options(epoch)));
-        simulation.run_for(TTL * 9 / 10);
-        while has_lease() {}
-        match is_refused_before {
-            true => assert_eq!(append(), Err(DriveError::StaleLease(epoch))),
-            false => simulation.run_for(Duration::from_secs(5)),
+        if is_refused_before {
+            simulation.run_for(TTL + Duration::from_millis(100));
+            assert_eq!(append(), Err(DriveError::StaleLease(epoch)));
+        } else {
+            simulation.run_for(TTL * 9 / 10);
+            while has_lease() {}
         }
         restart_servers(&cluster);
         simulation.run_for(DEFAULT_TIMEOUT);

@@ -6,6 +6,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, SealedManifest};
 use meshdrive_core::ids::{FileKey, NameHash, RequestId};
 use meshdrive_core::interface::{PageRequest, parse_file_id};
+use meshdrive_metadata::namespace::{FileVersion, VersionRetainer};
 
 use super::*;
 use crate::faults::DiskLosses;
@@ -229,4 +230,34 @@ fn moved_and_edited_file_stays_listed_on_a_wiped_server_that_is_cut_off() {
     simulation.run_for(DEFAULT_TIMEOUT);
     simulation.isolate_peer(server);
     assert_eq!(list_root_names(&simulation, &cluster, server), ["b"]);
+}
+
+/// Stands in for a pin's slow download, during which `victim` crashes.
+struct CrashingRetainer {
+    cluster: Arc<Cluster>,
+    victim: PeerId,
+}
+
+#[async_trait::async_trait]
+impl VersionRetainer for CrashingRetainer {
+    async fn retain_version(&self, _: &DrivePath, _: &FileVersion, _: Duration) -> DriveResult<()> {
+        self.cluster.stop_peer(self.victim, World::crash_peer);
+        self.cluster.world.sleep(DEFAULT_TIMEOUT).await;
+        Ok(())
+    }
+}
+
+#[test]
+fn move_names_no_holder_that_crashed_while_a_pin_downloaded_the_file() -> DriveResult<()> {
+    for victim in (0..5).map(PeerId) {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let from_etag = Some(simulation.block_on(append_body(&cluster, LAPTOP, "a", WriteOptions::default()))?.etag);
+        let retainer = Arc::new(CrashingRetainer { cluster: cluster.clone(), victim });
+        let namespace = cluster.get_services(LAPTOP).unwrap().namespace.with_retainer(retainer);
+        let request = MoveRequest { from: parse_path("a"), to: parse_path("b"), from_etag, ..MoveRequest::default() };
+        let replicas = simulation.block_on(namespace.move_entry(request, WriteOptions::default()))?.replicas;
+        assert!(replicas.len() >= 3 && !replicas.contains(&get_peer_name(victim)), "{victim}: {replicas:?}");
+    }
+    Ok(())
 }
