@@ -4,7 +4,7 @@
 use anyhow::Result;
 use meshdrive_client::sync::{Destination, Kind, Record, Update};
 use meshdrive_core::interface::{
-    Consistency, Drive, MoveTracing, PageRequest, ReadOptions, VersionInfo, parse_file_id,
+    Consistency, Drive, MoveTracing, PageRequest, ReadOptions, VersionInfo, format_history_cursor, parse_file_id,
 };
 
 use super::{Effects, Executor};
@@ -34,15 +34,15 @@ impl Executor {
         if remote.kind != Kind::File || remote.file_id == record.remote.file_id {
             return Ok(None);
         }
+        let file_key = parse_file_id(&record.remote.file_id)?;
         let options = ReadOptions {
             consistency: Consistency::Latest,
-            file_key: Some(parse_file_id(&record.remote.file_id)?),
+            file_key: Some(file_key),
             moves: MoveTracing::Follow,
             timeout: self.timeout,
             ..ReadOptions::default()
         };
-        // The cursor of a history is the last version that precedes the page.
-        let page = PageRequest { cursor: Some(record.remote.version.to_string()), limit: None };
+        let page = PageRequest { cursor: Some(format_history_cursor(file_key, record.remote.version)), limit: None };
         let history = allow_missing(self.drive.list_history(&from.remote_path, page, options).await)?;
         let destination =
             history.map_or(Destination::Deleted, |history| trace_renames(&record.remote.file_id, &history.versions));

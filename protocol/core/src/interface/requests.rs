@@ -94,6 +94,11 @@ pub fn parse_file_id(file_id: &str) -> DriveResult<FileKey> {
     hex::FromHex::from_hex(file_id).map(FileKey::from_bytes).map_err(build_error)
 }
 
+/// Returns the cursor of the page that follows `version` in the history of `file_key`.
+pub fn format_history_cursor(file_key: FileKey, version: u64) -> String {
+    format!("{}-{version}", file_key.directory)
+}
+
 /// File metadata to set in a write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attributes {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::ids::{DirectoryId, FileKey, Version};
-use meshdrive_core::interface::{Consistency, DriveResult, HistoryPage, MoveTracing, PageRequest, VersionInfo};
+use meshdrive_core::interface::{
+    Consistency, DriveResult, HistoryPage, MoveTracing, PageRequest, VersionInfo, format_history_cursor,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
@@ -75,7 +77,8 @@ impl Namespace {
         }
         Ok(HistoryPage {
             versions,
-            next_cursor: (last_version != final_version).then(|| format!("{directory_id}-{last_version}")),
+            next_cursor: (last_version != final_version)
+                .then(|| format_history_cursor(location.file_key, last_version)),
         })
     }
 
