@@ -8,6 +8,6 @@
 
 **Fix.** A directory with a new version is the recorded one only if a child has its recorded `file_id`. Local changes follow the recorded directory to its new name, and an edit is never rebased onto a file of another directory. Following a single child without checking the others made the property test loop (seed 338).
 
-**Cost.** An empty directory whose attributes a colleague has changed survives a concurrent deletion.
+**Cost.** An empty directory whose attributes a colleague had changed survived a concurrent deletion, until [a later fix](bug-client-regressions.md).
 
 **Test.** `changes_follow_a_renamed_directory_and_spare_a_new_one_of_its_name` in `tests/cli/sync_passes.rs`.

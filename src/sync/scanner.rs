@@ -157,7 +157,7 @@ impl Scanner {
     fn observe_entry(&mut self, tree: &mut Tree, key: Key, name: &str, path: &Path, depth: Depth) {
         let create_entry = |(kind, stamp)| LocalEntry { name: name.to_owned(), kind, stamp };
         let result = inspect_path(path).and_then(|state| {
-            if let Some(excluded_key) = state.and_then(|(_, stamp)| self.exclusions.find_excluded_key(stamp.identity)) {
+            if let Some(excluded_key) = state.and_then(|(_, stamp)| self.exclusions.find_excluded_key(&key, path, stamp.identity)) {
                 return Err(io::Error::other(format!(
                     "it was excluded as {excluded_key} before a rename; change that --exclude option, or remove it to save this"
                 )));

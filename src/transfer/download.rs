@@ -131,9 +131,11 @@ impl Downloader<'_> {
         // A power cut must not leave the old content with the new base.
         let directory = directory.to_owned();
         tokio::task::spawn_blocking(move || sync_directory(&directory)).await??;
-        // An earlier copy of the same version is as current as this one, so its origin stays.
+        // An earlier copy of the same version is as current as this one, so its origin stays. An origin with
+        // `destination_hashes` describes content that this download has replaced.
         let is_origin_kept = old_origin.is_some_and(|old| {
             (old.source_hash, &old.etag) == (origin.source_hash, &origin.etag)
+                && old.destination_hashes.is_empty()
                 && old.is_newer_than(target_path, false).is_ok_and(|is_newer| !is_newer)
         });
         if !is_origin_kept {

@@ -278,3 +278,14 @@ async fn directory_that_is_renamed_during_the_listing_does_not_end_get() -> Resu
     assert_contains(&error, &["cannot list /job/m"]);
     ana.run_script("test -f copy/a/file; test -f copy/z/file").await.map(drop)
 }
+
+#[tokio::test]
+async fn get_replaces_a_template_that_was_fetched_again_after_a_save_to_another_path() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "echo template | meshdrive put - template/plan; meshdrive get -r template work
+        echo project > work/plan; meshdrive put -r work project; rm -r work
+        meshdrive get -r template work; meshdrive get -r project work";
+    ana.run_script(script).await?;
+    assert_eq!(ana.run_script("cat work/plan; ls work").await?, "project\nplan\n");
+    Ok(())
+}

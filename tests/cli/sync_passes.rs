@@ -397,3 +397,44 @@ async fn hot_journal_that_is_stored_with_its_database_is_rolled_back() -> Result
     assert_eq!(connection.query_row("SELECT count(*) FROM points", [], |row| row.get::<_, i64>(0))?, 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn excluded_file_stays_private_after_a_rename_of_its_directory_and_a_save_by_rename() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let sync = format!("{SYNC} --exclude job/pay");
+    ana.run_script(&format!("mkdir -p work/job; echo 1 | tee work/job/pay work/job/levels; {sync}")).await?;
+    ben.run_script("meshdrive mv jobs/north/job jobs/north/done").await?;
+    ana.run_failing_script(&sync, 1).await?;
+    let script = format!("sed -i s/1/2/ work/done/pay; echo public > work/pay; {sync}");
+    assert_contains(&ana.run_failing_script(&script, 1).await?, &["was excluded as job/pay"]);
+    assert_eq!(read_drive_lines(&ben).await?, "done/levels:1\npay:public\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn moved_shapefiles_cause_no_pause_but_deleted_ones_do() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "mkdir archive; for name in a b c; do echo $name | tee $name.shp $name.shx $name.dbf $name.prj; done";
+    edit_and_sync(&ana, script).await?;
+    edit_and_sync(&ana, "mv *.* archive").await?;
+    assert_eq!(ana.collect_field("meshdrive --json ls --consistency latest jobs/north", "name").await?, ["archive"]);
+    assert_contains(&edit_and_expect_refusal(&ana, "rm archive/*").await?, &["delete 12 files"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletion_removes_a_directory_with_new_attributes_but_not_another_of_its_name() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ben.run_script(
+        "mkdir -p source/old source/replaced; touch source/old/a source/b; meshdrive put -r source jobs/north",
+    )
+    .await?;
+    ana.run_script(SYNC).await?;
+    let script = "touch -d 2026-01-01 source/old; meshdrive put -r source jobs/north
+        meshdrive mv jobs/north/replaced away; meshdrive mkdir jobs/north/replaced";
+    ben.run_script(script).await?;
+    edit_and_sync(&ana, "rm -r old replaced").await?;
+    let names = ana.collect_field("meshdrive --json ls --consistency latest jobs/north", "name").await?;
+    assert_eq!(names, ["b", "replaced"]);
+    Ok(())
+}

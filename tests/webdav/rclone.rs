@@ -109,3 +109,19 @@ async fn other_unicode_form_is_found_but_is_no_second_file() {
     rclone.expect_status(409, "DELETE %C3%A9", &[], "").await;
     rclone.expect_status(404, "DELETE e%CC%81", &[], "").await;
 }
+
+#[tokio::test]
+async fn ranges_come_from_the_listed_version_after_a_failed_upload_and_under_an_alias() {
+    let drive = TestDrive::start_fleet().await;
+    let (rclone, editor) = (drive.create_client(RCLONE), drive.create_client("editor"));
+    for (path, alias) in [("grid", "grid"), ("%C3%A9", "e%CC%81")] {
+        editor.expect_status(201, &format!("PUT {path}"), &[], "aaaa").await;
+        rclone.expect_status(200, &format!("GET {alias}"), &[], "").await;
+        if path == alias {
+            rclone.expect_status(400, &format!("PUT {path}"), &[("x-oc-mtime", "invalid")], "").await;
+        }
+        editor.expect_status(204, &format!("PUT {path}"), &[], "bbbb").await;
+        rclone.expect_status(207, &format!("PROPFIND {alias}"), &[], "").await;
+        assert_eq!(rclone.expect_status(206, &format!("GET {alias}"), &[("range", "bytes=0-1")], "").await.text, "bb");
+    }
+}

@@ -73,6 +73,8 @@ pub struct RemoteEntry {
     pub mode: u32,
     pub symlink: bool,
     pub content_id: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_id: Option<String>,
 }
 
 impl RemoteEntry {
@@ -107,7 +109,19 @@ impl From<VersionInfo> for RemoteEntry {
     fn from(info: VersionInfo) -> Self {
         let VersionInfo { path, kind, file_id, version, etag, size, modified_ns, mode, symlink, content_id, .. } = info;
         let name = path.iterate_names().next_back().unwrap_or_default().to_owned();
-        Self { name, kind: kind.into(), file_id, version, etag, size, modified_ns, mode, symlink, content_id }
+        Self {
+            name,
+            kind: kind.into(),
+            file_id,
+            version,
+            etag,
+            size,
+            modified_ns,
+            mode,
+            symlink,
+            content_id,
+            directory_id: info.directory_id,
+        }
     }
 }
 
@@ -124,6 +138,7 @@ impl From<DirectoryEntry> for RemoteEntry {
             mode: entry.mode,
             symlink: entry.symlink,
             content_id: entry.content_id,
+            directory_id: entry.directory_id,
         }
     }
 }
@@ -235,6 +250,12 @@ impl Node {
     pub fn has_recorded_file_id(&self) -> bool {
         let entries = self.record.as_ref().zip(self.remote.as_ref());
         entries.is_some_and(|(record, remote)| record.remote.file_id == remote.file_id)
+    }
+
+    /// Returns whether the drive's entry is known to be the recorded directory, although its attributes may differ.
+    pub(crate) fn has_recorded_directory_id(&self) -> bool {
+        let recorded_id = self.record.as_ref().and_then(|record| record.remote.directory_id.as_ref());
+        recorded_id.is_some() && recorded_id == self.remote.as_ref().and_then(|remote| remote.directory_id.as_ref())
     }
 
     /// Returns whether the local and the remote name differ from the recorded one, if all three exist.

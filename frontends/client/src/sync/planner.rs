@@ -4,7 +4,7 @@ mod moves;
 
 use std::collections::{BTreeSet, HashSet};
 
-use self::moves::{detect_moves, detect_unrecorded_moves};
+use self::moves::{detect_moves, detect_unrecorded_moves, remove_moved_parts};
 use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, split_key};
 use crate::sync::names::{list_unit_keys, parse_shapefile_part};
 use crate::sync::{Kind, Node, Tree};
@@ -62,7 +62,7 @@ pub struct Schedule<'a> {
 pub struct Plan {
     /// They can run concurrently.
     pub actions: Vec<Action>,
-    /// The files that this plan or a later one would delete from the drive.
+    /// The files that this plan or a later one would delete from the drive, except the moved parts of shapefiles.
     pub deleted_keys: Vec<Key>,
     /// The files that this plan or a later one would overwrite on the drive.
     pub overwritten_keys: Vec<Key>,
@@ -75,7 +75,8 @@ struct Planner<'a> {
     plan: Plan,
 }
 
-/// Returns the actions that can start now. The time that it takes depends on the unsettled nodes only.
+/// Returns the actions that can start now. The time that it takes depends on the unsettled nodes only, unless
+/// a part of a shapefile is missing locally.
 pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
     let mut planner = Planner { tree, schedule, planned_keys: BTreeSet::new(), plan: Plan::default() };
     let nodes = planner.list_known_nodes();
@@ -116,6 +117,7 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
             planner.add_action(action);
         }
     }
+    remove_moved_parts(tree, &mut planner.plan.deleted_keys);
     planner.plan
 }
 
@@ -211,7 +213,7 @@ impl<'a> Planner<'a> {
             if descendants.peek().is_none() && (is_local || is_remote) {
                 let is_listed = !self.tree.get_unlisted_keys().contains(key);
                 // A new version may be another directory, which the user has not deleted.
-                let is_replaced = is_remote && node.has_remote_change();
+                let is_replaced = is_remote && node.has_remote_change() && !node.has_recorded_directory_id();
                 let create_action = if is_replaced { Action::RemoveRecord } else { Action::RemoveDirectory };
                 return is_listed.then(|| create_action(key.clone()));
             }

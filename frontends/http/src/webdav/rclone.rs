@@ -30,10 +30,7 @@ const STARTUP_PERIOD: Duration = Duration::from_secs(60);
 /// The last thing that one user's rclone has done with one path.
 #[derive(Clone)]
 enum View {
-    File {
-        etag: String,
-        size: u64,
-    },
+    File,
     Directory {
         is_empty: bool,
     },
@@ -47,6 +44,10 @@ enum View {
     FailedUpload,
 }
 
+/// The etag and the size that rclone last received for a file. An unfinished upload or an alias does not change them.
+type ListedVersion = Option<(String, u64)>;
+type ViewTable = HashMap<[u8; 16], (View, ListedVersion)>;
+
 /// What a `DELETE` may remove.
 pub(crate) enum Deletion {
     Recursive,
@@ -56,7 +57,7 @@ pub(crate) enum Deletion {
 pub(crate) struct RcloneViews {
     start_time: Instant,
     /// The newer generation, then the older one.
-    generations: Mutex<[HashMap<[u8; 16], View>; 2]>,
+    generations: Mutex<[ViewTable; 2]>,
 }
 
 impl RcloneViews {
@@ -65,48 +66,57 @@ impl RcloneViews {
     }
 
     fn get_view(&self, request: &DavRequest, path: &DrivePath) -> Option<View> {
+        self.get_entry(request, path).map(|(view, _)| view)
+    }
+
+    fn get_listed_version(&self, request: &DavRequest) -> ListedVersion {
+        self.get_entry(request, &request.path).and_then(|(_, version)| version)
+    }
+
+    fn get_entry(&self, request: &DavRequest, path: &DrivePath) -> Option<(View, ListedVersion)> {
         let key = request.client.hash_path(path);
         self.generations.lock().iter().find_map(|views| views.get(&key).cloned())
     }
 
-    fn set_view(&self, request: &DavRequest, path: &DrivePath, view: View) {
+    fn set_view(&self, request: &DavRequest, path: &DrivePath, view: View, version: ListedVersion) {
         if request.client.is_rclone {
             let [newer, older] = &mut *self.generations.lock();
             if newer.len() >= GENERATION_LENGTH {
                 *older = std::mem::take(newer);
             }
-            newer.insert(request.client.hash_path(path), view);
+            newer.insert(request.client.hash_path(path), (view, version));
         }
     }
 
     /// Records that the client is told of a version of the file at `path`. `etag` is empty if that is unavailable.
     pub(crate) fn record_version(&self, request: &DavRequest, path: &DrivePath, etag: &str, size: u64) {
-        // Another command, or a mount, may read the file or list its directory during an upload.
-        let is_uploading = || match self.get_view(request, path) {
-            Some(View::Upload { is_saved }) => !is_saved || *path != request.path,
-            _ => false,
-        };
-        if request.client.is_rclone && !is_uploading() {
-            self.set_view(request, path, View::File { etag: etag.to_owned(), size });
+        if request.client.is_rclone {
+            let view = match self.get_view(request, path) {
+                // Another command, or a mount, may read the file or list its directory during an upload.
+                Some(view @ View::Upload { is_saved }) if !is_saved || *path != request.path => view,
+                _ => View::File,
+            };
+            self.set_view(request, path, view, Some((etag.to_owned(), size)));
         }
     }
 
     pub(crate) fn record_listing(&self, request: &DavRequest, is_empty: bool) {
-        self.set_view(request, &request.path, View::Directory { is_empty });
+        self.set_view(request, &request.path, View::Directory { is_empty }, None);
     }
 
     /// Records that the client has looked up the file `info`.
     pub(crate) fn record_lookup(&self, request: &DavRequest, info: &VersionInfo) {
         self.record_version(request, &request.path, &info.etag, info.size);
         if !has_same_name(&request.path, &info.path)
-            && matches!(self.get_view(request, &request.path), Some(View::File { .. }))
+            && matches!(self.get_view(request, &request.path), Some(View::File))
         {
-            self.set_view(request, &request.path, View::Alias);
+            self.set_view(request, &request.path, View::Alias, self.get_listed_version(request));
         }
     }
 
     pub(crate) fn record_upload(&self, request: &DavRequest, is_saved: bool) {
-        self.set_view(request, &request.path, View::Upload { is_saved });
+        let version = self.get_listed_version(request).filter(|_| !is_saved);
+        self.set_view(request, &request.path, View::Upload { is_saved }, version);
     }
 
     /// Refuses the `DELETE` that follows a failed upload, since `target` is then the last saved version.
@@ -116,7 +126,7 @@ impl RcloneViews {
             Some(View::Directory { is_empty: true }) if target.is_directory() => return Ok(Deletion::EmptyDirectory),
             Some(View::Alias) => "it is the same file under two Unicode forms of its name",
             Some(View::Upload { .. }) => {
-                self.set_view(request, &request.path, View::FailedUpload);
+                self.set_view(request, &request.path, View::FailedUpload, self.get_listed_version(request));
                 "an upload has failed, and left no partial file"
             }
             None if self.start_time.elapsed() < STARTUP_PERIOD => "it was not listed since the peer started",
@@ -138,9 +148,9 @@ impl WebDav {
             return Ok(None);
         }
         let (info, is_first_range) = (newest.get_existing()?, range.as_bytes().starts_with(b"bytes=0-"));
-        let expected_etag = match self.rclone_views.get_view(request, &request.path) {
-            Some(View::File { etag, size }) if size == info.size && etag.is_empty() => None,
-            Some(View::File { etag, .. }) => Some(etag),
+        let expected_etag = match self.rclone_views.get_listed_version(request) {
+            Some((etag, size)) if size == info.size && etag.is_empty() => None,
+            Some((etag, _)) => Some(etag),
             _ if is_first_range && ends_with_file(range.as_bytes(), info.size) => None,
             _ => self.load_bases(request, newest).bases.program.get_last_etag().cloned(),
         };

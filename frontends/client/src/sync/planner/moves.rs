@@ -1,11 +1,11 @@
 //! Recognizes a rename: a recorded entry that is missing on one side, and a new entry there with the same identity.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::has_only_record;
 use crate::sync::keys::{Key, iterate_ancestors, split_key};
 use crate::sync::names::{list_unit_keys, parse_shapefile_part};
-use crate::sync::{Action, Destination, Kind, Node, Record, RemoteEntry, Tree};
+use crate::sync::{Action, Destination, Kind, Node, Record, RemoteEntry, Stamp, Tree};
 
 /// Another local entry at the old path may be unrelated to the renamed one, and must not replace it.
 fn has_recorded_identity(node: &Node) -> bool {
@@ -28,6 +28,22 @@ fn may_be_recorded_directory(tree: &Tree, key: &str) -> bool {
 fn is_shapefile_moved(tree: &Tree, key: &str) -> bool {
     let is_missing = |key: &&Key| tree.get_node(key).match_kind(Kind::File) == [false, true, true];
     parse_shapefile_part(key).is_some() && list_unit_keys(key).iter().filter(is_missing).count() > 1
+}
+
+/// Removes the parts of shapefiles that exist unchanged at another local path from `deleted_keys`.
+pub(crate) fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
+    if !deleted_keys.iter().any(|key| parse_shapefile_part(key).is_some()) {
+        return;
+    }
+    let identify_write = |stamp: &Stamp| (stamp.identity, stamp.size, stamp.modified_ns);
+    // The destination is settled if its save has finished before the deletion.
+    let entries = tree.iterate_descendants("").filter_map(|(_, node)| node.local.as_ref());
+    let local_writes: HashSet<_> =
+        entries.filter(|local| local.kind == Kind::File).map(|local| identify_write(&local.stamp)).collect();
+    deleted_keys.retain(|key| {
+        let record = tree.get_node(key).record.as_ref().filter(|_| parse_shapefile_part(key).is_some());
+        record.is_none_or(|record| !local_writes.contains(&identify_write(&record.stamp)))
+    });
 }
 
 /// Returns whether `remote` may be the file of `record` under a new name. The action confirms that by the history.
