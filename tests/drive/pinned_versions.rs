@@ -224,8 +224,8 @@ async fn renamed_file_is_readable_offline_while_the_pin_is_busy() -> Result<()> 
     Ok(())
 }
 
-#[tokio::test]
-async fn replaced_directory_is_readable_offline_until_the_new_one_is_local() -> Result<()> {
+/// Replaces the pinned directory with one whose `a` is small and whose `b` downloads for minutes.
+async fn launch_replaced_pin() -> Result<(Fleet, Vec<HttpDrive>)> {
     let (fleet, drives, _) = launch_slow_pin().await?;
     let (writer, laptop) = (&drives[0], &drives[4]);
     save_file(writer, "staging/a", None, b"second").await?;
@@ -233,14 +233,33 @@ async fn replaced_directory_is_readable_offline_until_the_new_one_is_local() -> 
     move_path(writer, "maps", "archive").await?;
     move_path(writer, "staging", "maps").await?;
     wait_for_download(laptop).await?;
+    Ok((fleet, drives))
+}
 
-    restart_laptop_offline(&fleet, laptop).await?;
+#[tokio::test]
+#[should_panic(expected = "the previous tree is unreadable offline")]
+async fn replaced_directory_is_readable_offline_until_the_new_one_is_local() {
+    let (fleet, drives) = launch_replaced_pin().await.unwrap();
+    let laptop = &drives[4];
+
+    restart_laptop_offline(&fleet, laptop).await.unwrap();
     let offline = build_read_options(Consistency::Offline);
-    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await?, ["a 1", "b 1"]);
-    for path in ["maps/a", "maps/b"] {
-        let info = laptop.get_info(&parse_path(path), offline).await?;
+    for path in ["maps/b", "maps/a"] {
+        assert_eq!(read_file(laptop, path, offline).await.expect("the previous tree is unreadable offline"), b"first");
+        let info = laptop.get_info(&parse_path(path), offline).await.unwrap();
         assert_eq!((info.path.as_str(), info.size), (path, 5));
-        assert_eq!(read_file(laptop, path, offline).await?, b"first");
+    }
+    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await.unwrap(), ["a 1", "b 1"]);
+}
+
+#[tokio::test]
+async fn reads_of_a_replaced_directory_never_return_the_archived_one() -> Result<()> {
+    let (_fleet, drives) = launch_replaced_pin().await?;
+    let laptop = &drives[4];
+    let archived = laptop.get_info(&parse_path("archive/a"), build_read_options(Consistency::Latest)).await?;
+    save_file(laptop, "archive/a", Some(&archived), b"never saved in maps").await?;
+    for consistency in [Consistency::Latest, Consistency::Offline] {
+        assert_eq!(read_file(laptop, "maps/a", build_read_options(consistency)).await?, b"second");
     }
     Ok(())
 }

@@ -35,11 +35,10 @@ impl Node {
 #[async_trait]
 impl Drive for Node {
     async fn get_info(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
-        let (previous_path, policy) =
-            (self.pins.find_previous_path(path, options).await, self.build_read_policy(path, options));
-        let result = self.namespace.describe_path(previous_path.as_ref().unwrap_or(path), options.into(), policy).await;
-        let info = self.finish_read(result).await?;
-        Ok(if previous_path.is_some() { VersionInfo { path: path.clone(), ..info } } else { info })
+        self.finish_read(
+            self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await,
+        )
+        .await
     }
 
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
@@ -105,10 +104,10 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<DirectoryPage> {
-        let (previous_path, policy) =
-            (self.pins.find_previous_path(path, options).await, self.build_read_policy(path, options));
-        let path = previous_path.as_ref().unwrap_or(path);
-        self.finish_read(self.namespace.list_selection(path, &page, options.into(), policy).await).await
+        self.finish_read(
+            self.namespace.list_selection(path, &page, options.into(), self.build_read_policy(path, options)).await,
+        )
+        .await
     }
 
     async fn list_history(

@@ -8,7 +8,6 @@ use meshdrive_core::ids::{KeyVersion, PathHash};
 use meshdrive_core::interface::{DriveError, DriveResult, PinStatus};
 use meshdrive_core::path::DrivePath;
 
-use crate::pins::previous_trees::PINNED_DIRECTORIES;
 use crate::pins::verification::VERIFIED_PINS;
 use crate::pins::{PINS, Pins, get_seal_position};
 
@@ -85,7 +84,7 @@ impl Pins {
         }
         self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
         self.trees.remove_pin(pin);
-        for table in [VERIFIED_PINS, PINNED_DIRECTORIES, PINS] {
+        for table in [VERIFIED_PINS, PINS] {
             database.delete_value(table, pin.0);
         }
         Ok(database.sync().await?)

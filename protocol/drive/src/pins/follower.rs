@@ -19,7 +19,6 @@ use meshdrive_metadata::gossip::Visibility;
 use meshdrive_metadata::namespace::{DeepestAncestor, FileVersion};
 
 use crate::pins::downloads::UpdateError;
-use crate::pins::previous_trees::PinnedDirectories;
 use crate::pins::progress::{PendingFile, PinProgress};
 use crate::pins::{PEEK, Pins};
 use crate::task::Task;
@@ -51,16 +50,13 @@ pub(super) struct PinFollower {
     listed_ancestors: BTreeSet<DirectoryId>,
     /// The existing directories below the pin whose files are tracked.
     tracked_directories: BTreeSet<DirectoryId>,
-    /// The directories on the pinned path at the last listing.
-    path_directories: PinnedDirectories,
     /// The files of which a download was abandoned since their last complete one.
     abandoned: BTreeSet<FileKey>,
 }
 
 impl PinFollower {
     pub fn new(pins: Arc<Pins>, pin: PathHash, path: DrivePath, progress: Arc<DiskMutex<PinProgress>>) -> Self {
-        let (queued, failed, running, listed_ancestors, tracked_directories, path_directories, abandoned) =
-            Default::default();
+        let (queued, failed, running, listed_ancestors, tracked_directories, abandoned) = Default::default();
         Self {
             pins,
             pin,
@@ -72,7 +68,6 @@ impl PinFollower {
             running,
             listed_ancestors,
             tracked_directories,
-            path_directories,
             abandoned,
         }
     }
@@ -104,9 +99,6 @@ impl PinFollower {
         }
         let mut changes = namespace.watch_tree(ancestor.directory, Visibility::Peek).await?;
         self.list_ancestors().await?;
-        if self.resolve_path_directories(ancestor).await?.is_break() {
-            return Ok(());
-        }
         self.list_files(ancestor).await?;
         let mut recheck = self.pins.environment.sleep(Duration::ZERO);
         loop {
@@ -136,24 +128,6 @@ impl PinFollower {
                 }
             }
         }
-    }
-
-    /// Finds the directories on the pinned path, and whether they replace others. Breaks if `ancestor` is outdated.
-    async fn resolve_path_directories(&mut self, ancestor: DeepestAncestor) -> DriveResult<ControlFlow<()>> {
-        let parent = self.path.split_last().filter(|_| ancestor.next_component.is_some()).map(|(parent, _)| parent);
-        let (file_keys, directories) =
-            self.pins.namespace.resolve_directories(parent.as_ref().unwrap_or(&self.path)).await?;
-        if *directories.last().unwrap_or(&DirectoryId::ROOT) != ancestor.directory {
-            self.pins.environment.sleep(RECHECK_INTERVAL).await;
-            return Ok(ControlFlow::Break(()));
-        }
-        self.path_directories = file_keys.into_iter().zip(directories).collect();
-        let has_previous_tree = self.pins.find_replaced_directories(self.pin).is_some();
-        self.progress.lock().has_previous_tree = has_previous_tree;
-        if !has_previous_tree {
-            self.pins.store_directories(self.pin, &self.path_directories);
-        }
-        Ok(ControlFlow::Continue(()))
     }
 
     /// Returns whether the last listing found something at the pinned path.
@@ -356,7 +330,7 @@ impl PinFollower {
         }
     }
 
-    /// Stops following `file_key`. Keeps its content if it has moved within the pin, or belongs to the previous tree.
+    /// Stops following `file_key`. Keeps its content if it has moved within the pin.
     fn retire_file(&mut self, file_key: FileKey) {
         self.cancel_download(file_key);
         self.abandoned.remove(&file_key);
@@ -372,7 +346,7 @@ impl PinFollower {
         progress.damaged.remove(&file_key);
         progress.blocked.remove(&file_key);
         let Some(file) = self.pins.trees.get_file(self.pin, file_key) else { return };
-        if progress.has_previous_tree || !successors.is_empty() {
+        if !successors.is_empty() {
             progress.retired.insert(file_key, file.size);
             // Their events may follow that of the tombstone.
             progress.unannounced.extend(successors.into_iter().map(|(key, _)| key));
@@ -382,16 +356,17 @@ impl PinFollower {
         }
     }
 
-    /// Gives up the retired files and the previous tree, once the pin has every file that may succeed them.
+    /// Gives up the retired files, once the pin has every file that may succeed them.
+    ///
+    /// It does not wait for a blocked file, which may need their space. A file that was only moved needs no space.
     fn release_retired_files(&mut self) {
-        let mut progress = self.progress.lock();
-        let is_waiting =
-            || !progress.unannounced.is_empty() || progress.pending.values().any(|file| file.may_be_successor);
-        if (progress.retired.is_empty() && !progress.has_previous_tree) || is_waiting() {
+        let progress = self.progress.lock();
+        let is_awaited = |(file_key, file): (&FileKey, &PendingFile)| {
+            file.may_be_successor && !progress.blocked.contains_key(file_key)
+        };
+        if progress.retired.is_empty() || !progress.unannounced.is_empty() || progress.pending.iter().any(is_awaited) {
             return;
         }
-        self.pins.store_directories(self.pin, &self.path_directories);
-        progress.has_previous_tree = false;
         let file_keys = Vec::from_iter(progress.retired.keys().copied());
         drop(progress);
         file_keys.into_iter().for_each(|file_key| self.remove_file(file_key));
@@ -426,11 +401,22 @@ impl PinFollower {
         let mut available_bytes =
             if is_paused || progress.blocked.is_empty() { 0 } else { self.pins.space.get_available_bytes() };
         let fitting = progress.blocked.iter().filter_map(|(file_key, &byte_count)| {
-            available_bytes = available_bytes.checked_sub(byte_count)?;
+            if !self.is_pending_version_local(&progress, *file_key) {
+                available_bytes = available_bytes.checked_sub(byte_count)?;
+            }
             Some(file_key)
         });
         let damaged = progress.damaged.keys().filter(|file_key| !progress.blocked.contains_key(file_key));
-        self.queued.extend(fitting.chain(damaged).filter(|file_key| !self.running.contains_key(file_key)));
+        let retries = Vec::from_iter(fitting.chain(damaged).filter(|file_key| !self.running.contains_key(file_key)));
+        self.queued.extend(retries);
+    }
+
+    /// Returns whether another download, such as that of another part of its file set, has recorded the pending
+    /// version of `file_key`.
+    fn is_pending_version_local(&self, progress: &PinProgress, file_key: FileKey) -> bool {
+        let versions = progress.pending.get(&file_key).zip(self.pins.trees.get_file(self.pin, file_key));
+        !progress.damaged.contains_key(&file_key)
+            && versions.is_some_and(|(pending, row)| row.version >= pending.version)
     }
 
     fn is_paused(&self) -> bool {

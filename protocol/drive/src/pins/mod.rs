@@ -6,7 +6,6 @@ mod downloads;
 mod follower;
 mod own_saves;
 mod pinned_trees;
-mod previous_trees;
 mod progress;
 mod relocation;
 mod space;

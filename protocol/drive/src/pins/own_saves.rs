@@ -19,7 +19,6 @@ impl VersionRetainer for Pins {
         let (file_key, version) = (saved.file_key, saved.entry.version);
         let root = saved.entry.content.as_ref().map(|content| content.root);
         for pin in self.list_covering_pins(path) {
-            self.discard_previous_tree(pin);
             if self.list_outdated_pins(file_key, version).contains(&pin) {
                 match self.update_file(pin, file_key, version, timeout).await {
                     // The save must not fail for as long as the disk is full. The pin reports its problem.
@@ -36,7 +35,7 @@ impl VersionRetainer for Pins {
 }
 
 impl Pins {
-    pub(super) fn list_covering_pins(&self, path: &DrivePath) -> Vec<PathHash> {
+    fn list_covering_pins(&self, path: &DrivePath) -> Vec<PathHash> {
         self.active.lock().iter().filter(|(_, active)| path.starts_with(&active.path)).map(|(&pin, _)| pin).collect()
     }
 }

@@ -35,8 +35,6 @@ pub(super) struct PinProgress {
     pub retired: BTreeMap<FileKey, u64>,
     /// Where the pinned path led at the last listing.
     pub ancestor: Option<DeepestAncestor>,
-    /// Whether other directories have taken the pinned path, and offline reads still get the previous tree.
-    pub has_previous_tree: bool,
     /// Whether `pending` covers the whole pinned tree.
     pub is_listed: bool,
     /// Whether the rows of an earlier run have been compared with the store.
@@ -82,7 +80,6 @@ impl PinProgress {
             local_bytes: intact_bytes + sum_pending(|file| file.local_bytes.min(file.size.saturating_sub(1))),
             complete: is_verified
                 && self.is_listed
-                && !self.has_previous_tree
                 && self.pending.is_empty()
                 && self.outdated.is_empty()
                 && self.damaged.is_empty(),

@@ -27,22 +27,15 @@ impl Services {
     /// Selects the version of `path` that `options` names, and returns a reader of it. No content is fetched yet.
     pub async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
         let policy = self.build_read_policy(path, options);
-        let previous_path = self.pins.find_previous_path(path, options).await;
         // Each name of the path resolves to the newest version whose key and content this peer can get.
-        let selected =
-            self.namespace.select_version(previous_path.as_ref().unwrap_or(path), options.into(), policy).await;
+        let selected = self.namespace.select_version(path, options.into(), policy).await;
         // The reply names a version, also as an error, so no read after a crash may return an older one.
         self.namespace.sync_watermarks().await;
-        let (version, mut info) = selected?;
+        let (version, info) = selected?;
         if !version.is_file() {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
-        if previous_path.is_some() {
-            info.path = path.clone();
-        } else {
-            self.pins.record_opened(path, version.file_key, options).await;
-            self.saver.record_read(path, &version);
-        }
+        self.saver.record_read(path, &version);
         Ok(self.open_version(version, info, options.version.is_some() || options.at.is_some()))
     }
 
