@@ -80,6 +80,8 @@ impl CopyRecords {
     }
 
     /// Returns the hash of the target of the last symbolic link that `get` created at `local_path`, from any drive.
+    ///
+    /// It has no content hashes of another drive or from before a recovery, since those may describe the only copy.
     pub fn get_fetched_link(&self, local_path: &Path) -> Result<Option<blake3::Hash>> {
         Ok(self.read_value(hash_key("link", local_path))?.map(blake3::Hash::from_bytes))
     }
@@ -90,11 +92,14 @@ impl CopyRecords {
 
     /// Returns what `get` last wrote at `local_path`, from any drive.
     pub fn get_origin(&self, local_path: &Path) -> Result<Option<CopyOrigin>> {
-        Ok(self.read_value(hash_key("origin", local_path))?.flatten())
+        let stored: Option<(String, CopyOrigin)> = self.read_value(hash_key("origin", local_path))?.flatten();
+        Ok(stored.map(
+            |(history_id, origin)| if history_id == self.history_id { origin } else { origin.without_content_hashes() },
+        ))
     }
 
     pub fn set_origin(&self, local_path: &Path, origin: Option<&CopyOrigin>) -> Result<()> {
-        self.write_value(hash_key("origin", local_path), &origin)
+        self.write_value(hash_key("origin", local_path), &origin.map(|origin| (&self.history_id, origin)))
     }
 
     /// Returns the [`CopyOrigin::source_hash`] of `remote_path`.

@@ -59,6 +59,10 @@ impl CopyOrigin {
         Self { content_hashes: hashes.take(MAX_CONTENT_HASHES).collect(), ..self }
     }
 
+    pub fn without_content_hashes(self) -> Self {
+        Self { content_hashes: Vec::new(), ..self }
+    }
+
     /// Returns whether the file has been fetched from or saved to the path with `path_hash`.
     pub fn is_copy_of(&self, path_hash: [u8; 32]) -> bool {
         self.source_hash == path_hash || self.destination_hashes.contains(&path_hash)
