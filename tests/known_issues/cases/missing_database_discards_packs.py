@@ -18,7 +18,7 @@ def count_received_bytes(peers):
 
 
 def measure_pack_bytes(peer):
-    return sum(path.stat().st_blocks * 512 for path in peer.data_directory.rglob("*.pack"))
+    return sum(path.stat().st_blocks * 512 for path in peer.data_directory.rglob("*.pack*"))
 
 
 def check_case(drive):
@@ -30,6 +30,8 @@ def check_case(drive):
     server.process.terminate()
     server.process.wait()
     pack_bytes = measure_pack_bytes(server)
+    if not pack_bytes:
+        raise RuntimeError(f"{server.name} has no pack files")
     initial_bytes = count_received_bytes(peer for peer in drive.servers if peer is not server)
     if not IS_CONTROL:
         (server.data_directory / "state/metadata.sqlite").unlink()

@@ -10,7 +10,14 @@ import os
 import shutil
 import time
 
-from api_harness import DEFAULT_SERVERS, IS_CONTROL, PeerSpec, build_target, read_response, run_case
+from api_harness import (
+    DEFAULT_SERVERS,
+    IS_CONTROL,
+    PeerSpec,
+    build_target,
+    read_response,
+    run_case,
+)
 
 
 def check_case(drive):
