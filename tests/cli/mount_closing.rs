@@ -89,3 +89,21 @@ async fn scattered_writes_are_saved() -> Result<()> {
     assert_eq!(count, format!("{WRITE_COUNT}\n"));
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn overwrite_by_a_live_program_is_saved_after_another_process_is_killed() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    // The killed process shares the descriptor and writes, or has its own idle one.
+    let cases = [(r#"syswrite F, "b""#, "ab"), (r#"close F; open G, ">>", "drive/log""#, "a")];
+    for (child_code, expected_content) in cases {
+        ana.run_script(&format!(
+            r#"printf previous > drive/log; perl -e 'open F, ">", "drive/log"; syswrite F, "a";
+                fork or do {{ {child_code}; kill 9, $$ }}; wait; close F or die $!'"#
+        ))
+        .await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, expected_content);
+    }
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}

@@ -292,3 +292,18 @@ async fn outage_is_not_reported_as_corruption() -> Result<()> {
     assert_contains(&connection.run_sql("SELECT author FROM points WHERE rowid = 15000;").await?, &["disk I/O error"]);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stored_log_is_applied_after_a_change_of_the_databases_attributes() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script(
+        "sqlite3 wal.db 'PRAGMA journal_mode = WAL; CREATE TABLE points(author, data)'
+        sqlite3 wal.db \"INSERT INTO points VALUES ('first', '')\" '.shell meshdrive put wal.db; meshdrive put wal.db-wal'",
+    )
+    .await?;
+    ben.run_script("meshdrive ls --consistency latest; touch -d tomorrow drive/wal.db; chmod 600 drive/wal.db").await?;
+    let count = ben.run_script("sqlite3 drive/wal.db 'SELECT count(*) FROM points'").await?;
+    assert_eq!(count, "1\n");
+    Ok(())
+}

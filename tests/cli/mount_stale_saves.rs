@@ -299,3 +299,49 @@ async fn editor_that_stays_open_after_its_save_leaves_a_conflict_copy_of_content
     assert_eq!(list_conflict_copies(&ben).await?, ["scan (version 2 by user-1)"]);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn emptied_file_is_overwritten_only_after_a_read() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (name, read, expected_content) in [("blind", "", ""), ("reread", "sysread F, $text, 9;", "new")] {
+        save_for_reader(&ben, &ana, name, "old").await?;
+        let mut editor = ana.spawn_command(&format!(
+            r#"perl -e '$| = 1; open F, "drive/{name}"; <F>; close F; print "read\n"; <STDIN>;
+                open F, "+<", "drive/{name}"; {read} exit !(syswrite(F, "new") && close F)'"#
+        ))?;
+        editor.read_until("read").await?;
+        save_for_reader(&ben, &ana, name, "").await?;
+        assert_eq!(editor.wait_for_exit_code().await?, Some(read.is_empty().into()), "{name}");
+        assert_eq!(read_latest(&ben, name).await?, expected_content);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn own_replacement_of_a_directory_makes_no_program_stale() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "current/plan", "one").await?;
+    save_for_reader(&ben, &ana, "next/plan", "two").await?;
+    ana.run_script("cd drive; cat current/plan; mv current old; mv next current; printf new > current/plan").await?;
+    assert_eq!(read_latest(&ben, "current/plan").await?, "new");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn own_change_after_the_replacement_of_a_directory_leaves_the_user_stale() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (directory, command) in [("append", "cat suffix >>"), ("mode", "chmod 600")] {
+        let path = format!("{directory}/notes");
+        save_for_reader(&ben, &ana, &path, "old").await?;
+        ana.run_script(&format!("printf x > suffix; cat drive/{path}")).await?;
+        ben.retry_script(&format!("meshdrive mv {directory} {directory}-archive")).await?;
+        save_for_reader(&ben, &ana, &path, "ben").await?;
+        ana.retry_script(&format!("{command} drive/{path}")).await?;
+        ana.run_failing_script(&format!("cp suffix drive/{path}"), 1).await?;
+        assert!(read_latest(&ben, &path).await?.starts_with("ben"));
+    }
+    Ok(())
+}

@@ -90,9 +90,13 @@ impl BaseStore {
         self.0.lock().read_bases(process, file_id)
     }
 
+    pub fn get_user_bases(&self, file_id: &str) -> Bases {
+        self.0.lock().read_row(&(USER_KEY, file_id.to_owned()))
+    }
+
     /// Returns the highest version of the file that the user has read or saved through any peer, or 0.
     pub fn get_min_version(&self, file_id: &str) -> u64 {
-        self.0.lock().read_row(&(USER_KEY, file_id.to_owned())).get_min_version()
+        self.get_user_bases(file_id).get_min_version()
     }
 
     /// Applies `update`. A failure of the disk must not fail a read or a completed save, so it is only logged.

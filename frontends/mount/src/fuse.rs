@@ -143,7 +143,7 @@ impl FuseAdapter {
     fn describe_handle(&self, handle: FileHandle) -> Result<OpenResponse> {
         let file = self.0.get_open_file(handle)?;
         // An edit that can no longer be saved fails at its next read too.
-        if file.inode.is_edited_part() && file.flags.contains(OFlags::RDWR) {
+        if file.is_direct || file.inode.is_edited_part() && file.flags.contains(OFlags::RDWR) {
             return Ok(OpenResponse::new(handle, FopenFlags::FOPEN_DIRECT_IO));
         }
         let may_keep_cache = self.0.may_keep_cache(&file);
@@ -388,7 +388,7 @@ impl AsyncFilesystem for FuseAdapter {
         let is_file = self.0.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
         let _rename_guards = match is_file {
             true => (Some(self.0.rename_lock.read().await), None),
-            false => (None, Some(self.0.rename_lock.write().await)),
+            false => (None, Some(self.0.acquire_exclusive_rename_lock().await)),
         };
         self.0.update_directory_path(&self.0.get_inode(parent)?, Consistency::Local).await?;
         if new_parent != parent {

@@ -125,8 +125,12 @@ impl FileBases {
         let is_own_file = |(first_etag, last_etag): &(String, String)| {
             parse_etag_version(first_etag) == Some(1) && last_etag == current_etag
         };
-        if self.user.own_changes.as_ref().is_some_and(is_own_file) {
+        // A change of a colleague's first version has the same `own_changes`, but sets no `held_etag`.
+        if self.user.held_etag.is_some() && self.user.own_changes.as_ref().is_some_and(is_own_file) {
             return;
+        }
+        if self.user.get_last_etag().is_none() && earlier.user.get_last_etag().is_some() {
+            self.user.own_changes = None;
         }
         for (bases, earlier_bases) in [(&mut self.user, earlier.user), (&mut self.program, earlier.program)] {
             if *bases == Bases::default() {

@@ -18,15 +18,21 @@ pub async fn is_outdated_log(
     log: &VersionInfo,
     timeout: Duration,
 ) -> DriveResult<bool> {
-    if database.version == 1 || database.modified_ns <= log.modified_ns {
-        return Ok(false);
+    let mut database = database.clone();
+    while database.version > 1 && database.modified_ns > log.modified_ns {
+        let (consistency, version) = (Consistency::Offline, Some(database.version - 1));
+        let options = ReadOptions { consistency, version, timeout, ..ReadOptions::default() };
+        let previous = match drive.get_info(&database.path, options).await {
+            Err(DriveError::NotFound { .. }) => return Ok(is_saved_apart(&database, None, log)),
+            result => result?,
+        };
+        if previous.content_id != database.content_id {
+            return Ok(is_saved_apart(&database, Some(&previous), log));
+        }
+        // A change of attributes adds no commit, so the version that saved the content decides.
+        database = VersionInfo { path: database.path, ..previous };
     }
-    let (consistency, version) = (Consistency::Offline, Some(database.version - 1));
-    let options = ReadOptions { consistency, version, timeout, ..ReadOptions::default() };
-    match drive.get_info(&database.path, options).await {
-        Err(DriveError::NotFound { .. }) => Ok(is_saved_apart(database, None, log)),
-        result => Ok(is_saved_apart(database, Some(&result?), log)),
-    }
+    Ok(false)
 }
 
 /// A copy saves the two files in either order, so the log belongs to the version that was saved closest to it.
@@ -34,9 +40,7 @@ fn is_saved_apart(database: &VersionInfo, previous: Option<&VersionInfo>, log: &
     let get_distance = |version: &VersionInfo| Duration::from_nanos(version.saved_ns.abs_diff(log.saved_ns));
     database.peer != log.peer
         || log.saved_ns > database.saved_ns && get_distance(database) > MAX_COPY_DURATION
-        || previous.is_some_and(|previous| {
-            previous.content_id != database.content_id && get_distance(previous) < get_distance(database)
-        })
+        || previous.is_some_and(|previous| get_distance(previous) < get_distance(database))
 }
 
 #[cfg(test)]

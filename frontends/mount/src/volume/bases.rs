@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::{ConflictCopy, FileBases};
+use meshdrive_client::{Bases, ConflictCopy, FileBases};
 use meshdrive_core::codec::truncate_hash;
 use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode};
 use meshdrive_core::path::DrivePath;
@@ -32,10 +32,28 @@ impl Volume {
     }
 
     /// Returns the key of a second copy of a file's bases. It outlasts the replacement of a directory above `path`, which
-    /// gives the path another file ID.
+    /// gives the path another file ID. The user's own rename of a directory to an ancestor of `path` changes the key.
     fn create_path_key(&self, path: &DrivePath) -> String {
+        let mut key = self.hash_path("path", path);
+        let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent);
+        for directory in std::iter::successors(get_parent(path), get_parent) {
+            let bases = self.bases.get_user_bases(&self.hash_path("directory", &directory));
+            key.extend(bases.get_last_etag().map(String::as_str));
+        }
+        key
+    }
+
+    fn hash_path(&self, prefix: &str, path: &DrivePath) -> String {
         let digest = self.unsaved.key.derive_key("base path", &path.fold());
-        format!("path-{:032x}", u128::from_be_bytes(truncate_hash(*digest.as_bytes())))
+        format!("{prefix}-{:032x}", u128::from_be_bytes(truncate_hash(*digest.as_bytes())))
+    }
+
+    /// Records that the user renamed a directory to `path`, where it has `etag`. Earlier reads below `path` no longer apply.
+    pub(super) fn record_directory_move(&self, path: &DrivePath, etag: &str) {
+        self.bases.update_user_bases(&self.hash_path("directory", path), |bases| {
+            bases.user = Bases::default();
+            bases.user.record_read(etag);
+        });
     }
 
     fn update_file_bases(&self, caller: Caller, version: &VersionInfo, update: impl FnOnce(&mut FileBases)) {
@@ -44,7 +62,11 @@ impl Volume {
             update(bases);
             updated_bases.clone_from(bases);
         });
-        self.bases.update_bases(caller.process, &self.create_path_key(&version.path), |bases| *bases = updated_bases);
+        // An append to unread content gives no base, and must not erase those of the path's earlier file.
+        if updated_bases.user.get_last_etag().is_some() {
+            self.bases
+                .update_bases(caller.process, &self.create_path_key(&version.path), |bases| *bases = updated_bases);
+        }
     }
 
     /// Returns the bases by which a replacement or a removal of `current` by `caller` is judged.

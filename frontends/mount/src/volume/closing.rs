@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, LockOwner};
+use rustix::fs::OFlags;
 
 use super::{OpenFile, Volume};
 use crate::error::MountResult;
@@ -13,12 +14,19 @@ use crate::processes::{find_process_id, is_killed};
 impl OpenFile {
     /// Records that the thread changes the file through this handle.
     pub async fn record_writing_thread(&self, thread_id: u32) {
+        self.has_been_written.store(true, Ordering::Relaxed);
         if self.last_writing_thread.load(Ordering::Relaxed) != thread_id
             && let Some(process_id) = find_process_id(thread_id).await
         {
             self.writing_processes.lock().insert(process_id);
             self.last_writing_thread.store(thread_id, Ordering::Relaxed);
         }
+    }
+
+    /// Returns whether this handle may have overwritten or removed saved bytes.
+    fn may_have_overwritten(&self) -> bool {
+        self.flags.contains(OFlags::TRUNC)
+            || !self.flags.contains(OFlags::APPEND) && self.has_been_written.load(Ordering::Relaxed)
     }
 }
 
@@ -44,12 +52,11 @@ impl Volume {
             return Ok(());
         }
         let is_open_in_closer = self.create_descriptor_target(file).find_in_process(closer_id).await;
-        let is_still_open = is_open_in_closer
-            || closer_id != opener_id && self.is_still_open(file).await
-            || self.is_inherited(file).await;
+        let is_open_in_opener = closer_id != opener_id && self.is_still_open(file).await;
+        let is_still_open = is_open_in_closer || is_open_in_opener || self.is_inherited(file).await;
         if !is_open_in_closer {
             file.writing_processes.lock().remove(&closer_id);
-            file.last_writing_thread.store(opener_id.cast_unsigned(), Ordering::Relaxed);
+            file.last_writing_thread.store(0, Ordering::Relaxed);
         }
         let mut writer_slot = file.inode.writer.write().await;
         let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
@@ -58,7 +65,15 @@ impl Volume {
         if is_only_handle && is_open_in_closer && !file.is_layer {
             return Ok(());
         }
-        record_interruption(thread_id, file, writer).await;
+        if is_interrupted_overwrite(thread_id, file, writer).await {
+            // The overwrite belongs to another process, whose `close` decides whether it is complete.
+            if is_open_in_opener && file.writing_processes.lock().contains(&opener_id)
+                || !is_only_handle && !file.may_have_overwritten()
+            {
+                return Ok(());
+            }
+            writer.interrupted_key.clone_from(&writer.change_key);
+        }
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         if is_only_handle && (!is_still_open || file.is_layer) {
             self.save_and_release(file.opener, &file.inode, writer).await
@@ -137,14 +152,8 @@ impl Volume {
     }
 }
 
-/// Prevents the save of a partial overwrite, if a signal is ending the thread. What it has appended is saved.
-async fn record_interruption(thread_id: u32, file: &OpenFile, writer: &mut Writer) {
+/// Returns whether a signal is ending the thread while the draft of `writer` overwrites saved bytes.
+async fn is_interrupted_overwrite(thread_id: u32, file: &OpenFile, writer: &Writer) -> bool {
     let saved_size = file.inode.get_saved_version().map_or(0, |saved| saved.size);
-    if writer.has_changes()
-        && !writer.is_kept()
-        && writer.draft.is_overwriting(saved_size)
-        && is_killed(thread_id).await
-    {
-        writer.interrupted_key.clone_from(&writer.change_key);
-    }
+    writer.has_changes() && !writer.is_kept() && writer.draft.is_overwriting(saved_size) && is_killed(thread_id).await
 }

@@ -76,12 +76,15 @@ pub struct OpenFile {
     pub is_writer: bool,
     /// Whether QGIS has opened it to load a layer. It then holds no lease.
     pub is_layer: bool,
+    /// Whether its reads must bypass the kernel's cache.
+    pub is_direct: bool,
     pub has_been_read: AtomicBool,
     /// The process ID that the kernel had allocated last when the file was opened for writing.
     last_process_id: Option<u32>,
-    /// The other processes than `opener` that have changed the file through this handle and not closed it.
+    /// The processes that have changed the file through this handle and not closed it.
     writing_processes: Mutex<HashSet<i32>>,
     last_writing_thread: AtomicU32,
+    has_been_written: AtomicBool,
 }
 
 impl OpenFile {
@@ -92,10 +95,12 @@ impl OpenFile {
             flags,
             is_writer: false,
             is_layer: false,
+            is_direct: false,
             has_been_read: false.into(),
             last_process_id: flags.intersects(OFlags::WRONLY | OFlags::RDWR).then(read_last_process_id).flatten(),
             writing_processes: Mutex::default(),
-            last_writing_thread: opener.process.process_id.cast_unsigned().into(),
+            last_writing_thread: AtomicU32::default(),
+            has_been_written: false.into(),
         }
     }
 

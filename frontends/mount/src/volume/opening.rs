@@ -96,9 +96,12 @@ impl Volume {
             self.invalidate_listing_of(&inode.get_path());
             return Err(self.request_reopening(thread_id, None));
         }
-        // The kernel answers each read of an empty file itself.
+        // The kernel answers each cached read of an empty file itself. A stale writer must be seen to read it.
         if !flags.intersects(OFlags::WRONLY | OFlags::TRUNC) && inode.state.lock().metadata.size == 0 {
-            self.record_read(&file).await;
+            file.is_direct = file.is_writer && self.check_opened_version(opener, &inode).await.is_err();
+            if !file.is_direct {
+                self.record_read(&file).await;
+            }
         }
         self.record_document_load(&file).await;
         let handle = self.register_open_file(file);

@@ -4,12 +4,14 @@
 //! way is refused at the first step that touches an original which a colleague saved after the program read it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use futures::future::OptionFuture;
 use meshdrive_client::{generate_idempotency_key, retry_write};
 use meshdrive_core::interface::{Attributes, Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
+use tokio::sync::RwLockWriteGuard;
 
 use super::Volume;
 use super::qgis::is_layer;
@@ -19,7 +21,23 @@ use crate::error::MountResult;
 use crate::inodes::{Inode, InodeState};
 use crate::processes::{Caller, identify_caller};
 
+/// Each attempt to acquire the exclusive rename lock has a timeout that is longer by this than the previous one.
+const LOCK_TIMEOUT_STEP: Duration = Duration::from_millis(200);
+
 impl Volume {
+    /// Acquires the rename lock exclusively. A queued request blocks all other changes, so it leaves the queue at
+    /// intervals while a slow call holds the lock.
+    pub async fn acquire_exclusive_rename_lock(&self) -> RwLockWriteGuard<'_, ()> {
+        let mut timeout = LOCK_TIMEOUT_STEP;
+        loop {
+            if let Ok(guard) = tokio::time::timeout(timeout, self.rename_lock.write()).await {
+                return guard;
+            }
+            tokio::time::sleep(LOCK_TIMEOUT_STEP).await;
+            timeout += LOCK_TIMEOUT_STEP;
+        }
+    }
+
     /// The caller holds the rename lock, exclusively for a directory.
     pub async fn rename_entry(
         &self,
@@ -195,6 +213,7 @@ impl Volume {
         }
         let request = MoveRequest { from, to, from_etag: Some(etag), ..MoveRequest::default() };
         let result = self.commit_move(&request).await.map(|version| {
+            self.record_directory_move(&request.to, &version.etag);
             source.set_saved_version(version);
             let mut inodes = self.inodes.lock();
             inodes.move_tree(source, &request.to);
