@@ -1,0 +1,36 @@
+# Independent tests of the correctness fixes
+
+All testers were models that had written none of the code. Each `bug-*.md` file has one cause and its fix.
+
+| Build | Part | Finds | Of those, regressions |
+| --- | --- | ---: | ---: |
+| 77a53e7 | Core; four recorded histories with 49,000 requests | 7 | |
+| 77a53e7 | Clients | 19 | |
+| 77a53e7 | Operator's tools and the upgrade | 16 | |
+| 7fb80f0 | Fixes of the command line and WebDAV | 15 | 9 |
+| a8fb97d | Fixes of paths and receipts; 6,397 writes across 243 directory moves had no violation | 8 | 4 |
+| f064528 | Fixes of the mount | 8 | 7 |
+| f064528 | Fixes of `sync`, and later ones of the command line | 10 | 9 |
+| f064528 | Fixes of membership and restores | 7 | 2 |
+| f064528 | Fixes of storage and pins | 6 | 5 |
+
+The repairs of the last five rows' finds have had no independent test. The README's known issues list what is open.
+
+## Failures that are not fully explained
+
+| Failure | What is known |
+| --- | --- |
+| `30-faults.sh` at a8fb97d violated Progress: 210 of 469 writes succeeded. | The load average was over 400, with more than 100 threads waiting for the disk. It passed at f064528, at a load of about 60. |
+| Two tests of concurrent appends got `outcome_unknown` at load averages of 100 to 200, and a WebDAV test's append at 350. | With its data in memory, one of them passed 3 of 3 at a load of 420. So stalled syncs are the likely cause. |
+| `crossing_directory_moves_form_no_cycle` and `status_names_a_server_and_a_laptop_that_run_twice` each failed once under such load. | No message was kept of the first, which then passed 52 times. The second timed out. |
+| Simulator seed 14367 failed `Recovery` on builds after 023a4a3. | Probably the retry of expired content, which 7d86e38 fixes. Later commits changed the schedule, so that is not shown. |
+
+## Tests that a review found weaker
+
+| Test | Change |
+| --- | --- |
+| `close_saves_one_version_and_frees_the_lease` | Its child no longer writes, because such a child now saves a version. That is a known issue. |
+| Two tests in `round_trips.rs` | They expect the round trip that confirms a path. |
+| `gossip/notices.rs` | It went with deferred heads. Its replacement lacks a restarted laptop's check and a wiped slow server's interrupted first sync. |
+| `cold_start_of_256_shards_waits_for_the_last_server…` | It now restarts a drive, so no test limits the messages of a first start. |
+| `put_saves_a_database…`, `upload_keeps_its_modification_time`, `directory_whose_only_file…`, `stored_log_or_journal_of_an_older_state_loses_no_commit` | Each has a narrower or easier input than when it was first written. |
