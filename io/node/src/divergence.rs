@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use meshdrive_consensus::membership::{DivergenceDetector, create_problem};
+use meshdrive_core::environment::Database;
 use meshdrive_core::interface::Problem;
 use meshdrive_core::roster::PeerKind;
 use meshdrive_drive::Services;
@@ -29,12 +30,18 @@ pub(crate) fn start_detector(
     services.environment.spawn(async move {
         task_detector.wait_for_divergence().await;
         tracing::error!("{DIVERGENCE_CAUSE}");
-        network.close().await;
-        if let Err(error) = database.sync().await {
-            tracing::warn!(%error, "cannot store that this peer is disconnected");
-        }
+        disconnect_peer(&task_detector, &network, &*database).await;
     });
     Some(detector)
+}
+
+/// Closes the network, and makes the divergence survive a crash.
+async fn disconnect_peer(detector: &DivergenceDetector, network: &Network, database: &dyn Database) {
+    detector.store_state();
+    network.close().await;
+    if let Err(error) = database.sync().await {
+        tracing::warn!(%error, "cannot store that this peer is disconnected");
+    }
 }
 
 impl Node {
@@ -42,11 +49,14 @@ impl Node {
     pub(crate) async fn check_divergence(&self) -> Option<Problem> {
         let detector = self.divergence_detector.as_ref()?;
         detector.check_samples().await;
+        detector.is_diverged().then_some(())?;
+        // The detector's task may be between two checks, and the problem says that this peer is disconnected.
+        disconnect_peer(detector, &self.network, &*self.environment.database).await;
         let detail = "The servers have lost saves or membership changes that this peer has seen, as after a restore \
                       from backups. It stays disconnected, because they reuse those version numbers.";
         let remedy = "Copy the files that only this machine has, with `meshdrive get -r --consistency offline` and from \
                       its synchronized directories. Then stop the peer, move state/ out of its data directory, replace \
                       `roster` with a server's, start it, and pin again.";
-        detector.is_diverged().then(|| create_problem("history_diverged", detail.to_owned(), remedy))
+        Some(create_problem("history_diverged", detail.to_owned(), remedy))
     }
 }

@@ -173,16 +173,22 @@ impl DivergenceDetector {
         }
     }
 
-    /// Displaces no sample that needs a check, since `record` may be from after a restore.
+    /// Displaces no sample that needs a check, since `record` may be from after a restore. It is added beside such a
+    /// sample, since the restart may also have been an ordinary one.
     fn add_sample(&self, kind: SampleKind, record: &CertifiedRecord) {
         let (roster, mut state) = (self.membership.roster.get_roster(), self.state.lock());
         let queue = &mut state.queues[kind as usize];
-        let index = queue.iter().position(|sample| sample.log == record.log);
-        if let Some(index) = index.or((queue.len() == MAX_QUEUE_LENGTH).then_some(0)) {
-            if queue[index].signature == record.signed.signature || self.needs_check(&roster, &queue[index]) {
-                return;
+        if queue.iter().any(|sample| sample.signature == record.signed.signature) {
+            return;
+        }
+        let is_replaceable = |sample: &Sample| !self.needs_check(&roster, sample);
+        match queue.iter().position(|sample| sample.log == record.log && is_replaceable(sample)) {
+            Some(index) => drop(queue.remove(index)),
+            None if queue.len() < MAX_QUEUE_LENGTH => {}
+            None => {
+                let Some(index) = queue.iter().position(is_replaceable) else { return };
+                queue.remove(index);
             }
-            queue.remove(index);
         }
         let boot_ids = self.list_boot_ids(&roster, record.log);
         queue.push_back(Sample { log: record.log, slot: record.slot, signature: record.signed.signature, boot_ids });
