@@ -20,6 +20,7 @@ const SCHEMA: &str = "
         content_hash BLOB NOT NULL,
         PRIMARY KEY (remote_key, local_key)
     ) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS base_versions_by_local_key ON base_versions_v1 (local_key);
     CREATE TABLE IF NOT EXISTS min_versions_v1 (remote_key BLOB PRIMARY KEY, version INTEGER NOT NULL) WITHOUT ROWID;";
 
 /// The version that a local copy was fetched from or saved as.
@@ -95,6 +96,13 @@ impl BaseVersionStore {
     pub fn remove_base(&self, remote_path: &DrivePath, local_path: &Path) -> Result<()> {
         let sql = "DELETE FROM base_versions_v1 WHERE remote_key = ?1 AND local_key = ?2";
         let keys = [self.hash_remote_path(remote_path), hash_local_path(local_path)];
+        Ok(self.connection.lock().prepare_cached(sql)?.execute(keys).map(drop)?)
+    }
+
+    /// Forgets that the file at `local_path` is a copy of any path of any drive, except of versions with `content_hash`.
+    pub fn remove_other_contents(&self, local_path: &Path, content_hash: blake3::Hash) -> Result<()> {
+        let sql = "DELETE FROM base_versions_v1 WHERE local_key = ?1 AND content_hash != ?2";
+        let keys = [hash_local_path(local_path), content_hash.into()];
         Ok(self.connection.lock().prepare_cached(sql)?.execute(keys).map(drop)?)
     }
 

@@ -98,14 +98,18 @@ async fn describe_peer(session: &Session) -> DriveResult<(Status, String)> {
     Ok((session.drive.get_status().await?, session.drive.get_history_id().await?))
 }
 
-/// At login the peer may start after this process.
-async fn wait_for_peer(session: &Session) -> Result<(Status, String)> {
+/// At login the peer may start after this process. A wait cancels a confirming `answer`, because the directory is not
+/// observed meanwhile.
+async fn wait_for_peer(session: &Session, answer: &mut Option<Answer>) -> Result<(Status, String)> {
     let mut is_first_attempt = true;
     loop {
         match describe_peer(session).await {
             Err(error) if is_outage(&error) => {
                 if std::mem::take(&mut is_first_attempt) {
                     print_diagnostic(format!("waiting for the peer: {error}"));
+                }
+                if answer.take_if(|answer| *answer == Answer::Confirm).is_some() {
+                    print_diagnostic("warning: --confirm is ignored; repeat it when the peer runs");
                 }
                 tokio::time::sleep(PEER_POLL_INTERVAL).await;
             }
@@ -128,7 +132,7 @@ pub async fn synchronize_directory(session: &Session, arguments: SyncArguments) 
     loop {
         let (peer, history_id) = tokio::select! {
             peer = describe_peer(session), if once => peer?,
-            peer = wait_for_peer(session), if !once => peer?,
+            peer = wait_for_peer(session, &mut answer), if !once => peer?,
             _ = &mut stdin_end, if stop_on_stdin_close => return Ok(()),
             Some(_) = OptionFuture::from(signals.as_mut().map(ShutdownSignals::receive_signal)) => return Ok(()),
         };

@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use meshdrive_client::sync::Identity;
-use meshdrive_client::sync::keys::{Key, split_key};
+use meshdrive_client::sync::keys::{Key, iterate_ancestors};
 
 use super::local_entries::read_stamp;
 
 /// An excluded file gets a new identity with each save by rename.
 const MAX_IDENTITY_COUNT: usize = 16;
 
-/// Appended to an excluded key, it gives the key of the directories that have contained the entry.
+/// Appended to an excluded key, it gives the key of the directories that have been at its parent's path. It is repeated
+/// for each further level.
 const PARENT_SUFFIX: &str = "/..";
 
-/// The local entries that have been at each `--exclude` path, and their directories, the latest last.
+/// The local entries that have been at each `--exclude` path and at the paths above it, the latest last.
 pub struct Exclusions {
+    /// For each directory below the root and above an excluded key, its keys in `identities`.
+    ancestor_keys: BTreeMap<Key, Vec<Key>>,
     pub identities: BTreeMap<Key, Vec<Identity>>,
     /// Whether `identities` differs from the stored value.
     pub is_changed: bool,
@@ -25,20 +28,30 @@ impl Exclusions {
     /// Keeps those of `saved_identities` whose keys are still among `excluded_keys`.
     pub fn new(excluded_keys: &[Key], saved_identities: BTreeMap<Key, Vec<Identity>>) -> Self {
         let create_entry = |key: Key| (key.clone(), saved_identities.get(&key).cloned().unwrap_or_default());
-        let keys = excluded_keys.iter().flat_map(|key| [key.clone(), format!("{key}{PARENT_SUFFIX}")]);
-        let identities = keys.map(create_entry).collect();
-        Self { is_changed: identities != saved_identities, identities }
+        let mut ancestor_keys = BTreeMap::<Key, Vec<Key>>::new();
+        for key in excluded_keys {
+            for ancestor in iterate_ancestors(key).skip(1) {
+                let level_count = key[ancestor.len()..].matches('/').count();
+                ancestor_keys
+                    .entry(ancestor.into())
+                    .or_default()
+                    .push(key.clone() + &PARENT_SUFFIX.repeat(level_count));
+            }
+        }
+        let identities =
+            excluded_keys.iter().chain(ancestor_keys.values().flatten()).cloned().map(create_entry).collect();
+        Self { ancestor_keys, is_changed: identities != saved_identities, identities }
     }
 
-    /// Records the entry at `path` and its directory, if `key` is that of an `--exclude` option.
-    pub fn record_entry(&mut self, key: &str, path: &Path) {
-        if let Some(parent_path) = path.parent().filter(|_| self.identities.contains_key(key)) {
-            self.record_identity(key, path);
-            self.record_identity(&format!("{key}{PARENT_SUFFIX}"), parent_path);
+    /// Records the directory at `path`, if `key` is above an excluded key. That entry need not exist yet.
+    pub fn record_directory(&mut self, key: &str, path: &Path) {
+        for stored_key in self.ancestor_keys.get(key).cloned().unwrap_or_default() {
+            self.record_entry(&stored_key, path);
         }
     }
 
-    fn record_identity(&mut self, key: &str, path: &Path) {
+    /// Records the entry at `path`, if `key` is that of an `--exclude` option.
+    pub fn record_entry(&mut self, key: &str, path: &Path) {
         if let Some(identities) = self.identities.get_mut(key)
             && let Ok(stamp) = read_stamp(path)
             && !identities.contains(&stamp.identity)
@@ -52,11 +65,15 @@ impl Exclusions {
     /// Returns the key under which the entry at `key` and `path` was excluded. A save by rename changes
     /// `identity`, but neither the name nor the directory.
     pub fn find_excluded_key(&self, key: &str, path: &Path, identity: Identity) -> Option<&str> {
-        self.identities.iter().find_map(|(stored_key, identities)| match stored_key.strip_suffix(PARENT_SUFFIX) {
-            None => identities.contains(&identity).then_some(stored_key.as_str()),
-            Some(excluded_key) => (split_key(excluded_key).1 == split_key(key).1
-                && identities.contains(&read_stamp(path.parent()?).ok()?.identity))
-            .then_some(excluded_key),
+        self.identities.iter().find_map(|(stored_key, identities)| {
+            let excluded_key = stored_key.trim_end_matches(PARENT_SUFFIX);
+            let level_count = (stored_key.len() - excluded_key.len()) / PARENT_SUFFIX.len();
+            if !key.rsplit('/').take(level_count).eq(excluded_key.rsplit('/').take(level_count)) {
+                return None;
+            }
+            let identity =
+                if level_count == 0 { identity } else { read_stamp(path.ancestors().nth(level_count)?).ok()?.identity };
+            identities.contains(&identity).then_some(excluded_key)
         })
     }
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar, has_sidecar_prefix};
 use meshdrive_client::sync::names::strip_sidecar_suffix;
 use meshdrive_client::sync::{Kind, Stamp};
-use meshdrive_platform::{FileStatus, HAS_DEFERRED_DELETION, LocalKind, OpenState, get_open_state, get_path_status};
+use meshdrive_platform::{
+    FileStatus, HAS_DEFERRED_DELETION, LocalKind, OpenState, get_open_state, get_path_status, is_mount_point,
+};
 
 pub const SIDECAR_PREFIX_BYTES: usize = 8;
 
@@ -21,20 +23,20 @@ pub fn set_executable_bits(mode: u32, is_executable: bool) -> u32 {
     if is_executable { mode | 0o100 | (mode & 0o444) >> 2 } else { mode & !0o111 }
 }
 
-fn create_stamp(status: &FileStatus) -> Stamp {
+fn create_stamp(path: &Path, status: &FileStatus) -> io::Result<Stamp> {
     // Windows copies the creation time from a file that just had the same name.
     let identity = (status.file_id, status.created_ns.filter(|_| cfg!(unix)));
     if status.kind == LocalKind::Directory {
-        return Stamp { identity, ..Stamp::default() };
+        return Ok(Stamp { identity, is_mount_point: is_mount_point(path)?, ..Stamp::default() });
     }
     let FileStatus { size, modified_ns, changed_ns, .. } = *status;
     let is_symlink = status.kind == LocalKind::Symlink;
     let is_executable = status.mode.filter(|_| !is_symlink).map(is_executable);
-    Stamp { identity, size, modified_ns, changed_ns, is_executable, is_symlink }
+    Ok(Stamp { identity, size, modified_ns, changed_ns, is_executable, is_symlink, is_mount_point: false })
 }
 
 pub fn read_stamp(path: &Path) -> io::Result<Stamp> {
-    get_path_status(path).map(|status| create_stamp(&status))
+    create_stamp(path, &get_path_status(path)?)
 }
 
 pub fn read_accessed_ns(path: &Path) -> Option<i64> {
@@ -97,7 +99,7 @@ pub fn inspect_path(path: &Path) -> io::Result<Option<(Kind, Stamp)>> {
             LocalKind::File => classify_file(path)?,
             LocalKind::Other => return Err(io::Error::other("it is not a file, directory or symbolic link")),
         };
-        Ok(kind.map(|kind| (kind, create_stamp(&status))))
+        Ok(kind.zip(Some(create_stamp(path, &status)?)))
     };
     inspect().or_else(|error| if is_missing(&error) { Ok(None) } else { Err(error) })
 }

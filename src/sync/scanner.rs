@@ -1,6 +1,6 @@
 //! Brings the local side of a tree up to date.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -8,7 +8,7 @@ use std::{fs, io};
 use meshdrive_client::lock_files::LockName;
 use meshdrive_client::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
 use meshdrive_client::sync::{Kind, LocalEntry, Stamp, Tree};
-use meshdrive_platform::{escape_name, unescape_name};
+use meshdrive_platform::{LocalKind, escape_name, get_path_status, unescape_name};
 
 use super::exclusions::Exclusions;
 use super::local_entries::{inspect_path, is_missing};
@@ -73,6 +73,20 @@ impl Scanner {
         }
     }
 
+    /// Observes the other names of the files at `changed_paths`. A notification names only the one that was opened.
+    pub fn refresh_hard_links<'a>(&mut self, tree: &mut Tree, changed_paths: impl Iterator<Item = &'a PathBuf>) {
+        let linked_ids: HashSet<_> = (changed_paths.filter_map(|path| get_path_status(path).ok()))
+            .filter(|status| status.kind == LocalKind::File && status.link_count > 1)
+            .map(|status| status.file_id)
+            .collect();
+        if linked_ids.is_empty() {
+            return;
+        }
+        let is_linked = |local: &LocalEntry| linked_ids.contains(&local.stamp.identity.0);
+        let nodes = tree.iterate_descendants("").filter(|(_, node)| node.local.as_ref().is_some_and(is_linked));
+        Vec::from_iter(nodes.map(|(key, _)| key.clone())).iter().for_each(|key| self.refresh_key(tree, key));
+    }
+
     /// Observes `key` and the directories above it.
     pub fn refresh_key(&mut self, tree: &mut Tree, key: &str) {
         for key in iterate_ancestors(key).chain([key]).skip(1) {
@@ -120,6 +134,7 @@ impl Scanner {
         if local_names.iter().any(|name| is_partial_name(name)) {
             self.partial_directories.insert(path.to_owned());
         }
+        self.exclusions.record_directory(directory, path);
         let is_child = |key: &Key| split_key(key).0 == directory;
         self.lock_keys.extract_if(get_descendant_range(directory), is_child).for_each(drop);
         self.problems.extract_if(get_descendant_range(directory), |key, _| is_child(key)).for_each(drop);

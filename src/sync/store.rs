@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use meshdrive_client::open_local_database;
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{ContentHash, Identity, Node, Record, RemoteEntry, ReplacedVersion, Tree, Update};
+use meshdrive_client::sync::{
+    ContentHash, Identity, Node, RecentChanges, Record, RemoteEntry, ReplacedVersion, Tree, Update,
+};
 use meshdrive_platform::{create_private_directory, try_lock_file};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -67,6 +69,9 @@ pub struct RootState {
     pub identity: Option<Identity>,
     /// The files of a mass change that waits for an answer.
     pub pausing_keys: HashSet<Key>,
+    /// As of the end of the last process.
+    #[serde(default)]
+    pub recent_changes: RecentChanges,
 }
 
 pub struct Store {

@@ -107,6 +107,10 @@ impl Downloader<'_> {
         let origin =
             CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?
                 .with_content_hashes(content_hash, old_origin.as_ref());
+        // The content of an unrelated path rests on no version that was transferred to or from `local_path`.
+        if !old_origin.as_ref().map_or(base.is_some(), |old| old.is_copy_of(origin.source_hash)) {
+            self.bases.remove_other_contents(local_path, content_hash)?;
+        }
         // Neither a concurrent `put` nor one after a kill may find the new content with the old base.
         self.bases.remove_base(remote_path, local_path)?;
         let backup_path = match self.install_file(&temporary_path, target_path, local_copy) {
@@ -173,6 +177,7 @@ impl Downloader<'_> {
     }
 
     /// Makes `info` the base of an edited copy, and returns true, if it has the same content as the copy's base.
+    /// The edit of a database may be in its log.
     async fn advance_edited_copy(
         &self,
         remote_path: &DrivePath,
@@ -184,7 +189,12 @@ impl Downloader<'_> {
         let is_advanced = !self.discard_edits
             && !self.is_replaced(remote_path, local_path)?
             && advance_base(&self.session.drive, &mut Some(base.etag), &refusal, self.options.timeout).await
-            && hash_existing_copy(local_path).await?.is_some_and(|hash| hash != base.content_hash);
+            && match hash_existing_copy(local_path).await? {
+                Some(hash) if hash == base.content_hash => {
+                    self.find_obsolete_sidecars(remote_path, local_path, local_path).await?.1
+                }
+                hash => hash.is_some(),
+            };
         if is_advanced {
             let base = BaseVersion { etag: info.etag.clone(), content_hash: base.content_hash };
             self.bases.set_base(remote_path, local_path, &base)?;

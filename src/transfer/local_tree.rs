@@ -187,16 +187,21 @@ impl Iterator for LocalTree<'_> {
     }
 }
 
+/// Returns the source and the mount point of each mounted file system.
 #[cfg(target_os = "linux")]
-pub fn list_drive_mount_points() -> Vec<PathBuf> {
-    let mounts = procfs::mounts().into_iter().flatten().filter(|mount| mount.fs_spec == "meshdrive");
+pub fn list_mounts() -> Vec<(String, PathBuf)> {
+    let mounts = procfs::mounts().into_iter().flatten();
     // The library decodes the kernel's other escapes.
-    mounts.map(|mount| mount.fs_file.replace("\\040", " ").into()).collect()
+    mounts.map(|mount| (mount.fs_spec, mount.fs_file.replace("\\040", " ").into())).collect()
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn list_drive_mount_points() -> Vec<PathBuf> {
+pub fn list_mounts() -> Vec<(String, PathBuf)> {
     Vec::new()
+}
+
+pub fn list_drive_mount_points() -> Vec<PathBuf> {
+    list_mounts().into_iter().filter(|(source, _)| source == "meshdrive").map(|(_, path)| path).collect()
 }
 
 fn is_directory(item: &UploadItem) -> bool {

@@ -19,12 +19,13 @@ pub fn create_partial_builder() -> tempfile::Builder<'static, 'static> {
     builder
 }
 
-/// Returns whether `name` is that of a temporary file. A word, as in `.meshdrive-config`, is no random suffix.
+/// Returns whether `name` is that of a temporary file. A word or a number, as in `.meshdrive-config`,
+/// `.meshdrive-Backup` or `.meshdrive-old123`, is no random suffix.
 pub fn is_partial_name(name: &OsStr) -> bool {
     let is_random = |suffix: &str| {
-        suffix.len() == 6
-            && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            && !suffix.bytes().all(|byte| byte.is_ascii_lowercase())
+        let word = suffix.trim_matches(|character: char| character.is_ascii_digit()).as_bytes();
+        let is_word = word.iter().skip(1).all(u8::is_ascii_lowercase) || word.iter().all(u8::is_ascii_uppercase);
+        suffix.len() == 6 && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric()) && !is_word
     };
     let name = name.to_str().unwrap_or_default();
     name.starts_with(PARTIAL_PREFIX) || name.strip_prefix(LEGACY_PREFIX).is_some_and(is_random)

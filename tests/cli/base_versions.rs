@@ -132,3 +132,29 @@ async fn older_copy_that_an_editor_has_replaced_is_refused() {
     ana.run_script(script).await.unwrap();
     ana.run_failing_script("meshdrive put plan", 3).await.expect("the older copy was saved");
 }
+
+#[tokio::test]
+async fn get_of_another_path_ends_the_base_of_the_replaced_file() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "for job in north south; do echo $job | meshdrive put - $job/plan; meshdrive get -r $job work; done
+        echo own > plan; meshdrive put plan own; meshdrive get south/plan plan";
+    ana.run_script(script).await?;
+    ana.run_failing_script("meshdrive put -r work north", 3).await?;
+    ana.run_failing_script("meshdrive put plan own", 3).await?;
+    assert_eq!(ana.run_script("meshdrive cat north/plan; meshdrive cat own").await?, "north\nown\n");
+    // One source is mirrored repeatedly.
+    let script = "for text in 1 2 3; do
+        echo $text | meshdrive append south/plan; meshdrive get -r south work; meshdrive put -r work mirror; done";
+    ana.run_script(script).await.map(drop)
+}
+
+#[tokio::test]
+async fn colleagues_chmod_displaces_no_commit_in_a_local_log() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(r"mkdir job; printf 'SQLite format 3\0' > job/db; meshdrive put -r job").await?;
+    ben.run_script("meshdrive get -r --consistency latest job; chmod 600 job/db; meshdrive put -r job").await?;
+    let script = r"printf '\067\177\006\202log' > job/db-wal
+        meshdrive get -r --consistency latest job >&2; meshdrive put -r job >&2; LC_ALL=C ls job";
+    assert_eq!(ana.run_script(script).await?, "db\ndb-wal\n");
+    Ok(())
+}

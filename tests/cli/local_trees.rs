@@ -8,6 +8,14 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::user::{User, assert_contains, launch_drive};
 
 #[tokio::test]
+async fn put_saves_names_that_only_resemble_a_partial_download() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir job; for word in Backup README old123 202701; do : > job/.meshdrive-$word; done").await?;
+    assert_eq!(ana.run_script("meshdrive put -r job >&2; meshdrive ls job | wc -l").await?, "4\n");
+    Ok(())
+}
+
+#[tokio::test]
 async fn put_publishes_no_key_token_or_partial_download() -> Result<()> {
     let (_fleet, ana, _) = launch_drive().await?;
     let script = r#"

@@ -11,7 +11,7 @@ use crate::user::{BackgroundCommand, User, launch_drive};
 const SYNC: &str = "meshdrive sync work north";
 
 async fn start_sync(user: &User) -> Result<BackgroundCommand> {
-    let process = user.spawn_command(&format!("{SYNC} > log"))?;
+    let process = user.spawn_command(&format!("{SYNC} > log 2> errors"))?;
     wait_for_status(user, "north is running").await.map(|()| process)
 }
 
@@ -113,5 +113,38 @@ async fn new_file_does_not_create_a_moved_directory_again() -> Result<()> {
     ana.run_script("echo new > work/notes; echo ana > work/notes.dwl").await?;
     wait_for_status(&ana, "north is paused").await?;
     assert_eq!(ana.run_script("cat work/levels; meshdrive ls --consistency latest /").await?, "first\nsouth/\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn edit_through_one_hard_link_is_saved_under_both_names() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir -p work/archive; echo first > work/plan; ln work/plan work/archive/plan").await?;
+    let _process = start_sync(&ana).await?;
+    wait_for_status(&ana, "2 files saved, 0 pending").await?;
+    ana.run_script("echo second >> work/plan").await?;
+    ana.retry_script("meshdrive cat north/archive/plan | grep second").await.map(drop)
+}
+
+#[tokio::test]
+async fn confirmation_without_a_peer_does_not_apply_to_later_deletions() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir work; cd work; echo 1 | tee notes $(seq -f a%g 20) $(seq -f b%g 10)").await?;
+    let _process = start_sync(&ana).await?;
+    wait_for_status(&ana, "31 files saved, 0 pending").await?;
+    ana.run_script("mkdir away; mv work/a* away").await?;
+    wait_for_status(&ana, "is paused").await?;
+    fleet.peers[4].kill()?;
+    ana.retry_script("grep offline errors").await?;
+    // The command would wait for the peer, so the test writes the answer as it does.
+    let answer_path = "$(echo .local/share/meshdrive/sync/*)/answer";
+    ana.run_script(&format!("echo '\"Confirm\"' > {answer_path}")).await?;
+    ana.retry_script(&format!("test ! -e {answer_path}")).await?;
+    ana.run_script("sleep 1; rm work/b*").await?;
+    fleet.peers[4].start()?;
+    wait_for_status(&ana, "would delete 30 files").await?;
+    ana.run_script("echo new > work/new").await?;
+    ana.retry_script("meshdrive cat north/new").await?;
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest north | wc -l").await?, "32\n");
     Ok(())
 }

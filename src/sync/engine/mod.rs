@@ -6,6 +6,7 @@ mod pauses;
 mod status;
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +66,8 @@ pub struct Engine {
     root_entry_id: Option<String>,
     scanner: Scanner,
     watcher: Option<Watcher>,
+    /// The file systems in the local directory at the last scan. No notification reports a new one.
+    mounts: Vec<(String, PathBuf)>,
     change_signal: Arc<Notify>,
     /// `None` while the local directory cannot be read.
     next_scan_time: Option<Instant>,
@@ -113,6 +116,7 @@ impl Engine {
             root_entry_id,
             scanner: Scanner::new(roots.clone(), secrets.clone(), exclusions),
             watcher: None,
+            mounts: Vec::new(),
             change_signal: Arc::default(),
             next_scan_time: None,
             listings: Listings::default(),
@@ -192,7 +196,8 @@ impl Engine {
         self.lease_holders.update_flags(&mut self.tree, &self.executor.store, &BTreeSet::new())?;
         let report = self.executor.drive.report_sync(SyncStatus { running: false, ..self.build_status() });
         tokio::time::timeout(EXIT_TIMEOUT, futures::future::join(report, self.held_leases.release_all())).await.ok();
-        self.executor.store.save_records(&mut self.tree)
+        self.executor.store.save_records(&mut self.tree)?;
+        self.save_recent_changes()
     }
 
     fn handle_tick(&mut self) -> Result<()> {
@@ -246,6 +251,7 @@ impl Engine {
         if std::mem::take(&mut self.scanner.exclusions.is_changed) {
             self.executor.store.save_exclusions(&self.scanner.exclusions.identities)?;
         }
+        self.limit_confirmation();
         self.restore_remote_root();
         let now = Instant::now();
         self.delays.remove_ended(&self.tree, now);

@@ -22,12 +22,14 @@ use crate::sync::local_entries::{read_accessed_ns, read_stamp};
 use crate::sync::remote::RemoteEvent;
 use crate::sync::watcher::Watcher;
 use crate::terminal::print_diagnostic;
+use crate::transfer::local_tree::list_mounts;
 use crate::tree::list_tree;
 
 const MAX_CONCURRENT_LISTINGS: usize = 32;
 const LISTING_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// A scan finds what no notification reports, such as a change through a hard link or on a network file system.
+/// A scan finds what no notification reports, such as a change through a hard link outside the directory,
+/// or on a network file system.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1800);
 const UNWATCHED_SCAN_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -118,10 +120,13 @@ impl Engine {
         known_id.is_some_and(|known_id| !have_same_directory(known_id, file_id))
     }
 
-    /// Scans the local directory if it is another than before, or if a scan is due.
+    /// Scans the local directory if it or a file system below it is another than before, or if a scan is due.
     pub(super) fn check_local_root(&mut self) {
         let identity = read_stamp(&self.roots.local).ok().map(|stamp| stamp.identity);
-        let is_replaced = std::mem::replace(&mut self.pauses.root_identity, identity) != identity;
+        let mut mounts = list_mounts();
+        mounts.retain(|(_, path)| path.starts_with(&self.roots.local));
+        let is_replaced = self.pauses.root_identity != identity || self.mounts != mounts;
+        (self.pauses.root_identity, self.mounts) = (identity, mounts);
         if !is_replaced && self.next_scan_time.is_some_and(|time| time > Instant::now()) {
             return;
         }
@@ -153,12 +158,13 @@ impl Engine {
             // A new directory may lack its watch.
             (self.watcher, self.next_scan_time) = (None, None);
         }
-        for (path, depth) in paths.into_iter().flatten() {
-            self.scanner.refresh_path(&mut self.tree, &path, depth);
+        for (path, depth) in paths.iter().flatten() {
+            self.scanner.refresh_path(&mut self.tree, path, *depth);
             self.roots
-                .find_local_key(&path)
+                .find_local_key(path)
                 .inspect(|key| self.delays.reset_backoff(key, anyhow::Error::is::<Interruption>));
         }
+        self.scanner.refresh_hard_links(&mut self.tree, paths.iter().flat_map(BTreeMap::keys));
         // It comes last, so that no observation of a directory that has been unmounted meanwhile is used.
         self.check_local_root();
         for key in std::mem::take(&mut self.scanner.changed_keys) {

@@ -1,10 +1,12 @@
 //! Stops changes that the user may not have meant: those of a missing or empty directory, and mass changes.
 
+use std::collections::HashSet;
 use std::fs;
-use std::time::Instant;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use meshdrive_client::sync::{Identity, MassChangeGuard, Plan, Update};
+use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::{Identity, MassChangeGuard, Node, Plan, Update};
 use meshdrive_core::interface::DriveError;
 
 use super::Engine;
@@ -13,7 +15,6 @@ use crate::terminal::{format_count, print_diagnostic, quote_argument};
 
 pub struct Pauses {
     guard: MassChangeGuard,
-    start_time: Instant,
     saved_state: RootState,
     /// The directory that is at the local path now.
     pub root_identity: Option<Identity>,
@@ -21,12 +22,14 @@ pub struct Pauses {
     pub root_error: Option<String>,
     /// It applies to the next complete plan.
     answer: Option<Answer>,
+    /// The files that had a local change when the answer arrived. `None` until they are observed.
+    answered_keys: Option<HashSet<Key>>,
 }
 
 impl Pauses {
     pub fn new(saved_state: RootState, answer: Option<Answer>) -> Self {
-        let guard = MassChangeGuard::new(saved_state.pausing_keys.clone());
-        Self { guard, start_time: Instant::now(), saved_state, root_identity: None, root_error: None, answer }
+        let guard = MassChangeGuard::new(saved_state.pausing_keys.clone(), saved_state.recent_changes.clone());
+        Self { guard, saved_state, root_identity: None, root_error: None, answer, answered_keys: None }
     }
 }
 
@@ -49,10 +52,19 @@ impl Engine {
 
     pub(super) fn poll_answer(&mut self) {
         if let Some(answer) = self.executor.store.take_answer() {
-            (self.pauses.answer, self.needs_plan) = (Some(answer), true);
+            (self.pauses.answer, self.pauses.answered_keys, self.needs_plan) = (Some(answer), None, true);
             if let Err(error) = self.create_local_root() {
                 print_diagnostic(format!("warning: {error:#}"));
             }
+        }
+    }
+
+    /// Limits a new confirmation to the changes that exist now. Offline, it may wait long for a complete plan.
+    pub(super) fn limit_confirmation(&mut self) {
+        if self.pauses.answer == Some(Answer::Confirm) && self.pauses.answered_keys.is_none() {
+            let is_scanned = self.next_scan_time.is_some();
+            let nodes = self.tree.iterate_unsettled().filter(|(_, node)| is_scanned && node.has_local_change());
+            self.pauses.answered_keys = Some(nodes.map(|(key, _)| key.clone()).collect());
         }
     }
 
@@ -66,15 +78,41 @@ impl Engine {
 
     /// Without records the two sides are merged, and nothing is deleted or overwritten.
     fn remove_all_records(&mut self) {
-        self.cancel_queued_jobs();
         self.root_entry_id = None;
-        let keys =
-            self.tree.iterate_descendants("").filter(|(_, node)| node.record.is_some()).map(|(key, _)| key.clone());
-        Vec::from_iter(keys).into_iter().for_each(|key| self.tree.apply_update(Update::Record(key, None)));
+        self.remove_records_below("");
+    }
+
+    fn remove_records_below(&mut self, directory: &str) {
+        self.cancel_queued_jobs();
+        let nodes = self.tree.iterate_descendants(directory).filter(|(_, node)| node.record.is_some());
+        let keys = Vec::from_iter(nodes.map(|(key, _)| key.clone()));
+        keys.into_iter().for_each(|key| self.tree.apply_update(Update::Record(key, None)));
+    }
+
+    /// Removes the records of each mount point that has another file system, or none if the user has answered, so that
+    /// it is merged. Returns whether there is one, which outdates the plan.
+    fn merge_mount_points(&mut self) -> bool {
+        let is_restored = self.pauses.answer == Some(Answer::Restore);
+        let needs_merge = |node: &Node| node.has_other_file_system() || is_restored && node.is_unmounted();
+        let nodes = self.tree.iterate_unsettled().filter(|(_, node)| needs_merge(node));
+        let keys = Vec::from_iter(nodes.map(|(key, _)| key.clone()));
+        for key in &keys {
+            self.remove_records_below(key);
+            // A running job may still record a file of the previous file system.
+            if self.jobs.is_idle() {
+                self.tree.apply_update(Update::Record(key.clone(), None));
+                self.needs_plan = true;
+            }
+        }
+        !keys.is_empty()
     }
 
     /// Removes the actions from `plan` that have to wait for the user.
     pub(super) fn apply_pauses(&mut self, plan: &mut Plan) -> Result<()> {
+        if self.merge_mount_points() {
+            plan.actions.clear();
+            return Ok(());
+        }
         let is_empty = self.tree.get_recorded_file_count() > 0
             && self.tree.iterate_descendants("").all(|(_, node)| node.local.is_none());
         let is_complete = self.tree.get_unlisted_keys().is_empty();
@@ -90,11 +128,11 @@ impl Engine {
             (identity, is_outdated) = (self.pauses.root_identity, true);
         } else {
             let guard = &mut self.pauses.guard;
-            guard.filter_plan(plan, &self.tree, is_empty, self.pauses.start_time.elapsed());
+            guard.filter_plan(plan, &self.tree, is_empty, UNIX_EPOCH.elapsed().unwrap_or_default());
             let answer = self.pauses.answer.take_if(|_| is_complete).filter(|_| guard.is_paused());
             is_outdated |= answer.is_some();
             match answer {
-                Some(Answer::Confirm) => guard.confirm_changes(),
+                Some(Answer::Confirm) => guard.confirm_changes(&self.pauses.answered_keys.take().unwrap_or_default()),
                 Some(Answer::Restore) => guard.revert_changes(&mut self.tree),
                 None => {}
             }
@@ -106,7 +144,7 @@ impl Engine {
         self.needs_plan |= is_outdated;
         let (saved_state, pausing_keys) = (&self.pauses.saved_state, self.pauses.guard.get_pausing_keys());
         if saved_state.identity != identity || saved_state.pausing_keys != *pausing_keys {
-            let state = RootState { identity, pausing_keys: pausing_keys.clone() };
+            let state = RootState { identity, pausing_keys: pausing_keys.clone(), ..RootState::default() };
             self.executor.store.save_records(&mut self.tree)?;
             self.executor.store.save_root_state(&state)?;
             self.pauses.saved_state = state;
@@ -114,11 +152,31 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns why changes wait, and what the user can do.
-    pub(super) fn describe_pause(&self) -> Option<String> {
+    /// Lets the next process count the changes of the last minute together with its own.
+    pub(super) fn save_recent_changes(&mut self) -> Result<()> {
+        self.pauses.saved_state.recent_changes = self.pauses.guard.get_recent_changes();
+        self.executor.store.save_root_state(&self.pauses.saved_state)
+    }
+
+    /// Returns what the user can do about a file system that is no longer mounted.
+    pub(super) fn describe_unmounted_directory(&self) -> String {
+        format!(
+            "its file system is not mounted. Mount it again, or fetch its files into the directory: {} --restore",
+            self.format_command()
+        )
+    }
+
+    fn format_command(&self) -> String {
         let (local_path, remote_path) = (self.roots.local.to_string_lossy(), format!("/{}", self.roots.remote));
         let mut command = format!("meshdrive sync {} {}", quote_argument(&local_path), quote_argument(&remote_path));
         command.extend(self.roots.excluded_keys.iter().map(|key| format!(" --exclude={}", quote_argument(key))));
+        command
+    }
+
+    /// Returns why changes wait, and what the user can do.
+    pub(super) fn describe_pause(&self) -> Option<String> {
+        let (local_path, remote_path) = (self.roots.local.to_string_lossy(), format!("/{}", self.roots.remote));
+        let command = self.format_command();
         if let Some(error) = &self.pauses.root_error {
             Some(format!(
                 "cannot read {local_path}: {error}. Put the directory back, or fetch it again: {command} --restore"

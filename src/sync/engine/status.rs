@@ -42,12 +42,18 @@ impl Engine {
         node.has_local_change() || self.listings.is_current
     }
 
+    fn is_unmounted(&self, node: &Node) -> bool {
+        node.is_unmounted() && self.next_scan_time.is_some() && !node.match_kind(Kind::Blocked)[0]
+    }
+
     fn describe_file(&self, key: &Key) -> Option<SyncFile> {
         let (node, main_key) = (self.tree.get_node(key), &list_unit_keys(key)[0]);
         let error = self.delays.failures.get(key).or(self.delays.failures.get(main_key)).map(|failure| &failure.error);
         let holder = self.lease_holders.holders.get(key);
         let (state, detail) = if let Some(problem) = self.scanner.problems.get(key) {
             (SyncFileState::Failed, problem.clone())
+        } else if self.is_unmounted(node) {
+            (SyncFileState::Failed, self.describe_unmounted_directory())
         } else if let Some(holder) = holder {
             let suffix = if node.has_local_change() { "; your change is not saved" } else { "" };
             (SyncFileState::Locked, format!("{} is editing it on {}{suffix}", holder.member, holder.peer))
@@ -128,6 +134,9 @@ impl Engine {
             unavailable_nodes
                 .map(|(key, _)| (key.clone(), DriveError::Unavailable(UNAVAILABLE_DETAIL.to_owned()).into())),
         );
+        for (key, _) in self.tree.iterate_unsettled().filter(|(_, node)| self.is_unmounted(node)) {
+            errors.push((key.clone(), DriveError::PathConflict(self.describe_unmounted_directory()).into()));
+        }
         errors.extend(std::mem::take(&mut self.delays.failures).into_iter().map(|(key, failure)| (key, failure.error)));
         let mut failures = Failures::new(self.format);
         for (key, error) in errors {

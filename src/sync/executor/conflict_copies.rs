@@ -1,9 +1,10 @@
 //! Applies the base-version rule to a push: a program may have kept a version in memory, or the user a copy of it,
 //! while a colleague's replaced the file.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures::TryStreamExt;
@@ -15,6 +16,7 @@ use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, Ver
 use tokio::io::AsyncWriteExt;
 
 use super::Executor;
+use super::databases::{find_recalculated_columns, has_outdated_counter, is_written_without_journal};
 use super::push::Snapshot;
 use super::reversion::{RowFormat, measure_reversion};
 use crate::session::allow_missing;
@@ -28,6 +30,22 @@ const MAX_SUPERSEDED_BYTES: u64 = 8 << 20;
 
 /// An older version to compare by rows, and whether a single undone row shows that the edit rests on it.
 type RowCandidate<'a> = (&'a ReplacedVersion, bool);
+
+/// Returns whether the edit in `paths` rests on the older content, although that is unlikely.
+///
+/// With `has_same_shapes`, the edit of a `.dbf` has a record for each feature that the colleague has added.
+fn is_reverted(format: RowFormat, paths: &[PathBuf; 3], has_same_shapes: bool) -> Result<bool> {
+    let reversion = measure_reversion(format, paths, &HashSet::new())?;
+    Ok(reversion.is_nearly_complete()
+        && match format {
+            RowFormat::Database => {
+                let columns = find_recalculated_columns(paths).unwrap_or_default();
+                columns.is_empty() || measure_reversion(format, paths, &columns)?.is_nearly_complete()
+            }
+            RowFormat::Attributes => !has_same_shapes || reversion.restored_count > 0,
+            RowFormat::Lines | RowFormat::Shapes => true,
+        })
+}
 
 impl Executor {
     /// Returns the older versions that have been at the path of `part`, except those with the content of its base.
@@ -45,8 +63,10 @@ impl Executor {
         parts: &[Part],
         changed: &[&Snapshot<'_>],
     ) -> Result<Vec<ConflictCopy>> {
+        let has_same_shapes =
+            changed.first().is_some_and(|main| main.part.key == parts[0].key && !main.has_new_content());
         for snapshot in changed {
-            if self.is_edit_stale(snapshot, parts.len() == PART_COUNT).await? {
+            if self.is_edit_stale(snapshot, parts.len() == PART_COUNT, has_same_shapes).await? {
                 // The sidecars of a database are applied by now.
                 return self.plan_unit_copy(if parts.len() == PART_COUNT { parts } else { &parts[..1] }).await;
             }
@@ -79,7 +99,7 @@ impl Executor {
         }
     }
 
-    async fn is_edit_stale(&self, snapshot: &Snapshot<'_>, is_shapefile: bool) -> Result<bool> {
+    async fn is_edit_stale(&self, snapshot: &Snapshot<'_>, is_shapefile: bool, has_same_shapes: bool) -> Result<bool> {
         let part = snapshot.part;
         let (Some(record), Some(content), Some(local)) = (&part.node.record, &snapshot.content, part.get_local_file())
         else {
@@ -100,6 +120,7 @@ impl Executor {
         };
         // A program that changes a dataset in place reads it again first, so that an older read says little.
         let is_dataset = is_shapefile || format == RowFormat::Database;
+        let is_copied = format == RowFormat::Database && is_written_without_journal(&part.local_path, &local.stamp);
         let is_base_unread = record.unread_accessed_ns.is_some() && snapshot.accessed_ns == record.unread_accessed_ns;
         // A save by rename replaces the base's access time, and so does any read after the save.
         let is_base_read = is_same_file
@@ -110,7 +131,7 @@ impl Executor {
         let (mut possible_etags, mut unlikely_etags, mut row_candidates) = (Vec::new(), Vec::new(), Vec::new());
         for version in &versions {
             let (is_possible, is_used) = match version.usage {
-                VersionUsage::Read | VersionUsage::Saved if is_dataset => (is_base_unread, true),
+                VersionUsage::Read | VersionUsage::Saved if is_dataset => (is_base_unread || is_copied, true),
                 VersionUsage::Read => (true, true),
                 VersionUsage::Saved => (!is_base_read, true),
                 VersionUsage::Superseded(_) => (false, size <= MAX_SUPERSEDED_BYTES),
@@ -133,7 +154,7 @@ impl Executor {
         }
         Ok(!row_candidates.is_empty()
             && !local.stamp.is_symlink
-            && self.compare_rows(part, base, format, &row_candidates).await?)
+            && self.compare_rows(part, base, format, &row_candidates, has_same_shapes).await?)
     }
 
     /// Returns whether the local file undoes the changes from one of `candidates` to `base`.
@@ -143,24 +164,30 @@ impl Executor {
         base: VersionInfo,
         format: RowFormat,
         candidates: &[RowCandidate<'_>],
+        has_same_shapes: bool,
     ) -> Result<bool> {
         let directory = self.store.create_temporary_directory()?;
         let paths = ["older", "newest", "edited"].map(|name| directory.path().join(name));
         self.download_version(base, &paths[1]).await?;
         let (source, target) = (part.local_path.clone(), paths[2].clone());
         tokio::task::spawn_blocking(move || io::copy(&mut File::open(source)?, &mut File::create(target)?)).await??;
+        let is_forked = format == RowFormat::Database && has_outdated_counter(&paths[1], &paths[2]);
         for (version, is_possible) in candidates {
+            let is_possible = *is_possible || is_forked && !matches!(version.usage, VersionUsage::Superseded(_));
             // Without the older content, every row of `base` counts as the colleague's.
             if self.download_replaced_version(part, version, &paths[0]).await.is_none() {
                 File::create(&paths[0])?;
             }
             let paths = paths.clone();
-            let is_stale = match tokio::task::spawn_blocking(move || measure_reversion(format, &paths)).await? {
-                Ok(reversion) if *is_possible => reversion.undone_count > 0,
-                Ok(reversion) => reversion.is_nearly_complete(),
+            let compare_contents = move || match is_possible {
+                true => Ok(measure_reversion(format, &paths, &HashSet::new())?.undone_count > 0),
+                false => is_reverted(format, &paths, has_same_shapes),
+            };
+            let is_stale = match tokio::task::spawn_blocking(compare_contents).await? {
+                Ok(is_stale) => is_stale,
                 Err(error) => {
                     tracing::debug!(%error, "cannot compare the rows of {}", part.remote_path);
-                    *is_possible
+                    is_possible
                 }
             };
             if is_stale {

@@ -1,6 +1,7 @@
 //! Performs actions. Each checks that both sides are still as the planner saw them.
 
 mod conflict_copies;
+mod databases;
 mod destinations;
 mod entries;
 mod pull;

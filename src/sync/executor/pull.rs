@@ -84,6 +84,13 @@ fn select_sharing(parts: &[Part]) -> Sharing {
     if parts.len() > 1 || is_open_database { Sharing::Exclusive } else { Sharing::Readers }
 }
 
+/// Returns the permissions that a new version of `part` may have: other users get no access that they lack now.
+fn get_permitted_mode(part: &Part) -> u32 {
+    let local_file = part.get_local_file().filter(|local| !local.stamp.is_symlink);
+    let mode = local_file.and_then(|_| get_path_status(&part.local_path).ok()?.mode);
+    mode.map_or(u32::MAX, |mode| set_executable_bits(mode, true) | !0o077)
+}
+
 impl Executor {
     pub(super) async fn pull_unit(&self, parts: &[Part]) -> Result<Effects> {
         check_local_parts(parts, select_sharing(parts))?;
@@ -197,7 +204,8 @@ impl Executor {
 
     async fn fetch_version(&self, part: &Part, version: &VersionInfo) -> Result<(TempPath, ContentHash)> {
         let fetcher = Fetcher { timeout: self.timeout, progress: ProgressBar::hidden() };
-        let reader = self.drive.open_version(version.clone());
+        let mode = version.mode & get_permitted_mode(part);
+        let reader = self.drive.open_version(VersionInfo { mode, ..version.clone() });
         let (path, hash, _) = fetcher.fetch_into(&reader, part.get_directory(), &part.local_path).await?;
         Ok((path, convert_hash(hash, version.symlink)))
     }

@@ -1,6 +1,6 @@
 //! Counts how many of the rows that a colleague has added or removed an edit undoes. It needs bounded memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, BufRead, BufReader, Read};
@@ -11,14 +11,13 @@ use meshdrive_client::shapefile::HEADER_BYTES;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
+use super::databases::{Column, list_tables, quote_identifier};
+
 /// Rows are counted by their hash modulo this number.
 const BUCKET_COUNT: u64 = 1 << 20;
 const MAX_LINE_BYTES: u64 = 1 << 16;
 /// An edit that undoes this many changes for each one that it keeps rests on the older content.
 const MIN_UNDONE_RATIO: u64 = 8;
-/// The other tables hold indexes, counters and times, which each commit changes.
-const TABLE_QUERY: &str = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'table'
-    AND name NOT GLOB 'sqlite_*' AND name NOT GLOB 'gpkg_*' AND name NOT GLOB 'rtree_*'";
 
 /// What a row of a file is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +38,8 @@ pub struct Reversion {
     pub change_count: u64,
     /// Those of them in which the edited content is as the older one.
     pub undone_count: u64,
+    /// Those of the undone ones that the newest content lacks.
+    pub restored_count: u64,
 }
 
 impl Reversion {
@@ -71,17 +72,16 @@ fn read_bytes(reader: &mut impl Read, length: u64) -> io::Result<Vec<u8>> {
     reader.take(length).read_to_end(&mut bytes).map(|_| bytes)
 }
 
-fn hash_database_rows(path: &Path, add_hash: &mut dyn FnMut(u64)) -> Result<()> {
+fn hash_database_rows(path: &Path, ignored_columns: &HashSet<Column>, add_hash: &mut dyn FnMut(u64)) -> Result<()> {
     let connection = Connection::open(path)?;
-    let mut table_statement = connection.prepare(TABLE_QUERY)?;
-    for name in table_statement.query_map([], |row| row.get::<_, String>(0))? {
-        let name = name?;
-        let mut statement = connection.prepare(&format!("SELECT * FROM \"{}\"", name.replace('"', "\"\"")))?;
-        let column_count = statement.column_count();
+    for name in list_tables(&connection)? {
+        let mut statement = connection.prepare(&format!("SELECT * FROM {}", quote_identifier(&name)))?;
+        let is_compared = |index: &usize| !ignored_columns.contains(&(name.clone(), *index));
+        let indexes = Vec::from_iter((0..statement.column_count()).filter(is_compared));
         let mut rows = statement.query([])?;
         while let Some(row) = rows.next()? {
             let mut hash = hash_value(&name);
-            for index in 0..column_count {
+            for &index in &indexes {
                 hash = match row.get_ref(index)? {
                     // A new column changes no row.
                     ValueRef::Null => hash,
@@ -96,10 +96,15 @@ fn hash_database_rows(path: &Path, add_hash: &mut dyn FnMut(u64)) -> Result<()> 
     Ok(())
 }
 
-fn hash_rows(format: RowFormat, path: &Path, add_hash: &mut dyn FnMut(u64)) -> Result<()> {
+fn hash_rows(
+    format: RowFormat,
+    path: &Path,
+    ignored_columns: &HashSet<Column>,
+    add_hash: &mut dyn FnMut(u64),
+) -> Result<()> {
     let open_file = || File::open(path).map(BufReader::new);
     match format {
-        RowFormat::Database => hash_database_rows(path, add_hash)?,
+        RowFormat::Database => hash_database_rows(path, ignored_columns, add_hash)?,
         RowFormat::Lines => {
             let (mut reader, mut line) = (open_file()?, Vec::new());
             while (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
@@ -137,17 +142,25 @@ fn hash_rows(format: RowFormat, path: &Path, add_hash: &mut dyn FnMut(u64)) -> R
 }
 
 /// `paths` are private copies of the older, the newest and the edited content.
-pub fn measure_reversion(format: RowFormat, paths: &[PathBuf; 3]) -> Result<Reversion> {
+pub fn measure_reversion(
+    format: RowFormat,
+    paths: &[PathBuf; 3],
+    ignored_columns: &HashSet<Column>,
+) -> Result<Reversion> {
     let mut buckets = HashMap::<u64, [i64; 3]>::new();
     for (index, path) in paths.iter().enumerate() {
-        hash_rows(format, path, &mut |hash| buckets.entry(hash % BUCKET_COUNT).or_default()[index] += 1)?;
+        hash_rows(format, path, ignored_columns, &mut |hash| {
+            buckets.entry(hash % BUCKET_COUNT).or_default()[index] += 1
+        })?;
     }
     let mut reversion = Reversion::default();
     for [older_count, newest_count, edited_count] in buckets.into_values() {
         let (change, undoing) = (newest_count - older_count, newest_count - edited_count);
         reversion.change_count += change.unsigned_abs();
         if change.signum() == undoing.signum() {
-            reversion.undone_count += change.unsigned_abs().min(undoing.unsigned_abs());
+            let undone_count = change.unsigned_abs().min(undoing.unsigned_abs());
+            reversion.undone_count += undone_count;
+            reversion.restored_count += if change < 0 { undone_count } else { 0 };
         }
     }
     Ok(reversion)
@@ -179,7 +192,10 @@ mod tests {
                         if is_table { create_table(rows, width) } else { create_shapes(rows, width) },
                     )?;
                 }
-                assert_eq!(measure_reversion(format, &paths)?, Reversion { change_count: 1, undone_count });
+                assert_eq!(
+                    measure_reversion(format, &paths, &HashSet::new())?,
+                    Reversion { change_count: 1, undone_count, restored_count: 0 }
+                );
             }
         }
         Ok(())

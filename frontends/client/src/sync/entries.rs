@@ -27,7 +27,7 @@ pub type Identity = (u64, Option<i64>);
 /// The metadata that shows whether a local file has changed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
-    /// The only field that is set for a directory.
+    /// The only field that is set for a directory, besides `is_mount_point`.
     pub identity: Identity,
     /// Length in bytes.
     pub size: u64,
@@ -39,6 +39,9 @@ pub struct Stamp {
     pub is_executable: Option<bool>,
     /// Whether it is a symbolic link.
     pub is_symlink: bool,
+    /// Whether it is a directory at which a file system is mounted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_mount_point: bool,
 }
 
 impl Stamp {
@@ -256,6 +259,20 @@ impl Node {
     pub(crate) fn has_recorded_directory_id(&self) -> bool {
         let recorded_id = self.record.as_ref().and_then(|record| record.remote.directory_id.as_ref());
         recorded_id.is_some() && recorded_id == self.remote.as_ref().and_then(|remote| remote.directory_id.as_ref())
+    }
+
+    /// Returns whether the recorded directory was a mounted file system, and none is mounted there now. Its files are
+    /// then missing locally, but not deleted.
+    pub fn is_unmounted(&self) -> bool {
+        self.record.as_ref().is_some_and(|record| record.stamp.is_mount_point)
+            && self.local.as_ref().is_none_or(|local| !local.stamp.is_mount_point)
+            && self.match_kind(Kind::Directory)[2]
+    }
+
+    /// Returns whether a file system is mounted here that is not the recorded directory.
+    pub fn has_other_file_system(&self) -> bool {
+        let stamps = self.local.as_ref().zip(self.record.as_ref()).map(|(local, record)| (local.stamp, record.stamp));
+        stamps.is_some_and(|(local, recorded)| local.is_mount_point && local.identity != recorded.identity)
     }
 
     /// Returns whether the local and the remote name differ from the recorded one, if all three exist.

@@ -9,6 +9,9 @@ use crate::sync::{Action, Node, Plan, Tree, Update};
 /// Changes that were started this recently count together with the outstanding ones.
 const WINDOW: Duration = Duration::from_secs(60);
 
+/// When the deletion, and when the overwrite, of each file was started within the last minute.
+pub type RecentChanges = [HashMap<Key, Duration>; 2];
+
 struct Limit {
     /// This many files are a mass change if they are more than half of all.
     min_count: usize,
@@ -29,17 +32,19 @@ pub struct MassChangeGuard {
 }
 
 impl MassChangeGuard {
-    /// Continues the pause of an earlier process, which had `pausing_keys` from [`Self::get_pausing_keys`].
-    pub fn new(pausing_keys: HashSet<Key>) -> Self {
-        let limits = [(10, 100), (20, 1000)].map(|(min_count, max_count)| Limit {
+    /// Continues the pause of an earlier process, which had `pausing_keys` from [`Self::get_pausing_keys`], and
+    /// `recent_changes` from [`Self::get_recent_changes`].
+    pub fn new(pausing_keys: HashSet<Key>, recent_changes: RecentChanges) -> Self {
+        let [deletions, overwrites] = recent_changes;
+        let limits = [(10, 100, deletions), (20, 1000, overwrites)].map(|(min_count, max_count, start_times)| Limit {
             min_count,
             max_count,
-            start_times: HashMap::new(),
+            start_times,
         });
         Self { limits, confirmed_keys: HashSet::new(), held_keys: Default::default(), pausing_keys }
     }
 
-    /// Removes the actions that need an answer from `plan`. `now` is any monotonic time. If the local directory
+    /// Removes the actions that need an answer from `plan`. `now` is the time since the Unix epoch. If the local directory
     /// `is_empty`, a single deletion needs one.
     pub fn filter_plan(&mut self, plan: &mut Plan, tree: &Tree, is_empty: bool, now: Duration) {
         let outstanding_keys = [&plan.deleted_keys, &plan.overwritten_keys].map(|keys| -> HashSet<Key> {
@@ -51,7 +56,7 @@ impl MassChangeGuard {
             let keys = plan.deleted_keys.iter().chain(&plan.overwritten_keys);
             self.confirmed_keys = keys.filter(|key| self.confirmed_keys.contains(*key)).cloned().collect();
         }
-        self.limits.iter_mut().for_each(|limit| limit.start_times.retain(|_, time| *time + WINDOW > now));
+        self.limits.iter_mut().for_each(|limit| limit.start_times.retain(|_, time| time.abs_diff(now) < WINDOW));
         let count_finished = |index: usize| {
             self.limits[index].start_times.keys().filter(|key| !outstanding_keys[index].contains(*key)).count()
         };
@@ -91,15 +96,22 @@ impl MassChangeGuard {
         &self.pausing_keys
     }
 
+    /// Returns the changes that count together with the next ones.
+    pub fn get_recent_changes(&self) -> RecentChanges {
+        self.limits.each_ref().map(|limit| limit.start_times.clone())
+    }
+
     /// Returns the number of deletions and of overwrites that wait.
     pub fn count_held_changes(&self) -> [usize; 2] {
         self.held_keys.each_ref().map(HashSet::len)
     }
 
-    /// Lets the held changes proceed.
-    pub fn confirm_changes(&mut self) {
-        let keys = self.take_held_keys();
-        self.confirmed_keys.extend(keys);
+    /// Lets the held changes proceed, unless one is not among `answered_keys`, the changes at the time of the answer.
+    pub fn confirm_changes(&mut self, answered_keys: &HashSet<Key>) {
+        if self.held_keys.iter().all(|keys| keys.is_subset(answered_keys)) {
+            let keys = self.take_held_keys();
+            self.confirmed_keys.extend(keys);
+        }
     }
 
     /// Removes the records of the held files and of their deleted directories, so that the drive's are fetched again.

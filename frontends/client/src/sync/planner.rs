@@ -4,7 +4,7 @@ mod moves;
 
 use std::collections::{BTreeSet, HashSet};
 
-use self::moves::{detect_moves, detect_unrecorded_moves, remove_moved_parts};
+use self::moves::{detect_moves, detect_unrecorded_moves, postpone_moved_deletions, remove_moved_parts};
 use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, split_key};
 use crate::sync::names::{list_unit_keys, parse_shapefile_part};
 use crate::sync::{Kind, Node, Tree};
@@ -117,6 +117,7 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
             planner.add_action(action);
         }
     }
+    postpone_moved_deletions(tree, &mut planner.plan.actions);
     remove_moved_parts(tree, &mut planner.plan.deleted_keys);
     planner.plan
 }
@@ -126,7 +127,7 @@ fn has_only_record(node: &Node) -> bool {
 }
 
 fn is_blocked(node: &Node) -> bool {
-    node.match_kind(Kind::Blocked).contains(&true)
+    node.match_kind(Kind::Blocked).contains(&true) || node.is_unmounted()
 }
 
 /// A recorded file is deleted on both sides before a directory takes its path.

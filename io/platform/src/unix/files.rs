@@ -34,6 +34,21 @@ fn convert_metadata(metadata: Metadata) -> FileStatus {
     }
 }
 
+/// Returns whether a file system is mounted at the directory `path`, also by a bind mount.
+pub fn is_mount_point(path: &Path) -> io::Result<bool> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+        // Linux has this attribute since 5.8.
+        if let Ok(status) = statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty())
+            && status.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT)
+        {
+            return Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        }
+    }
+    Ok(path.symlink_metadata()?.dev() != path.parent().unwrap_or(path).metadata()?.dev())
+}
+
 /// Creates a symbolic link at `path`.
 pub fn create_symlink(target: &[u8], path: &Path) -> io::Result<()> {
     std::os::unix::fs::symlink(OsStr::from_bytes(target), path)

@@ -137,3 +137,8 @@ fn transfer_all(
     }
     Ok(())
 }
+
+/// Returns `false`: the mount point of a volume is a link, and stays one without the volume.
+pub fn is_mount_point(_path: &Path) -> io::Result<bool> {
+    Ok(false)
+}

@@ -46,6 +46,29 @@ pub(crate) fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
     });
 }
 
+/// Removes the deletions of files that have another local path, and are not saved there yet. So the drive has the content
+/// under at least one name throughout a rename that takes a save and a deletion.
+pub(crate) fn postpone_moved_deletions(tree: &Tree, actions: &mut Vec<Action>) {
+    let is_deletion = |action: &Action| matches!(action, Action::Push(keys) if keys.iter().all(|key| tree.get_node(key).local.is_none()));
+    if !actions.iter().any(is_deletion) {
+        return;
+    }
+    // The save of a file that needs the path of an entry of another kind may itself wait for the deletion.
+    let is_replacing = |key: &str| {
+        let [local_kind, recorded_kind, _] = tree.get_node(key).get_kinds();
+        recorded_kind.is_some() && recorded_kind != local_kind
+    };
+    let unsaved_identities: HashSet<_> = (tree.iterate_unsettled())
+        .filter(|(_, node)| node.match_kind(Kind::File)[0] && node.has_local_change())
+        .filter(|(key, _)| !iterate_ancestors(key).chain([key.as_str()]).any(is_replacing))
+        .filter_map(|(_, node)| Some(node.local.as_ref()?.stamp.identity))
+        .collect();
+    let is_moved = |key: &Key| {
+        tree.get_node(key).record.as_ref().is_some_and(|record| unsaved_identities.contains(&record.stamp.identity))
+    };
+    actions.retain(|action| !(is_deletion(action) && action.get_keys().iter().any(is_moved)));
+}
+
 /// Returns whether `remote` may be the file of `record` under a new name. The action confirms that by the history.
 fn may_be_destination(record: &Record, remote: &RemoteEntry) -> bool {
     remote.kind == Kind::File

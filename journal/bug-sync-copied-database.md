@@ -1,0 +1,13 @@
+# An older database with an update of the same row replaced a colleague's save
+
+**Found by** model-run independent testing.
+
+**How it showed.** Both had updated one row, the fetched file was read, and the older copy was copied over it. There was no conflict copy.
+
+**Cause.** By its rows, that equals a current edit of the colleague's value.
+
+**Fix.** Two facts prove that no commit made the file: a change counter that has not risen, and a last write after which no journal was deleted, as the directory's time shows. With either, the save must have all of the colleague's rows. A copy with more commits that is followed by another change of the directory has neither.
+
+**Cost.** A program with `journal_mode = OFF` or `MEMORY` that changes a colleague's row leaves a copy.
+
+**Test.** `older_database_with_an_update_of_the_same_row_leaves_a_copy` in `tests/cli/sync_datasets.rs`.

@@ -1,0 +1,102 @@
+//! Local states that `sync --once` must not take for deletions, and data that it must not expose.
+
+use anyhow::Result;
+
+use crate::user::{User, assert_contains, launch_drive};
+
+const SYNC: &str = "meshdrive --timeout 60s sync --once work north";
+
+/// Returns a command that runs one pass while `disk` is mounted at `work/job/disk`.
+fn format_mounted_pass(disk: &str) -> String {
+    format!("unshare --map-root-user --mount sh -ec 'mount --bind {disk} work/job/disk; {SYNC}'")
+}
+
+async fn list_drive_files(user: &User) -> Result<String> {
+    user.run_script("meshdrive ls -r --consistency latest north | grep -v '/$' | LC_ALL=C sort").await
+}
+
+#[tokio::test]
+#[ignore = "needs a mount namespace"]
+async fn files_of_an_unmounted_or_exchanged_disk_stay_on_the_drive() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir -p work/job/disk first second; echo 1 | tee work/a work/job/disk/hidden first/scan").await?;
+    ana.run_script(&format!("{SYNC}; {}", format_mounted_pass("first"))).await?;
+    for script in ["echo 2 > work/b", "rm -r work/job/disk", "mkdir work/job/disk"] {
+        let errors = ana.run_failing_script(&format!("{script}; {SYNC}"), 3).await?;
+        assert_contains(&errors, &["work/job/disk", "is not mounted"]);
+    }
+    ana.run_failing_script(&format!("{SYNC} --confirm"), 3).await?;
+    assert_eq!(list_drive_files(&ben).await?, "a\nb\njob/disk/hidden\njob/disk/scan\n");
+
+    // A deletion on the disk itself is saved, and another disk is merged.
+    ana.run_script(&format!("rm first/hidden; {}", format_mounted_pass("first"))).await?;
+    ana.run_script(&format!("{}; test -e second/scan", format_mounted_pass("second"))).await?;
+    ana.run_script(&format!("{SYNC} --restore; test -e work/job/disk/scan; {SYNC}")).await?;
+    assert_eq!(list_drive_files(&ben).await?, "a\nb\njob/disk/scan\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn directory_that_a_link_has_replaced_is_reported() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("mkdir -p work/job; echo 1 | tee work/a work/job/scan; {SYNC}")).await?;
+    let errors = ana.run_failing_script(&format!("mv work/job away; ln -s ../away work/job; {SYNC}"), 1).await?;
+    assert_contains(&errors, &["work/job is a symbolic link now"]);
+    assert_eq!(list_drive_files(&ben).await?, "a\njob/scan\n");
+    ana.run_script(&format!("rm work/job; {SYNC}; test -e away/scan")).await?;
+    assert_eq!(list_drive_files(&ben).await?, "a\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn moved_files_are_deleted_only_after_their_save() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let script = "mkdir -p work/archive; cd work; echo 1 | tee roads.shp roads.shx roads.dbf draft; echo 2 > final; cd";
+    ana.run_script(&format!("{script}; {SYNC}")).await?;
+    let mut locks = Vec::new();
+    for path in ["archive/roads.shp", "final"] {
+        locks.push(ben.spawn_command(&format!("meshdrive lock north/{path} -- sh -c 'echo acquired; cat'"))?);
+        locks.last_mut().expect("a lock was added").read_until("acquired").await?;
+    }
+    ana.run_failing_script(&format!("mv work/roads.* work/archive; mv work/draft work/final; {SYNC}"), 3).await?;
+    assert_eq!(list_drive_files(&ben).await?, "draft\nfinal\nroads.dbf\nroads.shp\nroads.shx\n");
+    for lock in &mut locks {
+        lock.wait_for_exit_code().await?;
+    }
+    ana.run_script(SYNC).await?;
+    assert_eq!(list_drive_files(&ben).await?, "archive/roads.dbf\narchive/roads.shp\narchive/roads.shx\nfinal\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletions_of_consecutive_passes_count_together() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&format!("mkdir work; echo 1 | tee $(seq -f work/a%g 9) $(seq -f work/b%g 8); {SYNC}")).await?;
+    let start_time = std::time::Instant::now();
+    let output = ana.run_script(&format!("rm work/a*; {SYNC}; rm work/b1; {SYNC} 2>&1 || true")).await?;
+    assert!(output.contains("would delete 1 file") || start_time.elapsed().as_secs() >= 60, "{output}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn fetched_version_of_a_private_file_stays_private() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("mkdir work; echo 1 | tee work/pay work/run; {SYNC}; chmod 600 work/pay; {SYNC}")).await?;
+    ben.run_script(&format!("{SYNC}; echo 2 | tee work/pay work/run; chmod +x work/run; {SYNC}")).await?;
+    let script = format!("chmod 644 work/run; umask 022; {SYNC} >&2; cat work/pay; stat -c %a work/pay work/run");
+    assert_eq!(ana.run_script(&script).await?, "2\n600\n755\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn excluded_path_that_is_created_after_a_rename_above_it_stays_private() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let sync = format!("{SYNC} --exclude job/pay --exclude job/staff/pay");
+    ana.run_script(&format!("mkdir -p work/job; echo 1 > work/job/levels; {sync}")).await?;
+    ben.run_script("meshdrive mv north/job north/done").await?;
+    let script =
+        format!("{sync}; mkdir work/done/staff; echo 1 | tee work/done/pay work/done/staff/pay work/pay; {sync}");
+    assert_contains(&ana.run_failing_script(&script, 1).await?, &["as job/pay", "as job/staff/pay"]);
+    assert_eq!(list_drive_files(&ben).await?, "done/levels\npay\n");
+    Ok(())
+}
