@@ -72,6 +72,8 @@ pub enum Entry {
     Retention(Duration),
     /// The record's load moves directories, so a path does not identify a file.
     DirectoryWorkload,
+    /// The record's load gives the names of directories to other ones.
+    SwapWorkload,
     /// The servers' disks right after a clean status.
     DiskCheck(DiskCheck),
     /// A conflict copy, from an event or the audit's read. The record's other events and its listings leave such files out.
@@ -363,6 +365,11 @@ impl Reply {
     /// Returns whether a write with this reply may or may not have been applied.
     pub fn is_indeterminate(&self) -> bool {
         matches!(self.get_code(), "outcome_unknown" | "interrupted" | "malformed")
+    }
+
+    /// Returns whether a write was refused for a state that no retry changes.
+    pub fn is_final_refusal(&self) -> bool {
+        matches!(self, Self::Problem { status: 404 | 409 | 412 | 428, .. })
     }
 
     /// Returns whether a write was refused because of another client's write or lease.

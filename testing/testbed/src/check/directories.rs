@@ -33,7 +33,7 @@ pub(super) fn check_directories(index: &Index<'_>, violations: &mut Violations) 
 }
 
 /// `reads` has one read of the audit for each occurrence of the write's cell.
-fn check_file_write(log: &WriteLog<'_>, reads: &[&Call], violations: &mut Violations) {
+pub(super) fn check_file_write(log: &WriteLog<'_>, reads: &[&Call], violations: &mut Violations) {
     let (rule, problem) = match reads.len() {
         0 if log.find_success().is_some() => (Rule::Reachability, "was saved, but is at no path"),
         1 if is_refused(log) => (Rule::ExactlyOnce, "was refused, but applied"),
@@ -47,19 +47,15 @@ fn is_refused(log: &WriteLog<'_>) -> bool {
     log.find_success().is_none() && !log.is_indeterminate()
 }
 
-fn is_final_refusal(call: &Call) -> bool {
-    matches!(call.reply, Reply::Problem { status: 404 | 409 | 412 | 428, .. })
-}
-
 /// Checks that a retry after a success is neither refused for good nor saved as another version.
-fn check_retries(log: &WriteLog<'_>, violations: &mut Violations) {
+pub(super) fn check_retries(log: &WriteLog<'_>, violations: &mut Violations) {
     let Some(success) = log.find_success() else { return };
     for &call in &log.attempts {
         let rule = match (&call.reply, &success.reply) {
             (Reply::Versions(versions), Reply::Versions(first)) if versions[0].etag != first[0].etag => {
                 Rule::ExactlyOnce
             }
-            _ if is_final_refusal(call) && success.end <= call.start => Rule::JustifiedRefusal,
+            _ if call.reply.is_final_refusal() && success.end <= call.start => Rule::JustifiedRefusal,
             _ => continue,
         };
         violations.add(
@@ -85,7 +81,8 @@ fn check_moves(
             violations.add(Rule::ExactlyOnce, format!("move {id} was refused, but applied"), evidence);
         }
         if let Some(listing) = listings.first()
-            && let Some(retry) = log.attempts.iter().find(|call| call.start >= listing.end && is_final_refusal(call))
+            && let Some(retry) =
+                log.attempts.iter().find(|call| call.start >= listing.end && call.reply.is_final_refusal())
         {
             violations.add(
                 Rule::JustifiedRefusal,

@@ -198,7 +198,7 @@ impl<'a> Index<'a> {
                 Entry::ConflictCopy(copy) => index.conflict_copies.push(copy),
                 Entry::DiskCheck(check) => index.disk_checks.push(check),
                 Entry::Servers(servers) => index.servers = Some(servers),
-                Entry::DirectoryWorkload => {}
+                Entry::DirectoryWorkload | Entry::SwapWorkload => {}
             }
         }
         for log in writes.values() {

@@ -18,6 +18,7 @@ mod pins;
 mod progress;
 mod removal;
 mod retention;
+mod swaps;
 #[cfg(test)]
 mod tests;
 
@@ -52,6 +53,8 @@ pub enum Rule {
     Reachability,
     /// P3: once a pin is complete, its files can be read on that peer whatever happens to the others.
     OfflineReads,
+    /// P2: a write, a lease or a `latest` read acts on a file that had the call's path during the call.
+    PathResolution,
     /// P2: each version comes from exactly one write that was not refused, and each write makes at most one.
     ExactlyOnce,
     /// P2: a version follows the base that its write named, and every version seen before that write began.
@@ -144,6 +147,10 @@ pub fn check_record(entries: &[Entry], requirements: Requirements) -> CheckRepor
     integrity::check_reply_formats(&index, &mut violations);
     if entries.iter().any(|entry| matches!(entry, Entry::DirectoryWorkload)) {
         directories::check_directories(&index, &mut violations);
+        progress::check_each_kind_succeeds(&index, &mut violations);
+    } else if entries.iter().any(|entry| matches!(entry, Entry::SwapWorkload)) {
+        swaps::check_swaps(&index, &mut violations);
+        pins::check_offline_reads(&index, |reply| !reply.is_answer(), &mut violations);
         progress::check_each_kind_succeeds(&index, &mut violations);
     } else {
         attribution::attribute_versions(&mut index, &mut violations);

@@ -1,52 +1,64 @@
 //! A pinned file stays readable on its peer, and does not go backward, for as long as that peer keeps its disk.
 
+use std::path::Path;
 use std::time::Duration;
 
 use super::freshness::infer_atomic_observations;
 use super::index::Index;
 use super::{Rule, Violations};
-use crate::record::{Call, ReadMode, Reply, Request, split_path};
+use crate::record::{Call, ReadMode, Reply, Request};
 
 /// A shorter call may have used a connection that an earlier restart had closed.
 const MIN_HANG_DURATION: Duration = Duration::from_secs(10);
 
 pub(super) fn check_pins(index: &Index<'_>, violations: &mut Violations) {
-    let completions: Vec<_> =
-        index.calls.iter().copied().filter(|call| matches!(call.reply, Reply::Pin { complete: true })).collect();
+    check_offline_reads(index, |reply| !reply.is_success(), violations);
     let implied = infer_atomic_observations(index);
-    for &call in &index.calls {
-        let (Request::Read { path, mode: ReadMode::Pinned, .. }, peer) = (&call.request, &call.peer) else { continue };
-        let is_earlier_on_same_disk = |earlier: &Call| {
-            earlier.peer == *peer
-                && earlier.end < call.start
-                && !index.faults.iter().any(|fault| fault.resets_peer(peer, earlier.start, call.end))
-        };
-        match call.reply {
-            _ if is_failed_read(index, call) => {
-                let completion = completions.iter().rfind(|pin| {
-                    matches!(&pin.request, Request::AddPin { directory } if directory == split_path(path).0)
-                        && is_earlier_on_same_disk(pin)
-                        && !may_have_unread_damage(index, pin)
-                });
-                if let Some(&completion) = completion {
-                    let message = format!("{path}: {peer} cannot read it, although its pin was complete");
-                    violations.add(Rule::OfflineReads, message, [completion, call]);
-                }
-            }
-            Reply::File { version, .. } => {
-                let implied = implied.get(path.as_str()).into_iter().flatten();
-                let mut observations = index.files[path].iter_observations().chain(implied);
-                if let Some(newer) =
-                    observations.find(|seen| seen.version > version && is_earlier_on_same_disk(seen.call))
-                {
-                    let message =
-                        format!("{path}: the pin of {peer} went back from version {} to {version}", newer.version);
-                    violations.add(Rule::MonotonicReads, message, [newer.call, call]);
-                }
-            }
-            _ => {}
+    for (call, path) in iter_pinned_reads(index) {
+        let Reply::File { version, .. } = call.reply else { continue };
+        let implied = implied.get(path).into_iter().flatten();
+        let mut observations = index.files[path].iter_observations().chain(implied);
+        if let Some(newer) =
+            observations.find(|seen| seen.version > version && is_earlier_on_same_disk(index, seen.call, call))
+        {
+            let message =
+                format!("{path}: the pin of {} went back from version {} to {version}", call.peer, newer.version);
+            violations.add(Rule::MonotonicReads, message, [newer.call, call]);
         }
     }
+}
+
+/// Checks that no read below a complete pin hangs, or gets an error for which `is_failure` holds.
+pub(super) fn check_offline_reads(index: &Index<'_>, is_failure: fn(&Reply) -> bool, violations: &mut Violations) {
+    let completions: Vec<_> =
+        index.calls.iter().copied().filter(|call| matches!(call.reply, Reply::Pin { complete: true })).collect();
+    for (call, path) in iter_pinned_reads(index) {
+        if !is_failure(&call.reply) || !is_failed_read(index, call) {
+            continue;
+        }
+        let completion = completions.iter().rfind(|pin| {
+            matches!(&pin.request, Request::AddPin { directory } if Path::new(path).starts_with(directory))
+                && is_earlier_on_same_disk(index, pin, call)
+                && !may_have_unread_damage(index, pin)
+        });
+        if let Some(&completion) = completion {
+            let message = format!("{path}: {} cannot read it, although its pin was complete", call.peer);
+            violations.add(Rule::OfflineReads, message, [completion, call]);
+        }
+    }
+}
+
+fn iter_pinned_reads<'a>(index: &Index<'a>) -> impl Iterator<Item = (&'a Call, &'a str)> {
+    index.calls.iter().filter_map(|&call| match &call.request {
+        Request::Read { path, mode: ReadMode::Pinned, .. } => Some((call, path.as_str())),
+        _ => None,
+    })
+}
+
+fn is_earlier_on_same_disk(index: &Index<'_>, earlier: &Call, call: &Call) -> bool {
+    earlier.peer == call.peer
+        && earlier.end < call.start
+        && !index.faults.iter().any(|fault| fault.resets_peer(&call.peer, earlier.start, call.end))
 }
 
 /// Returns whether bits were flipped on the peer of `call` before it. Only the audit reads all of a pin afterwards.

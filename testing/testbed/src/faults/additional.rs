@@ -10,9 +10,10 @@ use rand::rngs::SmallRng;
 use tokio::sync::Semaphore;
 
 use super::directories::DirectoryWorkload;
+use super::swaps::SwapWorkload;
 use super::workload::Workload;
 use super::{WorkloadKind, command_line, large_files, pins, restores, slow_uploads, small_edits, webdav};
-use crate::load::{WriteKind, run_open_loop};
+use crate::load::{Recorder, WriteKind, run_open_loop};
 use crate::record::Request;
 use crate::{PeerKind, retry_until_ok};
 
@@ -23,6 +24,7 @@ pub(super) struct AdditionalWorkloads {
     kinds: Vec<WorkloadKind>,
     upload_permits: Semaphore,
     pub directories: Option<DirectoryWorkload>,
+    pub swaps: Option<Arc<SwapWorkload>>,
 }
 
 impl AdditionalWorkloads {
@@ -36,7 +38,22 @@ impl AdditionalWorkloads {
         try_join_all(paths.map(|path| create_file(&workload, path))).await?;
         let directories = kinds.contains(&WorkloadKind::Directories).then(|| DirectoryWorkload::new(workload.clone()));
         let upload_permits = Semaphore::new(slow_uploads::CONCURRENCY);
-        Ok(Arc::new(Self { workload, kinds: kinds.to_vec(), upload_permits, directories: directories.transpose()? }))
+        let swaps = kinds
+            .contains(&WorkloadKind::Swaps)
+            .then(|| SwapWorkload::new(workload.clone()).map(Arc::new))
+            .transpose()?;
+        Ok(Arc::new(Self {
+            workload,
+            kinds: kinds.to_vec(),
+            upload_permits,
+            directories: directories.transpose()?,
+            swaps,
+        }))
+    }
+
+    /// Returns the recorders of the workloads that have their own.
+    pub fn list_recorders(&self) -> impl Iterator<Item = &Recorder> {
+        self.directories.iter().map(|load| &load.recorder).chain(self.swaps.iter().map(|load| &load.recorder))
     }
 
     /// Runs each workload for `duration`, or until `has_failed` is set.
@@ -56,6 +73,7 @@ impl AdditionalWorkloads {
             WorkloadKind::Directories => {
                 self.directories.as_ref().expect("each kind was prepared").run_operation(&mut rng).await;
             }
+            WorkloadKind::Swaps => self.swaps.as_ref().expect("each kind was prepared").run_operation(&mut rng).await,
             WorkloadKind::CommandLine => command_line::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::LargeFiles => large_files::run_operation(&self.workload, &mut rng).await,
             WorkloadKind::Pins => pins::run_operation(&self.workload, &mut rng).await,

@@ -59,6 +59,9 @@ pub(super) async fn run_audit(
         // Most of the superseded versions that are still retained expire before the end of the audit.
         auditor.read_every_version().await?;
     }
+    if let Some(swaps) = &additional.swaps {
+        swaps.prepare_audit(auditor.list_fastest_endpoints()[0]).await?;
+    }
     auditor.append_to_every_file().await;
     let collection_end = Timestamp::now() + options.retention.map_or(Duration::ZERO, get_collection_delay);
     tokio::join!(auditor.list_until_converged(), watchers.drain_streams());
@@ -69,6 +72,9 @@ pub(super) async fn run_audit(
     auditor.read_every_version().await?;
     if let Some(directories) = &additional.directories {
         directories.run_audit(&auditor.list_fastest_endpoints()).await?;
+    }
+    if let Some(swaps) = &additional.swaps {
+        swaps.run_audit(auditor.list_fastest_endpoints()[0]).await?;
     }
     if options.workloads.contains(&WorkloadKind::Webdav) {
         webdav::run_audit(workload, auditor.list_fastest_endpoints()[0]).await?;

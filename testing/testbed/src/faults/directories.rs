@@ -28,7 +28,7 @@ const ORPHAN_RECOVERY_DELAY: Duration = Duration::from_secs(5);
 const MAX_AUDIT_WALKS: usize = 8;
 /// Covers the detection of the two servers that the audit has destroyed.
 const AUDIT_CALL_TIMEOUT: Duration = Duration::from_secs(60);
-const AUDIT_CONCURRENCY: usize = 64;
+pub(super) const AUDIT_CONCURRENCY: usize = 64;
 
 #[derive(Clone, Copy)]
 enum Operation {
@@ -64,10 +64,7 @@ pub(super) struct DirectoryWorkload {
 
 impl DirectoryWorkload {
     pub fn new(workload: Arc<Workload>) -> Result<Self> {
-        let output_directory = workload.deployment.output_directory.join("directories");
-        std::fs::create_dir_all(&output_directory)?;
-        let recorder = Recorder::open(&output_directory, CLIENT_TIMEOUT)?;
-        ensure!(recorder.read_entries()?.is_empty(), "the directories workload cannot continue an earlier record");
+        let recorder = Recorder::create_in(&workload.deployment.output_directory.join("directories"), CLIENT_TIMEOUT)?;
         recorder.append_entry(&Entry::DirectoryWorkload);
         Ok(Self { workload, recorder })
     }
@@ -163,8 +160,9 @@ impl DirectoryWorkload {
         let roots = [self.recorder.run_name.as_str(), "lost+found"];
         let mut requests = Vec::from(roots.map(|root| Request::List { directory: root.to_owned() }));
         while !requests.is_empty() {
-            let calls =
-                std::mem::take(&mut requests).into_iter().map(|request| self.send_until_answered(endpoint, request));
+            let calls = std::mem::take(&mut requests)
+                .into_iter()
+                .map(|request| send_until_answered(&self.recorder, endpoint, request));
             for call in stream::iter(calls).buffer_unordered(AUDIT_CONCURRENCY).try_collect::<Vec<_>>().await? {
                 match call {
                     (Request::Read { path, .. }, Reply::File { content, .. }) => drop(tree.insert(path, Some(content))),
@@ -181,14 +179,18 @@ impl DirectoryWorkload {
         }
         Ok(tree)
     }
+}
 
-    async fn send_until_answered(&self, endpoint: &Endpoint, request: Request) -> Result<(Request, Reply)> {
-        retry_until_ok(AUDIT_CALL_TIMEOUT, async || {
-            let reply = self.recorder.send_call(endpoint, request.clone()).await;
-            ensure!(reply.is_answer(), "{} replies {reply:?}", endpoint.name);
-            Ok((request.clone(), reply))
-        })
-        .await
-        .with_context(|| format!("the audit of the directories got no answer to {request:?}"))
-    }
+pub(super) async fn send_until_answered(
+    recorder: &Recorder,
+    endpoint: &Endpoint,
+    request: Request,
+) -> Result<(Request, Reply)> {
+    retry_until_ok(AUDIT_CALL_TIMEOUT, async || {
+        let reply = recorder.send_call(endpoint, request.clone()).await;
+        ensure!(reply.is_answer(), "{} replies {reply:?}", endpoint.name);
+        Ok((request.clone(), reply))
+    })
+    .await
+    .with_context(|| format!("the audit of the directories got no answer to {request:?}"))
 }

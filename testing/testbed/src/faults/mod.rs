@@ -17,6 +17,7 @@ mod procedures;
 mod restores;
 mod slow_uploads;
 mod small_edits;
+mod swaps;
 mod webdav;
 mod workload;
 
@@ -70,6 +71,8 @@ enum WorkloadKind {
     SmallEdits,
     /// Edits with `meshdrive get`, followed by `put` or `append`.
     CommandLine,
+    /// Directories that exchange their names, beside writes, leases, reads and pins below them.
+    Swaps,
 }
 
 impl WorkloadKind {
@@ -77,6 +80,7 @@ impl WorkloadKind {
     fn get_rate(self) -> f64 {
         match self {
             Self::Directories | Self::Pins => 6.0,
+            Self::Swaps => 15.0,
             Self::SmallEdits => 4.0,
             // A tenth of these writes stays within half of an LTE uplink.
             Self::LargeFiles => 0.3,
@@ -243,7 +247,12 @@ async fn run_load_and_audit(options: &FaultOptions, workload: &Arc<Workload>, di
     };
     workload.recorder.append_entry(&Entry::Servers(workload.locate_servers()));
     let mut is_clean = true;
-    for recorder in additional.directories.iter().map(|load| &load.recorder).chain([&workload.recorder]) {
+    let fault_entries =
+        Vec::from_iter(workload.recorder.read_entries()?.into_iter().filter(|entry| matches!(entry, Entry::Fault(_))));
+    for recorder in additional.list_recorders() {
+        fault_entries.iter().for_each(|entry| recorder.append_entry(entry));
+    }
+    for recorder in additional.list_recorders().chain([&workload.recorder]) {
         let report = recorder.check_record(Requirements { needs_audit: true })?;
         println!("{report}");
         is_clean &= report.is_clean();

@@ -82,7 +82,11 @@ pub(super) async fn run_write_operation(workload: &Workload, rng: &mut SmallRng)
     }
 }
 
-fn sample_endpoint<'a>(workload: &'a Workload, rng: &mut SmallRng, is_pinning: bool) -> Option<&'a Endpoint> {
+pub(super) fn sample_endpoint<'a>(
+    workload: &'a Workload,
+    rng: &mut SmallRng,
+    is_pinning: bool,
+) -> Option<&'a Endpoint> {
     workload
         .list_active_endpoints()
         .into_iter()

@@ -27,7 +27,7 @@ const FILES_PER_GENERATION: usize = 192;
 /// Leases avoid the files below this rank, so that the hottest files stay contended.
 const FIRST_LEASED_RANK: usize = 16;
 pub(super) const FILE_SET_SIZE: usize = 3;
-const LEASE_TTL: Duration = Duration::from_secs(4);
+pub(super) const LEASE_TTL: Duration = Duration::from_secs(4);
 /// Longer than a pause and the peer's timeout together.
 pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(40);
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -117,7 +117,7 @@ impl Workload {
     }
 
     /// Generates a peer of the member of `endpoint`.
-    fn sample_sibling<'a>(&'a self, rng: &mut SmallRng, endpoint: &'a Endpoint) -> &'a Endpoint {
+    pub fn sample_sibling<'a>(&'a self, rng: &mut SmallRng, endpoint: &'a Endpoint) -> &'a Endpoint {
         let siblings = self.list_active_endpoints().into_iter().filter(|other| other.member == endpoint.member);
         siblings.choose(rng).unwrap_or(endpoint)
     }

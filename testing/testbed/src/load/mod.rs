@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, StandardNormal, Zipf};
-pub(crate) use recorder::{Recorder, WriteKind};
+pub(crate) use recorder::{KnownFile, Recorder, WriteKind};
 
 use crate::record::Timestamp;
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
 use super::dispatch::send_request;
@@ -80,6 +80,14 @@ impl Recorder {
                 recorder.next_write_id.fetch_max(write.id + 1, Ordering::Relaxed);
             }
         }
+        Ok(recorder)
+    }
+
+    /// Like [`Self::open`], but creates `output_directory`, and refuses to continue a record.
+    pub fn create_in(output_directory: &Path, client_timeout: Duration) -> Result<Self> {
+        std::fs::create_dir_all(output_directory)?;
+        let recorder = Self::open(output_directory, client_timeout)?;
+        ensure!(recorder.read_entries()?.is_empty(), "{} cannot be continued", recorder.record_path.display());
         Ok(recorder)
     }
 
@@ -165,8 +173,14 @@ impl Recorder {
 
     /// Builds a write of `size` new bytes on the known version of `path`. If no file is known there, it creates one.
     pub fn build_write(&self, path: String, kind: WriteKind, size: u64) -> Write {
+        let known = self.get_known_file(&path);
+        self.build_write_on(path, &known, kind, size)
+    }
+
+    /// Like [`Self::build_write`], on the version `known`.
+    pub fn build_write_on(&self, path: String, known: &KnownFile, kind: WriteKind, size: u64) -> Write {
         let id = self.allocate_write_id();
-        let (content, known) = (Content::new(id, size), self.get_known_file(&path));
+        let content = Content::new(id, size);
         let (base, change) = match (kind, known.to_base()) {
             (WriteKind::Append, _) => (None, Change::Append(content)),
             (WriteKind::Create, _) | (_, None) => (None, Change::Put(content)),

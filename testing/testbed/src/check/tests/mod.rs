@@ -4,6 +4,7 @@ mod additional;
 mod builder;
 mod directories;
 mod events;
+mod swaps;
 
 use std::time::Duration;
 
