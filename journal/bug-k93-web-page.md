@@ -11,5 +11,8 @@
 
 All four tests fail without the fixes. By reading, 77a53e7 had already bound downloads and restores to `file_id`, and kept unfinished rows in "Clear finished".
 
-**Open.** Firefox checks no modification time, so it still saves a torn file; its test is marked as expected to fail. The page does not mark a listing from stored heads as
-possibly old, and an upload's row keeps its path if a colleague renames the directory meanwhile.
+**Later fixes.** Firefox checks no modification time, so it still saved a torn file. The page now reads the file once for its CRC-32, and the peer refuses a body with another one.
+That replaced the separate last byte, and the same test now passes in both browsers. A private copy of the file was rejected, since it needs as much free disk again. The cost is one more local read.
+A listing from the peer's stored state now has a notice ("a listing from the peer's stored state…" in `files.test.js`).
+
+**Open.** An upload's row keeps its path if a colleague renames the directory meanwhile.

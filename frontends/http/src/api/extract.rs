@@ -14,6 +14,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 use serde::de::DeserializeOwned;
 
+use crate::api::checksum::verify_checksum;
 use crate::api::error::{ApiError, ApiResult};
 
 /// The longest timeout or lease lifetime: one day. The bound also keeps deadlines from overflowing.
@@ -195,7 +196,7 @@ impl<S: Sync> FromRequest<S> for Upload {
             Ok(Err(error)) => Err(DriveError::InvalidRequest(format!("the request body is incomplete: {error}"))),
             Err(_) => Err(DriveError::Unavailable(format!("no byte of the request body arrived for {timeout:?}"))),
         });
-        Ok(Self(Body { stream: stream.boxed(), length }))
+        Ok(Self(verify_checksum(&head.headers, Body { stream: stream.boxed(), length })?))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod authorization;
 mod byte_range;
+mod checksum;
 mod conditions;
 mod content_headers;
 mod error;

@@ -8,7 +8,7 @@ import { createBadge, createElement, filterItems, getElement, renderList, setTex
 import { downloadFile } from "#scripts/downloads.js";
 import { compareNames, formatCount, formatInputTime, formatSize, formatTime } from "#scripts/format.js";
 import { openHistory } from "#scripts/history.js";
-import { canWrite } from "#scripts/identity.js";
+import { canWrite, status } from "#scripts/identity.js";
 import { Listing } from "#scripts/listings.js";
 import { connectButton, createButton, reportErrors } from "#scripts/messages.js";
 import { listOfflineBadges } from "#scripts/offline.js";
@@ -96,6 +96,7 @@ function listMatches() {
 function renderListing() {
   const { route, entries, isTruncated } = listing;
   getElement("creation-actions").hidden = !acceptsUploads();
+  getElement("old-listing-notice").hidden = !entries || (!listing.mayBeOld && status?.ready !== false);
   getElement("restore-tree").hidden = !canWrite();
   entries?.sort(
     (left, right) =>

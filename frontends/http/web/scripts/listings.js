@@ -19,6 +19,8 @@ export class Listing {
    */
   entries = null;
   isTruncated = false;
+  /** Whether the last load failed, or a page of it came from the peer's stored state without its servers. */
+  mayBeOld = false;
   /**
    * The description of each live lease, by path.
    *
@@ -42,6 +44,21 @@ export class Listing {
    * @param {(entryCount: number) => void} onProgress
    */
   async loadEntries(signal, onProgress) {
+    try {
+      this.mayBeOld = await this.#loadAllPages(signal, onProgress);
+    } catch (error) {
+      this.mayBeOld ||= !signal.aborted;
+      throw error;
+    }
+  }
+
+  /**
+   * Returns whether a page was read offline.
+   *
+   * @param {AbortSignal} signal
+   * @param {(entryCount: number) => void} onProgress
+   */
+  async #loadAllPages(signal, onProgress) {
     const { path, search, at, deleted } = this.route;
     if (search) {
       /** @type {SearchResult} */
@@ -51,22 +68,29 @@ export class Listing {
         { signal },
       );
       [this.entries, this.isTruncated] = [entries, truncated];
-      return;
+      return false;
     }
     const pages = new Map();
     const entries = [];
-    let cursor = "";
+    let [cursor, isOffline] = ["", false];
     do {
+      let isAnswered = false;
       const reply = await readWithOfflineFallback(
-        (query) => this.#loadPage(cursor, query, signal),
+        async (query) => {
+          const reply = await this.#loadPage(cursor, query, signal);
+          isAnswered ||= query.consistency !== "offline";
+          return reply;
+        },
         ({ page }) => page.entries.every((entry) => entry.available),
       );
+      isOffline ||= !isAnswered;
       pages.set(cursor, reply);
       entries.push(...reply.page.entries.map((entry) => ({ ...entry, path: joinPath(path, entry.name) })));
       onProgress(entries.length);
       cursor = reply.page.next_cursor ?? "";
     } while (cursor !== "" && entries.length < MAX_LOADED_ENTRIES);
     [this.entries, this.isTruncated, this.#pages] = [entries, cursor !== "", pages];
+    return isOffline;
   }
 
   /**

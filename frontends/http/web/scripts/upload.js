@@ -11,6 +11,7 @@ import {
   isOutage,
 } from "#scripts/api.js";
 import { classifyBase, recordUpload } from "#scripts/bases.js";
+import { computeChecksum } from "#scripts/checksum.js";
 import { describeError, formatSize, formatTime } from "#scripts/format.js";
 import { status } from "#scripts/identity.js";
 import { getName, getParent, joinPath } from "#scripts/paths.js";
@@ -18,6 +19,7 @@ import { getName, getParent, joinPath } from "#scripts/paths.js";
 /** An upload of a longer file continues by itself after an outage. The peer then sends only what the servers lack. */
 const MAX_SHORT_FILE_BYTES = 4 << 20;
 const RETRY_DELAY_MS = 5000;
+const CHANGED_FILE_MESSAGE = "The file was changed or deleted after you chose it. Choose it again.";
 const MAX_NAME_BYTES = 255;
 /** How long a cancellation waits for a save whose last bytes had left the browser. */
 const CANCELLATION_TIMEOUT_MS = 3000;
@@ -44,17 +46,15 @@ async function findCopyPath(path, label) {
 }
 
 /**
- * A request reports a file that was changed or deleted since its selection as a network error.
+ * Chromium refuses to read a file that was changed since its selection. Firefox reads the new content.
  *
- * @param {File} file
+ * @param {Blob} file
+ * @param {AbortSignal} signal
  */
-async function checkUnchanged(file) {
-  await file
-    .slice(0, 1)
-    .arrayBuffer()
-    .catch((cause) => {
-      throw new Error("The file was changed or deleted after you chose it. Choose it again.", { cause });
-    });
+function readChecksum(file, signal) {
+  return computeChecksum(file, signal).catch((cause) => {
+    throw new Error(CHANGED_FILE_MESSAGE, { cause });
+  });
 }
 
 export class Upload {
@@ -188,18 +188,21 @@ export class Upload {
     /** @type {(info: VersionInfo) => boolean} */
     const isOwnVersion = (info) =>
       info.peer === status?.peer && info.size === file.size && info.modified_ns === Number(modifiedNs);
+    let checksum = "";
     this.#enqueueStep(async (signal) => {
-      await checkUnchanged(file);
-      // A browser checks the modification time whenever it opens a part. So a file that changes meanwhile saves nothing.
-      const body = new Blob([file.slice(0, -1), file.slice(-1)]);
+      // The peer saves only bytes that equal those of this earlier read, so it saves no mixture of two contents.
+      checksum ||= await readChecksum(file, signal);
+      const options = { headers: { ...headers, "Meshdrive-Crc32": checksum }, body: file, onProgress, signal };
       /** @type {VersionInfo} */
       let saved;
       try {
-        saved = await callApi("PUT", buildUrl("/v1/files", path), { headers, body, onProgress, signal });
+        saved = await callApi("PUT", buildUrl("/v1/files", path), options);
       } catch (error) {
         if (!signal.aborted) {
-          await checkUnchanged(file);
-          throw error;
+          // A request reports an unreadable file as a network error.
+          await readChecksum(file.slice(0, 1), signal);
+          const isChanged = hasCode(error, "invalid_request") && (await readChecksum(file, signal)) !== checksum;
+          throw isChanged ? new Error(CHANGED_FILE_MESSAGE, { cause: error }) : error;
         }
         this.#setState("running", "Cancelling");
         const query = { min_version: (base?.version ?? 0) + 1, timeout_ms: CANCELLATION_TIMEOUT_MS };

@@ -165,3 +165,19 @@ test("a pin that lacks a file has no full bar", async (context) => {
   await waitForText("Incomplete: some files");
   assert.equal(await page.locator("#pins progress").getAttribute("value"), null);
 });
+
+test("a listing from the peer's stored state has a notice", async (context) => {
+  const proxy = await openThroughProxy(context);
+  createFiles("stored/plan.txt");
+  await openDirectory("stored");
+  const notice = page.locator("#old-listing-notice");
+  await findEntry("plan.txt").waitFor();
+  assert.equal(await notice.isVisible(), false);
+  proxy.intercept = ({ url }, response) =>
+    url.startsWith("/v1/dirs") &&
+    !url.includes("consistency=offline") &&
+    response.writeHead(503).end(JSON.stringify({ code: "catching_up" }));
+  await notice.waitFor();
+  proxy.intercept = () => false;
+  await notice.waitFor({ state: "hidden" });
+});

@@ -106,21 +106,17 @@ test("the second click of a double click does not answer the next question", asy
   assert.equal(readLatest("double/plan.dwg"), "double/plan.dwg!");
 });
 
-test(
-  "a file that is overwritten during its upload saves nothing",
-  { todo: isFirefox && "known issue: Firefox does not check the file" },
-  async (context) => {
-    const proxy = await openThroughProxy(context);
-    await openDirectory("torn");
-    const path = writeLocalFile("scan.las", Buffer.alloc(64 << 20, "a"));
-    utimesSync(path, 1e9, 1e9);
-    proxy.intercept = ({ method }) =>
-      method === "PUT" && writeFileSync(path, Buffer.alloc(64 << 20, "b"), { flag: "r+" });
-    await page.locator("#file-input").setInputFiles(path);
-    await waitForText(/Choose it again|Saved as/);
-    assert.deepEqual(listLatest("torn"), []);
-  },
-);
+test("a file that is overwritten during its upload saves nothing", async (context) => {
+  const proxy = await openThroughProxy(context);
+  await openDirectory("torn");
+  const path = writeLocalFile("scan.las", Buffer.alloc(64 << 20, "a"));
+  utimesSync(path, 1e9, 1e9);
+  proxy.intercept = ({ method }) =>
+    method === "PUT" && writeFileSync(path, Buffer.alloc(64 << 20, "b"), { flag: "r+" });
+  await page.locator("#file-input").setInputFiles(path);
+  await waitForText(/Choose it again|Saved as/);
+  assert.deepEqual(listLatest("torn"), []);
+});
 
 test("an upload without a reply is reported as perhaps saved", async (context) => {
   const proxy = await openThroughProxy(context);

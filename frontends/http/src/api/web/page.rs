@@ -21,6 +21,7 @@ const MODULES: &[(&str, &str)] = include_modules![
     "api",
     "bases",
     "changes",
+    "checksum",
     "dom",
     "downloads",
     "files",
