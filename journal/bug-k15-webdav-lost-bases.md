@@ -11,3 +11,6 @@ Found by model-run independent testing.
 **Cost.** Conflict copies after such a loss, and one unsynced write for each sync of the bases.
 
 **Test.** `save_whose_base_was_lost_with_the_state_keeps_the_colleagues_version`.
+
+**Two people with one user name.** Not fixed, and not fixable at the server. Their requests `GET`, `GET`, `PUT`, `PUT` equal, byte for byte, those of one editor that reads twice, saves, and
+then saves again with its first change undone. A conflict copy for that would appear in ordinary single-user work. The source address does not separate them on loopback or behind a proxy.

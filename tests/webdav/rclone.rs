@@ -65,9 +65,11 @@ async fn ranges_come_from_the_listed_version_also_after_a_restart() {
 async fn upload_keeps_its_modification_time() {
     let drive = TestDrive::start_fleet().await;
     let rclone = drive.create_client(RCLONE);
-    rclone.expect_status(201, "PUT plan", &[("x-oc-mtime", "86400.5")], "1").await;
-    let text = rclone.expect_status(207, "PROPFIND plan", &[], "").await.text;
-    assert!(text.contains("Fri, 02 Jan 1970 00:00:00 GMT"), "{text}");
+    for time in ["86400", "86400.5"] {
+        rclone.expect_status(201, &format!("PUT {time}"), &[("x-oc-mtime", time)], "1").await;
+        let text = rclone.expect_status(207, &format!("PROPFIND {time}"), &[], "").await.text;
+        assert!(text.contains("Fri, 02 Jan 1970 00:00:00 GMT"), "{text}");
+    }
 }
 
 #[tokio::test]

@@ -61,21 +61,71 @@ async fn failed_member_is_reported_with_207_after_the_last_deletion() {
     let client = drive.create_client("explorer");
     client.expect_status(201, "MKCOL source", &[], "").await;
     drive.append_as_colleague("tree/kept/leased", "content").await;
+    for index in 0..20 {
+        drive.append_as_colleague(&format!("tree/{}/{index}", ["kept", "emptied"][index % 2]), "content").await;
+    }
     drive.get_colleague().acquire_lease("tree/kept/leased", TEST_TIMEOUT).await.unwrap();
-    for request_line in ["DELETE tree", "MOVE source"] {
-        for index in 0..20 {
-            drive.append_as_colleague(&format!("tree/{}/{index}", ["kept", "emptied"][index % 2]), "content").await;
-        }
+    for request_line in ["MOVE source", "COPY source", "DELETE tree"] {
+        // A refused transfer has deleted nothing.
+        assert_eq!(
+            (list_latest(&drive, "tree/kept").await.len(), list_latest(&drive, "tree/emptied").await.len()),
+            (11, 10)
+        );
         let reply = client.expect_status(207, request_line, &[("destination", "/dav/tree")], "").await.text;
         assert!(reply.contains("<D:href>/dav/tree/kept/leased</D:href><D:status>HTTP/1.1 423 Locked"), "{reply}");
         assert_eq!(reply.matches("<D:response>").count(), 1, "{reply}");
-        for (directory, expected_names) in
-            [("", &["source", "tree"][..]), ("tree", &["kept"]), ("tree/kept", &["leased"])]
-        {
-            let listing = drive.get_colleague().list_directory(directory).with_consistency(Consistency::Latest);
-            let entries = listing.collect_pages().await.unwrap();
-            assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.name)), expected_names);
+    }
+    for (directory, expected_names) in [("", &["source", "tree"][..]), ("tree", &["kept"]), ("tree/kept", &["leased"])]
+    {
+        assert_eq!(list_latest(&drive, directory).await, expected_names);
+    }
+}
+
+async fn list_latest(drive: &TestDrive, directory: &str) -> Vec<String> {
+    let listing = drive.get_colleague().list_directory(directory).with_consistency(Consistency::Latest);
+    listing.collect_pages().await.unwrap().into_iter().map(|entry| entry.name).collect()
+}
+
+#[tokio::test]
+async fn transfer_replaces_each_kind_of_destination_and_leaves_no_other_name() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    for method in ["COPY", "MOVE"] {
+        for (source_suffix, destination_suffix) in [("/new", "/old"), ("/new", ""), ("", "/old")] {
+            let directory = format!("{method}-{}-{}", source_suffix.len(), destination_suffix.len());
+            let [source, destination] = ["a", "b"].map(|name| format!("{directory}/{}", name.repeat(255)));
+            drive.append_as_colleague(&format!("{source}{source_suffix}"), "new").await;
+            drive.append_as_colleague(&format!("{destination}{destination_suffix}"), "old").await;
+            let header = [("destination", &*format!("/dav/{destination}"))];
+            client.expect_status(204, &format!("{method} {source}"), &header, "").await;
+            assert_eq!(drive.read_latest(&format!("{destination}{source_suffix}")).await.unwrap().1, "new");
+            assert_eq!(list_latest(&drive, &directory).await.len(), if method == "COPY" { 2 } else { 1 });
         }
+    }
+}
+
+#[tokio::test]
+async fn move_over_a_directory_takes_effect_before_it_deletes_a_file() {
+    let drive = TestDrive::start_fleet().await;
+    drive.append_as_colleague("next/plan", "new").await;
+    for index in 0..3 {
+        drive.append_as_colleague(&format!("current/{index}"), "old").await;
+    }
+    drive.create_client("explorer").expect_status(204, "MOVE next", &[("destination", "/dav/current")], "").await;
+    let get_save_time = async |path: &str| {
+        let call = drive.get_colleague().build_call::<serde_json::Value>("GET".parse().unwrap(), path);
+        let history = call.with_consistency(Consistency::Latest).await.unwrap();
+        history["versions"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|version| version["saved_ns"].as_i64().unwrap())
+            .max()
+            .unwrap()
+    };
+    let move_time = get_save_time("/v1/history/current").await;
+    for index in 0..3 {
+        assert!(get_save_time(&format!("/v1/history/current (replaced version 1)/{index}")).await > move_time);
     }
 }
 

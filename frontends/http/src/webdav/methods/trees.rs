@@ -70,9 +70,8 @@ impl WebDav {
     /// as does one that was saved or locked after the listing.
     pub(super) async fn delete_tree(&self, request: &DavRequest, root: &DrivePath) -> DavResult<()> {
         let TreeListing { files, directories } = self.list_members(root).await?;
+        self.check_tree_members(request, &files).await?;
         let mut errors = MemberErrors::default();
-        visit_files(&files, &mut errors, |file| self.check_tree_member(request, file)).await;
-        errors.take_first_error()?;
         visit_files(&files, &mut errors, |file| self.delete_tree_member(request, file)).await;
         for directory in directories.into_iter().rev() {
             if !errors.is_final()
@@ -83,6 +82,21 @@ impl WebDav {
             }
         }
         errors.into_result(root)
+    }
+
+    /// Checks that [`Self::delete_tree`] would now delete every member of `root`.
+    pub(super) async fn check_tree_removal(&self, request: &DavRequest, root: &DrivePath) -> DavResult<()> {
+        let files = self.list_members(root).await?.files;
+        self.check_tree_members(request, &files).await?;
+        let mut errors = MemberErrors::default();
+        visit_files(&files, &mut errors, |file| self.check_lease(request, file)).await;
+        errors.into_result(root)
+    }
+
+    async fn check_tree_members(&self, request: &DavRequest, files: &[Resource]) -> DriveResult<()> {
+        let mut errors = MemberErrors::default();
+        visit_files(files, &mut errors, |file| self.check_tree_member(request, file)).await;
+        errors.take_first_error()
     }
 
     /// Checks that the client knows the newest content of `file`, if it has read any.
