@@ -198,15 +198,18 @@ async fn stored_journal_is_rolled_back_only_if_no_later_commit_has_followed() ->
     // The link keeps the journal of the second transaction, whose commit deletes it.
     let script = "sqlite3 points.db \"CREATE TABLE points(author, data); INSERT INTO points VALUES ('first', '');
             BEGIN; INSERT INTO points VALUES ('second', '')\" '.shell ln points.db-journal journal' COMMIT
-        meshdrive put points.db interrupted.db; meshdrive put journal interrupted.db-journal
+        meshdrive put points.db interrupted.db; meshdrive put --force journal interrupted.db-journal
         sqlite3 points.db \"INSERT INTO points VALUES ('third', zeroblob(9000))\"
-        meshdrive put points.db later.db; meshdrive put journal later.db-journal";
+        meshdrive put points.db later.db; meshdrive put --force journal later.db-journal";
     ana.run_script(script).await?;
     for (name, expected) in [("interrupted.db", "ok\nfirst\n"), ("later.db", "ok\nfirst,second,third\n")] {
         assert_eq!(ana.run_script(&format!("sqlite3 drive/{name} '{CHECK}'")).await?, expected);
         assert_eq!(check_saved_version(&ben, name).await?, expected);
     }
-    assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "interrupted.db\nlater.db\n");
+    let copy_name = "interrupted (version 1 by user-0).db";
+    let names = ben.run_script("meshdrive ls --consistency latest").await?;
+    assert_eq!(names, format!("{copy_name}\ninterrupted.db\nlater.db\n"));
+    assert_eq!(check_saved_version(&ben, &format!("'{copy_name}'")).await?, "ok\nfirst,second\n");
     Ok(())
 }
 
@@ -216,27 +219,73 @@ async fn stored_log_or_journal_of_an_older_state_loses_no_commit() -> Result<()>
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     let (first_row, second_row) =
         ("INSERT INTO points VALUES ('first', '')", "INSERT INTO points VALUES ('second', '')");
+    for name in ["put.db", "copied.db", "late.db"] {
+        let log_command = match name {
+            "late.db" => "cp late.db-wal log; touch -d yesterday log".to_owned(),
+            _ => format!("meshdrive put {name}-wal"),
+        };
+        ana.run_script(&format!(
+            "sqlite3 {name} \"PRAGMA journal_mode = WAL; CREATE TABLE points(author, data); {first_row}\" \
+                '.shell meshdrive put {name}; {log_command}'"
+        ))
+        .await?;
+        let source = ana.get_path(name).display().to_string();
+        // `put` deletes the stored log. `cp` does not, and here keeps a time from before it.
+        let save_command = match name {
+            "copied.db" => format!("touch -d yesterday '{source}'; cp -p '{source}' drive/{name}"),
+            _ => format!("meshdrive put --force '{source}' {name}"),
+        };
+        ben.run_script(&format!(
+            "meshdrive ls --consistency latest; sqlite3 '{source}' \"{second_row}\"; {save_command}"
+        ))
+        .await?;
+    }
     ana.run_script(&format!(
-        "sqlite3 wal.db \"PRAGMA journal_mode = WAL; CREATE TABLE points(author, data); {first_row}\" \
-            '.shell meshdrive put wal.db; cp wal.db-wal log; touch -d yesterday log'
-        sqlite3 delete.db \"CREATE TABLE points(author, data); {first_row}\" '.shell meshdrive put delete.db' \
+        "sqlite3 delete.db \"CREATE TABLE points(author, data); {first_row}\" '.shell meshdrive put delete.db' \
             \"BEGIN; {second_row}\" '.shell ln delete.db-journal journal' COMMIT
-        meshdrive put --force delete.db; meshdrive put journal delete.db-journal"
+        meshdrive put --force delete.db; meshdrive put --force journal delete.db-journal
+        meshdrive put --force log late.db-wal; meshdrive ls --consistency latest
+        for name in put copied late delete; do sqlite3 drive/$name.db '{CHECK}'; done"
     ))
     .await?;
-    let source = ana.get_path("wal.db").display().to_string();
-    ben.run_script(&format!("sqlite3 '{source}' \"{second_row}\"; meshdrive put --force '{source}' wal.db")).await?;
-    ana.run_script(&format!(
-        "meshdrive put log wal.db-wal; meshdrive ls --consistency latest
-        for mode in wal delete; do sqlite3 drive/$mode.db '{CHECK}'; done"
-    ))
-    .await?;
-    assert_eq!(check_saved_version(&ben, "wal.db").await?, "ok\nfirst,second\n");
+    let copy_name = "delete (version 2 by user-0).db";
+    for name in ["put.db", "copied.db", "late.db", &format!("'{copy_name}'")] {
+        assert_eq!(check_saved_version(&ben, name).await?, "ok\nfirst,second\n", "{name}");
+    }
     let names = ben.collect_field("meshdrive ls --json --consistency latest", "name").await?;
-    assert_eq!(names.len(), 4, "{names:?}");
-    assert!(names.contains(&"wal (version 1 by user-0).db-wal".into()), "{names:?}");
-    ben.run_script("meshdrive mv 'delete (version 2 by user-0).db' copy.db").await?;
-    assert_eq!(check_saved_version(&ben, "copy.db").await?, "ok\nfirst,second\n");
+    let log_names = ["copied", "late"].map(|stem| format!("{stem} (version 1 by user-0).db-wal"));
+    assert!(names.len() == 7 && log_names.iter().all(|name| names.contains(&name.as_str().into())), "{names:?}");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn sidecar_of_an_older_state_is_refused_and_never_applied_to_a_colleagues_commit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (mode, suffix, commit) in [("delete", "-journal", ""), ("wal", "-wal", "COMMIT")] {
+        let (name, sidecar) = (format!("{mode}.db"), format!("{mode}.db{suffix}"));
+        ana.run_script(&format!(
+            "sqlite3 drive/{name} \"PRAGMA journal_mode = {mode}; CREATE TABLE points(author, data);
+                INSERT INTO points VALUES ('first', '')\"
+            cp drive/{name} .; mkdir {mode}
+            sqlite3 {name} \"PRAGMA synchronous = OFF; BEGIN; UPDATE points SET author = 'ana'; {commit}\" \
+                '.shell cp {name} {sidecar} {mode}'"
+        ))
+        .await?;
+        ben.retry_script(&format!(
+            "meshdrive ls --consistency latest; sqlite3 drive/{name} \"UPDATE points SET author = 'ben'\""
+        ))
+        .await?;
+        let refusal = ana
+            .run_failing_script(&format!("meshdrive ls --consistency latest; meshdrive put {mode}/{sidecar}"), 3)
+            .await?;
+        assert_contains(&refusal, &["SQLite would apply it"]);
+        assert_contains(&ana.run_failing_script(&format!("cp {mode}/{sidecar} drive"), 1).await?, &["Stale"]);
+        if mode == "delete" {
+            ana.run_script(&format!("meshdrive put --force {mode}/{sidecar}")).await?;
+        }
+        assert_eq!(ana.run_script(&format!("sqlite3 drive/{name} '{CHECK}'")).await?, "ok\nben\n", "{name}");
+    }
     Ok(())
 }
 

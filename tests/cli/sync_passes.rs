@@ -372,7 +372,7 @@ async fn stored_log_of_an_older_version_is_not_applied() -> Result<()> {
     ana.run_script(&format!("meshdrive put --force - jobs/north/points.db < {}", ben.get_path("points.db").display()))
         .await?;
     // It comes last, because a `put` of the database would delete it.
-    ben.run_script("meshdrive put old/points.db-wal jobs/north/points.db-wal").await?;
+    ben.run_script("meshdrive put --force old/points.db-wal jobs/north/points.db-wal").await?;
     assert_contains(&ana.run_failing_script(SYNC, 3).await?, &["is older than its database"]);
     ben.run_script(&format!("{SYNC}; cmp points.db work/points.db; cmp old/points.db-wal work/points*.db.wal")).await?;
     ben.run_failing_script("test -e work/points.db-wal", 1).await.map(drop)
@@ -389,8 +389,10 @@ async fn hot_journal_that_is_stored_with_its_database_is_rolled_back() -> Result
     )?;
     std::fs::copy(ana.get_path("points.db-journal"), ana.get_path("journal"))?;
     connection.execute_batch("COMMIT")?;
-    ana.run_script("meshdrive put points.db jobs/north/points.db; meshdrive put journal jobs/north/points.db-journal")
-        .await?;
+    ana.run_script(
+        "meshdrive put points.db jobs/north/points.db; meshdrive put --force journal jobs/north/points.db-journal",
+    )
+    .await?;
     // A process that opens a file whose opens it blocks waits for the kernel's `lease-break-time` of 45 s.
     assert_eq!(ana.run_script(&format!("timeout --signal KILL 40 {SYNC} > log; ls work")).await?, "points.db\n");
     let connection = rusqlite::Connection::open(ana.get_path("work/points.db"))?;

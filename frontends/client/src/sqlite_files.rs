@@ -1,6 +1,12 @@
 //! Recognizes a SQLite database and the files beside it.
 
+mod mismatches;
+mod origins;
+
 use meshdrive_core::path::DrivePath;
+
+pub use self::mismatches::{DATABASE_HEADER_BYTES, is_mismatched_sidecar};
+pub use self::origins::{SidecarOrigin, find_sidecar_origin};
 
 /// The first bytes of a database.
 pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
@@ -50,7 +56,12 @@ impl Sidecar {
 /// Returns whether a file whose first 8 bytes are `prefix` can be a sidecar. A journal begins with zeros until it is synced.
 pub fn has_sidecar_prefix(prefix: &[u8]) -> bool {
     prefix.iter().all(|byte| *byte == 0)
-        || prefix == JOURNAL_MAGIC
-        || prefix.first_chunk().is_some_and(|magic| u32::from_be_bytes(*magic) & !1 == LOG_MAGIC)
+        || has_active_sidecar_prefix(prefix)
         || prefix.starts_with(&LOG_FORMAT_VERSION.to_ne_bytes())
+}
+
+/// Returns whether a file that begins with `prefix` is a journal or log that SQLite applies to the database beside it.
+pub fn has_active_sidecar_prefix(prefix: &[u8]) -> bool {
+    prefix.starts_with(&JOURNAL_MAGIC)
+        || prefix.first_chunk().is_some_and(|magic| u32::from_be_bytes(*magic) & !1 == LOG_MAGIC)
 }

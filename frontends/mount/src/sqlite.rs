@@ -6,8 +6,8 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use meshdrive_client::sqlite_files::{DATABASE_HEADER_BYTES, JOURNAL_MAGIC, LOG_FORMAT_VERSION, LOG_MAGIC};
 pub use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar, has_sidecar_prefix};
-use meshdrive_client::sqlite_files::{JOURNAL_MAGIC, LOG_FORMAT_VERSION, LOG_MAGIC};
 use meshdrive_core::interface::DriveResult;
 
 use crate::draft::Draft;
@@ -24,7 +24,6 @@ pub const LOG_READ_LOCK_RANGE: Range<u64> = 123..128;
 pub const LOG_INDEX_HEADER_BYTES: usize = 96;
 
 pub const MIN_PAGE_BYTES: u64 = 512;
-const DATABASE_HEADER_BYTES: usize = 100;
 const INTERIOR_TABLE_PAGE_TYPE: u8 = 5;
 /// Bounds the comparison of a corrupt or huge schema table.
 const MAX_SCHEMA_PAGE_COUNT: usize = 4096;
@@ -41,39 +40,6 @@ fn read_number(bytes: &[u8], range: Range<usize>) -> u64 {
 pub fn names_super_journal(journal: &Draft) -> io::Result<bool> {
     let size = journal.get_size();
     Ok(journal.read_range(size.saturating_sub(JOURNAL_MAGIC.len() as u64)..size)?.0 == JOURNAL_MAGIC)
-}
-
-/// Returns whether the database with `header` has had commits since the transaction of `journal`, whose rollback would
-/// then corrupt it. Only a journal with an unencrypted first page can show that.
-pub fn is_outdated_journal(journal: &Draft, header: &[u8]) -> io::Result<bool> {
-    let read_word =
-        |bytes: &[u8], offset: usize| u32::from_be_bytes(std::array::from_fn(|index| bytes[offset + index]));
-    let read_counter =
-        |page: &[u8]| (page.len() >= 28 && page.starts_with(DATABASE_MAGIC)).then(|| read_word(page, 24));
-    let journal_header = journal.read_range(0..28)?.0;
-    if journal_header.len() < 28 || !journal_header.starts_with(&JOURNAL_MAGIC) {
-        return Ok(false);
-    }
-    let [nonce, sector_size, page_size] = [12, 20, 24].map(|offset| read_word(&journal_header, offset));
-    if !(MIN_PAGE_BYTES..=1 << 16).contains(&page_size.into()) {
-        return Ok(false);
-    }
-    // A record is a page number, the page and a checksum.
-    let (page_size, record_size) = (page_size as usize, u64::from(page_size) + 8);
-    for index in 0..journal.get_size().saturating_sub(sector_size.into()) / record_size {
-        let offset = u64::from(sector_size) + index * record_size;
-        let record = journal.read_range(offset..offset + record_size)?.0;
-        let page = &record[4..4 + page_size];
-        let summed_bytes = (page_size % 200..page_size).step_by(200).map(|offset| u32::from(page[offset]));
-        if summed_bytes.fold(nonce, u32::wrapping_add) != read_word(&record, 4 + page_size) {
-            break;
-        }
-        if read_word(&record, 0) == 1 {
-            let counters = read_counter(page).zip(read_counter(header));
-            return Ok(counters.is_some_and(|(old, current)| current.wrapping_sub(old).cast_signed() > 1));
-        }
-    }
-    Ok(false)
 }
 
 type Checksum = [u32; 2];
@@ -187,7 +153,7 @@ pub async fn read_page_size(database: &impl ReadDatabase) -> DriveResult<u64> {
 /// Without a log, SQLite drops its cached pages if the change counter differs. It reads the schema again if the schema
 /// cookie differs. Commits raise both, but a database that was replaced as a whole may repeat their values.
 pub async fn check_succession<R: ReadDatabase>(old: &R, new: &R, has_log: bool) -> DriveResult<bool> {
-    let header_range = 0..DATABASE_HEADER_BYTES as u64;
+    let header_range = 0..DATABASE_HEADER_BYTES;
     let (old_header, new_header) = (old.read_range(header_range.clone()).await?, new.read_range(header_range).await?);
     let compare_field =
         |range: Range<usize>| read_number(&new_header, range.clone()).cmp(&read_number(&old_header, range));
@@ -205,7 +171,7 @@ async fn has_same_schema<R: ReadDatabase>(old: &R, new: &R) -> DriveResult<bool>
         let Some(page_number) = page_numbers.pop() else { return Ok(true) };
         let range = page_number.saturating_sub(1) * page_size..page_number * page_size;
         let (old_page, page) = (old.read_range(range.clone()).await?, new.read_range(range).await?);
-        let start = if page_number == 1 { DATABASE_HEADER_BYTES } else { 0 };
+        let start = if page_number == 1 { DATABASE_HEADER_BYTES as usize } else { 0 };
         if old_page.get(start..) != page.get(start..) {
             return Ok(false);
         }

@@ -1,10 +1,18 @@
 //! Keeps a journal or log on the drive from being applied to a later version of its database.
 
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
+use bytes::Bytes;
+use futures::TryStreamExt;
 use meshdrive_client::is_outdated_log;
-use meshdrive_client::sqlite_files::{Sidecar, has_sidecar_prefix};
+use meshdrive_client::sqlite_files::{
+    DATABASE_HEADER_BYTES, Sidecar, SidecarOrigin, find_sidecar_origin, has_active_sidecar_prefix,
+    is_mismatched_sidecar,
+};
 use meshdrive_client::sync::names::{create_conflict_name, strip_sidecar_suffix};
 use meshdrive_core::interface::VersionInfo;
 use meshdrive_platform::{escape_name, rename_no_replace, sync_directory};
@@ -22,15 +30,30 @@ impl Executor {
         version: &VersionInfo,
         path: &Path,
     ) -> Result<bool> {
-        let is_log = Sidecar::parse_path(&version.path).is_some_and(|(_, sidecar)| sidecar != Sidecar::LogIndex);
-        let Some(database) = database.filter(|database| is_log && !version.symlink && database.path != version.path)
-        else {
+        let sidecar = Sidecar::parse_path(&version.path).map(|(_, sidecar)| sidecar).filter(|_| !version.symlink);
+        let Some((database, sidecar)) = database.filter(|database| database.path != version.path).zip(sidecar) else {
             return Ok(false);
         };
-        let prefix = read_prefix(path, SIDECAR_PREFIX_BYTES)?;
-        let has_data = has_sidecar_prefix(&prefix) && prefix.iter().any(|byte| *byte != 0);
-        Ok(has_data && is_outdated_log(&self.drive, database, version, self.timeout).await?)
+        if !has_active_sidecar_prefix(&read_prefix(path, SIDECAR_PREFIX_BYTES)?) {
+            return Ok(false);
+        }
+        let reader = self.drive.open_version(database.clone());
+        let header: Vec<Bytes> = reader.read_range(0..DATABASE_HEADER_BYTES, self.timeout).await?.try_collect().await?;
+        if is_mismatched_sidecar(&header.concat(), |range| read_range(path, range))? {
+            return Ok(true);
+        }
+        Ok(match find_sidecar_origin(&self.drive, database, (sidecar, version), self.timeout).await? {
+            SidecarOrigin::SameTransaction => false,
+            SidecarOrigin::Unknown => is_outdated_log(&self.drive, database, version, self.timeout).await?,
+            SidecarOrigin::OtherState => true,
+        })
     }
+}
+
+fn read_range(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(range.end - range.start).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Gives the fetched sidecar at `path` a name that SQLite ignores. Its record then has no local file, so a push deletes it.

@@ -1,15 +1,17 @@
 //! Saving the files that only make sense together: a SQLite database with its sidecars, and the parts of a shapefile.
 
 use std::collections::HashMap;
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use meshdrive_client::shapefile::PartName;
-use meshdrive_client::sqlite_files::{DATABASE_MAGIC, JOURNAL_MAGIC, Sidecar, has_sidecar_prefix};
-use meshdrive_core::interface::{FileKind, VersionInfo};
+use meshdrive_client::sqlite_files::{DATABASE_MAGIC, JOURNAL_MAGIC, LOG_MAGIC, Sidecar, has_sidecar_prefix};
+use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::{BasePolicy, Upload, Uploader};
+use crate::copy_records::ContentDigest;
 use crate::session::allow_missing;
 use crate::transfer::batch::{Outcome, acquire_transfer_slot};
 use crate::transfer::local_content::LocalContent;
@@ -71,8 +73,41 @@ impl Uploader<'_> {
         Ok(Outcome::Unit(outcomes))
     }
 
-    /// Returns the stored sidecars of the databases in `uploads` that are not saved with them and are outdated.
+    /// Fails if `upload` is a journal or log, and the drive's database differs from the local one beside it. SQLite would
+    /// apply it to content that it does not belong to.
+    async fn check_sidecar_base(&self, upload: &Upload<'_>, uploads: &[Upload<'_>]) -> Result<()> {
+        let UploadItem { local_path, remote_path, .. } = upload.item;
+        let Some((database_path, sidecar)) = Sidecar::parse_path(remote_path) else { return Ok(()) };
+        if matches!(self.policy, BasePolicy::Newest)
+            || !is_active_sidecar(&upload.content)
+            || uploads.iter().any(|upload| upload.item.remote_path.fold() == database_path.fold())
+        {
+            return Ok(());
+        }
+        let database = allow_missing(self.session.get_replaced_version(&database_path).await)?;
+        let Some(database) = database.filter(|database| database.kind == FileKind::File) else { return Ok(()) };
+        let local_database_path = local_path.to_str().and_then(|path| path.strip_suffix(sidecar.get_suffix()));
+        if let Some(local_database_path) = local_database_path.map(Path::new).filter(|path| path.is_file()) {
+            let content = LocalContent::open(local_database_path, false).await?;
+            let hash = content.compute_hash().await?.into();
+            if self.has_content(&database, ContentDigest { size: content.get_size(), hash, is_symlink: false }).await? {
+                return Ok(());
+            }
+        }
+        bail!(DriveError::PathConflict(format!(
+            "{} is not saved, because the database beside it is not version {} of {database_path}, to which SQLite would \
+             apply it; save both with `put --atomic`, or only this file with `put --force`",
+            local_path.display(),
+            database.version
+        )))
+    }
+
+    /// Returns the stored sidecars of the databases in `uploads` that are not saved with them and are outdated. Fails if
+    /// one of `uploads` is itself a sidecar of another state than the drive has.
     pub(super) async fn find_obsolete_sidecars(&self, uploads: &[Upload<'_>]) -> Result<Vec<ObsoleteSidecar>> {
+        for upload in uploads {
+            self.check_sidecar_base(upload, uploads).await?;
+        }
         let mut sidecars = Vec::new();
         for SidecarPaths { remote_path: path, local_path, .. } in uploads.iter().flat_map(list_upload_sidecars) {
             if uploads.iter().all(|upload| upload.item.remote_path.fold() != path.fold())
@@ -123,4 +158,9 @@ pub(super) fn check_sidecars_listed(upload: &Upload<'_>, items: &[UploadItem]) -
 
 fn list_upload_sidecars(Upload { item, content, .. }: &Upload<'_>) -> Vec<SidecarPaths> {
     if content.starts_with(DATABASE_MAGIC) { list_sidecars(&item.remote_path, &item.local_path) } else { Vec::new() }
+}
+
+fn is_active_sidecar(content: &LocalContent) -> bool {
+    content.starts_with(&JOURNAL_MAGIC)
+        || [LOG_MAGIC, LOG_MAGIC | 1].iter().any(|magic| content.starts_with(&magic.to_be_bytes()))
 }

@@ -140,6 +140,7 @@ impl Volume {
                 .transpose()
                 .map(|_| None);
         }
+        self.check_sidecar_base(caller, path, content).await?;
         let removed_file_id = || self.removed_files.lock().get(&path.fold()).map(|removal| removal.file_id.clone());
         let file_id = match current.map(|current| current.file_id.clone()).or_else(removed_file_id) {
             Some(file_id) => file_id,

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
+use futures::TryStreamExt;
+use meshdrive_client::sqlite_files::{
+    DATABASE_HEADER_BYTES, SidecarOrigin, find_sidecar_origin, has_active_sidecar_prefix, is_mismatched_sidecar,
+};
 use meshdrive_client::{ConflictCopy, is_outdated_log, retry_write};
-use meshdrive_core::interface::{Drive, DriveError, FileKind, VersionInfo};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
@@ -12,8 +16,9 @@ use crate::draft::split_into_blocks;
 use crate::error::{MountError, MountResult};
 use crate::inodes::database::{CheckpointedFile, Database, DatabaseRole};
 use crate::inodes::{Inode, Writer};
-use crate::processes::identify_caller;
-use crate::sqlite::{LogCursor, MIN_PAGE_BYTES, Sidecar, is_outdated_journal};
+use crate::processes::{Caller, identify_caller};
+use crate::sqlite::{LogCursor, Sidecar};
+use crate::volume::saving::NewContent;
 use crate::volume::{OpenFile, Volume, create_metadata};
 
 impl Volume {
@@ -214,22 +219,30 @@ impl Volume {
         writer: &mut Writer,
     ) -> MountResult<()> {
         let saved = database.get_main()?.get_saved_version();
-        if let Some(saved) = saved.as_deref().filter(|_| sidecar == Sidecar::Log && stored.size > 0)
-            && is_outdated_log(&self.drive, saved, stored, self.timeout).await?
-        {
-            tracing::warn!("{:?} is ignored, because its database has had later commits", stored.path.as_str());
-            database.state.lock().displaced_versions.push(stored.clone());
-            return Ok(());
-        }
         let mut draft = self.create_draft(0)?;
         for block in split_into_blocks(std::iter::once(0..stored.size)) {
             draft.write_at(&self.blocks.read_range(stored, block.clone()).await?, block.start)?;
         }
-        if let Some(saved) = saved.as_deref().filter(|_| sidecar == Sidecar::Journal)
-            && is_outdated_journal(&draft, &self.blocks.read_range(saved, 0..MIN_PAGE_BYTES).await?)?
+        let mut origin = SidecarOrigin::Unknown;
+        if let Some(saved) = saved.as_deref()
+            && has_active_sidecar_prefix(&draft.read_range(0..DATABASE_HEADER_BYTES)?.0)
         {
-            tracing::warn!("{:?} is ignored, because its database has had later commits", stored.path.as_str());
-            return Ok(());
+            let header = self.blocks.read_range(saved, 0..DATABASE_HEADER_BYTES).await?;
+            let is_mismatched = is_mismatched_sidecar(&header, |range| Ok(draft.read_range(range)?.0))?;
+            // Offline, the peer may lack the history. The replay is then not saved.
+            origin = find_sidecar_origin(&self.drive, saved, (sidecar, stored), self.timeout).await.unwrap_or(origin);
+            if is_mismatched
+                || origin == SidecarOrigin::OtherState
+                || (origin, sidecar) == (SidecarOrigin::Unknown, Sidecar::Log)
+                    && is_outdated_log(&self.drive, saved, stored, self.timeout).await?
+            {
+                tracing::warn!("{:?} is ignored, because its database is in another state", stored.path.as_str());
+                // A journal has no commit of its own.
+                if !is_mismatched || sidecar == Sidecar::Log {
+                    database.state.lock().displaced_versions.push(stored.clone());
+                }
+                return Ok(());
+            }
         }
         let inode = self.insert_sidecar(database, sidecar, &stored.path, stored.mode, writer).await?;
         if sidecar == Sidecar::Log {
@@ -237,9 +250,9 @@ impl Volume {
         } else {
             database.state.lock().has_active_journal = draft.read_range(0..1)?.0.iter().any(|byte| *byte != 0);
         }
-        // A commit beside an old sidecar looks the same as a crash, and the first version has no commit on the drive.
+        // A commit beside an old sidecar looks the same as a crash.
         let has_effect = writer.has_changes() || database.state.lock().has_active_journal;
-        let displaced_version = saved.filter(|saved| has_effect && saved.version > 1);
+        let displaced_version = saved.filter(|_| has_effect && origin != SidecarOrigin::SameTransaction);
         database.state.lock().displaced_versions.extend(displaced_version.map(Arc::unwrap_or_clone));
         inode.state.lock().metadata.size = stored.size;
         *inode.writer.write().await = Some(Box::new(Writer::new(draft)));
@@ -284,6 +297,26 @@ impl Volume {
                 );
                 self.mark_diverged(database, main, writer).await;
             }
+        }
+    }
+
+    /// Refuses to save `content` at `path` if it is a journal or log, and `caller` could not replace its database. The
+    /// files of a database have one base.
+    pub(in crate::volume) async fn check_sidecar_base(
+        &self,
+        caller: Caller,
+        path: &DrivePath,
+        content: &NewContent,
+    ) -> DriveResult<()> {
+        let Some((database_path, _)) = Sidecar::parse_path(path) else { return Ok(()) };
+        let first_block = self.create_whole_body(content.clone()).stream.try_next().await?.unwrap_or_default();
+        if !has_active_sidecar_prefix(&first_block) {
+            return Ok(());
+        }
+        match self.read_latest_info(&database_path).await {
+            Ok(database) if database.kind == FileKind::File => self.check_replacement(caller, &database).await,
+            Ok(_) | Err(DriveError::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 
