@@ -7,6 +7,9 @@ Model-run independent testing found it. A program was killed after 1 of 5 MB, an
 **Fix.** If a signal is ending the closer and the draft overwrites saved bytes, that state is kept as an unsaved edit, which needs `--force`. Appends and new files are saved, because
 that is how loggers end. The flag `PF_SIGNALED` alone is also set in the other threads of a process that exits normally, so the exit status counts too.
 
+`dash` and `timeout` open the file themselves, so a program that was killed before its first write left an empty version. The death of a process that has only inherited the descriptor now counts
+if nothing was written yet, or if the signal is `SIGINT`. Counting every signal was rejected: scripts end their helpers with `SIGTERM`, and pipelines with `SIGPIPE`.
+
 **Cost.** The output of `program > existing-file` that Ctrl-C ends is an unsaved edit.
 
-**Test.** `overwrite_by_a_killed_program_is_kept_and_its_append_is_saved`.
+**Test.** `overwrite_by_a_killed_program_is_kept_and_its_append_is_saved` and `interrupted_redirection_leaves_the_saved_version`.

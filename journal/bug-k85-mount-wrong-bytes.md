@@ -6,7 +6,7 @@ An open file that a rename had replaced came back.
 **Cause.** The draft stayed truncated while the kernel kept the old size. A read-only `open` ignored `O_TRUNC`. `close` looked only at the opener's descriptors. A replaced inode stayed attached.
 
 **Fix.** A change of attributes that is saved at once uses a copy of the draft's ranges, and the local file changes only after success. `O_TRUNC` makes a handle a writer. The last `close` of each process
-that has written saves. A replaced inode is detached. Keeping a child's bytes as an unsaved edit was rejected, since `close` promises a version.
+that has written saves, or [makes its bytes durable](bug-shared-descriptor.md). A replaced inode is detached.
 
 The same review reproduced or read three more faults, now fixed: a `chmod` by another process waited for the writer's `close`, a change that matched outdated attributes was dropped, and a
 descriptor in a bind mount was not recognized.

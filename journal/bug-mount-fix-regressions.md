@@ -13,7 +13,5 @@ Model-run independent testing found them in a review of those fixes.
 
 **Cost.** The direct handle cannot be mapped as shared memory. Each key by path takes one local lookup for each ancestor. Other changes still pause, for up to 3 s during a wait of 20 s.
 
-**Open.** `{ a; b; } > file` publishes a partial version when each program that has written exits. Not saving then would let that program's `close` confirm unsaved bytes, which is worse.
-
 **Test.** `stored_log_is_applied_after_a_change_of_the_databases_attributes`, `overwrite_by_a_live_program_is_saved_after_another_process_is_killed`, `emptied_file_is_overwritten_only_after_a_read`,
 `own_replacement_of_a_directory_makes_no_program_stale` and `own_change_after_the_replacement_of_a_directory_leaves_the_user_stale`. The rename lock has no automated test.

@@ -107,3 +107,80 @@ async fn overwrite_by_a_live_program_is_saved_after_another_process_is_killed() 
     assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn overwrite_by_several_processes_is_one_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let programs = "/bin/echo first; echo ready >&3; read line; /bin/echo second; /bin/true";
+    // The shell is the opener, or has got the descriptor from a launcher that closes its own at once.
+    let launcher = r#"perl -e '$^F = 9; open F, ">", "drive/log"; fork or do { open STDOUT, ">&F"; close F; exec @ARGV };
+        close F; wait'"#;
+    let commands = [format!("sh -c '{{ {programs}; }} > drive/log'"), format!("{launcher} sh -c '{programs}'")];
+    for (index, command) in commands.iter().enumerate() {
+        ana.run_script("echo old > drive/log").await?;
+        let mut shell = ana.spawn_command(&format!("{command} 3>&1"))?;
+        shell.read_until("ready").await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, "old\n", "{command}");
+        assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+        assert_eq!(shell.wait_for_exit_code().await?, Some(0));
+        assert_eq!(ben.run_script(READ_LOG).await?, "first\nsecond\n", "{command}");
+        let versions = ben.collect_field("meshdrive log --json --consistency latest log", "version").await?;
+        assert_eq!(versions.len(), 2 * (index + 1), "{command}");
+    }
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn output_that_a_child_has_closed_outlasts_a_killed_mount() -> Result<()> {
+    let (_fleet, mut ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo old > drive/log; echo 0123456789 > drive/points").await?;
+    let mut shell = ana.spawn_command(
+        "sh -c 'exec 3> drive/log 4<> drive/points; seq 2 >&3; seq 3 3 >&3; /bin/echo -n ab >&4; /bin/echo -n c >&4
+            echo closed; read line'",
+    )?;
+    shell.read_until("closed").await?;
+    ana.kill_and_restart_mount().await?;
+    assert_eq!(ben.run_script(READ_LOG).await?, "old\n");
+    for id in ana.collect_field("meshdrive unsaved --json", "id").await? {
+        ana.retry_script(&format!("meshdrive unsaved retry --force {id}")).await?;
+    }
+    let contents = ben.run_script(&format!("{READ_LOG}; meshdrive cat --consistency latest points")).await?;
+    assert_eq!(contents, "1\n2\n3\nabc3456789\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn close_of_a_child_fails_if_the_shell_cannot_save() -> Result<()> {
+    let (fleet, ana, _ben) = launch_mounted_drive().await?;
+    let mut shell =
+        ana.spawn_command("sh -c '{ echo opened >&3; read line; /bin/echo new 2>&3; } 3>&1 > drive/log'")?;
+    shell.read_until("opened").await?;
+    fleet.peers[4].kill()?;
+    assert_eq!(shell.wait_for_exit_code().await?, Some(1));
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "size").await?, [4]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (commands, expected_content) in [
+        ("perl -e 'kill 9, $$'", "old\n"),
+        ("{ /bin/echo first; kill -9 $$; }", "old\n"),
+        ("{ /bin/echo first; perl -e '$SIG{INT} = q(DEFAULT); kill 2, $$'; }", "old\n"),
+        ("{ /bin/echo first; perl -e 'kill 15, $$'; }", "first\n"),
+        ("/bin/true", ""),
+    ] {
+        std::fs::write(ana.get_path("script"), format!("{commands} > drive/log\ntrue\n"))?;
+        for shell in ["dash", "bash"] {
+            ana.run_script(&format!("echo old > drive/log; {shell} script || true")).await?;
+            assert_eq!(ben.run_script(READ_LOG).await?, expected_content, "{shell}: {commands}");
+        }
+    }
+    Ok(())
+}

@@ -12,7 +12,7 @@ use crate::user::assert_contains;
 #[ignore = "needs FUSE"]
 async fn close_saves_one_version_and_frees_the_lease() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
-    ana.run_script("{ echo a; echo b; ls drive > listing; /bin/true; echo c; } > drive/log").await?;
+    ana.run_script("{ echo a; /bin/echo b; ls drive > listing; echo c; } > drive/log").await?;
     assert_eq!(ben.collect_field("echo d | meshdrive append --json log", "version").await?, [2]);
     ana.run_script("echo e >> drive/log").await?;
     assert_eq!(ben.run_script("echo f >> drive/log; cat drive/log").await?, "a\nb\nc\nd\ne\nf\n");

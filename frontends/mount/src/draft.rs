@@ -31,6 +31,8 @@ pub struct Draft {
     dirty_ranges: RangeSet<u64>,
     /// Whether `file` belongs to an unsaved edit, and so must not change.
     is_read_only: bool,
+    /// The length of the prefix that has not changed since [`Self::take_unchanged_size`].
+    unchanged_size: u64,
 }
 
 impl Draft {
@@ -42,6 +44,7 @@ impl Draft {
             local_ranges: RangeSet::new(),
             dirty_ranges: RangeSet::new(),
             is_read_only: false,
+            unchanged_size: 0,
         }
     }
 
@@ -72,7 +75,30 @@ impl Draft {
         self.local_ranges.remove(size..u64::MAX);
         self.dirty_ranges.remove(size..u64::MAX);
         self.mark_dirty(self.size..size);
-        self.size = size;
+        (self.size, self.unchanged_size) = (size, self.unchanged_size.min(size));
+    }
+
+    /// Returns the length of the prefix that has not changed since the previous call.
+    pub fn take_unchanged_size(&mut self) -> u64 {
+        std::mem::replace(&mut self.unchanged_size, self.size)
+    }
+
+    /// Makes the next [`Self::take_unchanged_size`] return 0.
+    pub fn mark_all_changed(&mut self) {
+        self.unchanged_size = 0;
+    }
+
+    /// Returns the ranges from `start_offset` on that the local file has.
+    pub fn list_local_ranges(&self, start_offset: u64) -> Vec<Range<u64>> {
+        self.local_ranges
+            .overlapping(start_offset..u64::MAX)
+            .map(|range| range.start.max(start_offset)..range.end)
+            .collect()
+    }
+
+    /// Returns the ranges that only the saved version has.
+    pub fn list_missing_ranges(&self) -> Vec<Range<u64>> {
+        self.local_ranges.gaps(&(0..self.size)).collect()
     }
 
     /// Returns whether the draft overwrites or removes one of the first `saved_size` bytes.
@@ -94,6 +120,7 @@ impl Draft {
 
     fn mark_dirty(&mut self, range: Range<u64>) {
         if !range.is_empty() {
+            self.unchanged_size = self.unchanged_size.min(range.start);
             self.local_ranges.insert(range.clone());
             self.dirty_ranges.insert(range);
         }
@@ -110,7 +137,7 @@ impl Draft {
         for block in split_into_blocks(self.local_ranges.iter().cloned()) {
             destination.fill_range(&self.file.read_range(block.clone())?, block.start)?;
         }
-        Ok(self.local_ranges.gaps(&(0..self.size)).collect())
+        Ok(self.list_missing_ranges())
     }
 
     /// As [`Self::copy_to`], but frees each local block first, and so needs no disk space. The draft then reads from
@@ -123,7 +150,7 @@ impl Draft {
             self.file.set_size(block.start)?;
             destination.fill_range(&bytes, block.start)?;
         }
-        let missing_ranges = Vec::from_iter(self.local_ranges.gaps(&(0..self.size)));
+        let missing_ranges = self.list_missing_ranges();
         missing_ranges.iter().for_each(|range| destination.clear_range(range.clone()));
         self.file = destination;
         Ok(missing_ranges)

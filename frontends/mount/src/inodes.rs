@@ -29,6 +29,7 @@ use crate::failed_saves::FailedSaves;
 use crate::kernel_entries::KernelEntries;
 use crate::lease_records::RecordedLease;
 use crate::processes::Caller;
+use crate::unsaved::provisional::ProvisionalEdit;
 
 /// An entry is needed only between two consecutive lookups.
 const MAX_FORGOTTEN_VERSIONS: usize = 256;
@@ -45,6 +46,8 @@ pub struct Writer {
     pub(super) change_key: Option<String>,
     /// The last copy of this draft in the store of unsaved edits.
     pub(super) kept_edit: Option<UnsavedEdit>,
+    /// The copy that the `close` of a child process has made durable instead of saving it.
+    pub(super) provisional_edit: Option<ProvisionalEdit>,
     pub(super) failed_saves: FailedSaves,
     /// The `change_key` when a signal ended a program that was overwriting the file. That state is kept, and not saved.
     pub(super) interrupted_key: Option<String>,
@@ -67,6 +70,7 @@ impl Writer {
             lease: None,
             change_key: None,
             kept_edit: None,
+            provisional_edit: None,
             failed_saves: FailedSaves::default(),
             interrupted_key: None,
             replacing_caller: None,

@@ -12,6 +12,7 @@ use fuser::INodeNo;
 use meshdrive_core::path::DrivePath;
 use procfs::process::{Process, StatFlags};
 use procfs::{ProcError, ProcResult};
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 /// Parts of `/proc` block while their process is in `execve`, which may in turn be waiting for this mount.
@@ -62,11 +63,24 @@ async fn query_proc<T: Default + Send + 'static>(query: impl FnOnce() -> ProcRes
 
 /// Unlike `stat`, `status` does not block during `execve`. `procfs` rejects it if the kernel has truncated the program's
 /// name inside a character.
-fn read_process_id(thread_id: u32) -> ProcResult<i32> {
+fn read_status_field(thread_id: u32, prefix: &str) -> ProcResult<Option<i32>> {
     let status = std::fs::read(format!("/proc/{thread_id}/status"))?;
-    let process_id =
-        String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
-    process_id.ok_or(ProcError::Incomplete(None))
+    Ok(String::from_utf8_lossy(&status)
+        .lines()
+        .find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok()))
+}
+
+fn read_process_id(thread_id: u32) -> ProcResult<i32> {
+    read_status_field(thread_id, "Tgid:")?.ok_or(ProcError::Incomplete(None))
+}
+
+pub async fn find_parent_id(thread_id: u32) -> Option<i32> {
+    query_proc(move || read_status_field(thread_id, "PPid:")).await
+}
+
+/// Returns whether the thread is exiting. The kernel frees its memory before it closes its descriptors.
+pub async fn is_exiting(thread_id: u32) -> bool {
+    query_proc(move || Ok(read_status_field(thread_id, "VmPTE:")?.is_none())).await
 }
 
 /// Returns the ID of the process that runs the thread.
@@ -168,14 +182,18 @@ pub async fn has_ended(process: ProcessKey) -> bool {
     query_proc(move || Ok(!process.is_running())).await
 }
 
-/// Returns whether a signal is ending the thread's process. A normal exit also signals the other threads.
-pub async fn is_killed(thread_id: u32) -> bool {
+/// Returns the signal that is ending the thread's process. A normal exit also signals the other threads.
+pub async fn find_fatal_signal(thread_id: u32) -> Option<i32> {
     query_proc(move || {
         let stat = Process::new(thread_id.cast_signed())?.stat()?;
-        let has_signal = |status| ExitStatus::from_raw(status).signal().is_some();
-        Ok(stat.flags & StatFlags::PF_SIGNALED.bits() != 0 && stat.exit_code.is_none_or(has_signal))
+        let signal = stat.exit_code.map_or(Some(Signal::KILL.as_raw()), |status| ExitStatus::from_raw(status).signal());
+        Ok(signal.filter(|_| stat.flags & StatFlags::PF_SIGNALED.bits() != 0))
     })
     .await
+}
+
+pub async fn is_killed(thread_id: u32) -> bool {
+    find_fatal_signal(thread_id).await.is_some()
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! Each edit is a directory with its content and, written last, its record. Both are encrypted under keys that derive from
 //! the user's key file, which is independent of any peer, so that an edit outlives a lost data directory.
 
+pub(crate) mod provisional;
 pub(crate) mod units;
 
 use std::fs::{self, DirBuilder, File};
@@ -23,6 +24,7 @@ use meshdrive_core::path::DrivePath;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use self::provisional::is_provisional;
 use self::units::KeptUnit;
 use crate::draft::{Draft, create_body, split_into_blocks};
 use crate::encrypted_file::EncryptedFile;
@@ -171,27 +173,29 @@ impl UnsavedStore {
     }
 
     fn write_record(&self, edit: &mut UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
-        let edit_directory = self.directory.join(&edit.id);
         tokio::task::block_in_place(|| {
             edit.checksum = Some(compute_checksum(edit, content)?);
-            content.sync_all()?;
-            let record = tempfile::NamedTempFile::new_in(&edit_directory)?;
-            fs::write(&record, self.key.seal_bytes(RECORD_DOMAIN, serde_json::to_vec(edit)?))?;
-            record.as_file().sync_all()?;
-            record.persist(edit_directory.join(RECORD_FILE))?;
-            [&edit_directory, &self.directory].into_iter().try_for_each(|directory| File::open(directory)?.sync_all())
+            self.persist_record(edit, content)
         })
     }
 
+    fn persist_record(&self, edit: &UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
+        let edit_directory = self.directory.join(&edit.id);
+        content.sync_all()?;
+        let record = tempfile::NamedTempFile::new_in(&edit_directory)?;
+        fs::write(&record, self.key.seal_bytes(RECORD_DOMAIN, serde_json::to_vec(edit)?))?;
+        record.as_file().sync_all()?;
+        record.persist(edit_directory.join(RECORD_FILE))?;
+        [&edit_directory, &self.directory].into_iter().try_for_each(|directory| File::open(directory)?.sync_all())
+    }
+
     fn list_record_paths(&self) -> io::Result<Vec<PathBuf>> {
-        let paths = fs::read_dir(&self.directory)?.map(|entry| Ok(entry?.path().join(RECORD_FILE)));
-        paths.filter(|path| !matches!(path, Ok(path) if !Path::exists(path))).collect()
+        fs::read_dir(&self.directory)?.filter_map(|entry| entry.map(find_record_path).transpose()).collect()
     }
 
     /// Returns the number of edits in the store in `directory`, without creating the store or reading its key.
     pub fn count_edits(directory: &Path) -> usize {
-        let has_record = |path: PathBuf| path.join(RECORD_FILE).exists();
-        fs::read_dir(directory).into_iter().flatten().flatten().filter(|entry| has_record(entry.path())).count()
+        fs::read_dir(directory).into_iter().flatten().flatten().filter_map(find_record_path).count()
     }
 
     /// Returns the ID of each edit whose record cannot be read, with the cause.
@@ -283,6 +287,12 @@ impl UnsavedStore {
         fs::remove_file(edit_directory.join(RECORD_FILE))?;
         fs::remove_dir_all(edit_directory)
     }
+}
+
+/// Returns `None` unless `entry` is the directory of an edit that the store lists.
+fn find_record_path(entry: fs::DirEntry) -> Option<PathBuf> {
+    // A provisional edit is locked before it has a record, and until it has none.
+    Some(entry.path().join(RECORD_FILE)).filter(|path| path.exists() && !is_provisional(&entry.path()) && path.exists())
 }
 
 pub(crate) fn stream_content(content: Arc<EncryptedFile>, edit: &UnsavedEdit) -> Body {

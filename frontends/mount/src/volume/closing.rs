@@ -4,12 +4,13 @@ use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, LockOwner};
 use rustix::fs::OFlags;
+use rustix::process::Signal;
 
 use super::{OpenFile, Volume};
 use crate::error::MountResult;
 use crate::inodes::Writer;
 use crate::processes::descriptors::DescriptorTarget;
-use crate::processes::{find_process_id, is_killed};
+use crate::processes::{find_fatal_signal, find_parent_id, find_process_id, is_exiting, is_killed};
 
 impl OpenFile {
     /// Records that the thread changes the file through this handle.
@@ -23,6 +24,15 @@ impl OpenFile {
         }
     }
 
+    fn has_opener_written(&self) -> bool {
+        self.writing_processes.lock().contains(&self.opener.process.process_id)
+    }
+
+    /// Returns false for a handle that only appends. Each prefix of a log is a valid version.
+    fn is_replacing(&self) -> bool {
+        self.flags.contains(OFlags::TRUNC) || !self.flags.contains(OFlags::APPEND)
+    }
+
     /// Returns whether this handle may have overwritten or removed saved bytes.
     fn may_have_overwritten(&self) -> bool {
         self.flags.contains(OFlags::TRUNC)
@@ -34,8 +44,9 @@ impl Volume {
     /// Handles the `close` of one descriptor.
     ///
     /// A shell's `>` closes a duplicate before anything is written, and each child process closes what it inherited.
-    /// Saving then would publish an empty or partial version, so a save needs the last descriptor of the opener or of a
-    /// process that has written.
+    /// Saving then would publish an empty or partial version. So a save needs the last descriptor of the opener, or of a
+    /// process whose parent has none. What another process has written is saved only if it is appended, and else
+    /// becomes durable on the local disk.
     pub async fn flush_file(&self, thread_id: u32, file: &OpenFile, owner: LockOwner) -> MountResult<()> {
         if file.inode.is_database_file() {
             return self.flush_database_file(thread_id, file, owner).await;
@@ -48,12 +59,21 @@ impl Volume {
         }
         let opener_id = file.opener.process.process_id;
         let closer_id = find_process_id(thread_id).await.filter(|_| opener_id != 0).unwrap_or(opener_id);
-        if closer_id != opener_id && !file.writing_processes.lock().contains(&closer_id) {
-            return Ok(());
+        let (is_opener, has_written) = (closer_id == opener_id, file.writing_processes.lock().contains(&closer_id));
+        if !is_opener && !has_written {
+            if !is_exiting(thread_id).await {
+                return Ok(());
+            }
+            if !file.is_closed_by_opener.load(Ordering::SeqCst) || self.is_open_in_parent(thread_id, file).await {
+                record_idle_exit(thread_id, file).await;
+                return Ok(());
+            }
         }
         let is_open_in_closer = self.create_descriptor_target(file).find_in_process(closer_id).await;
-        let is_open_in_opener = closer_id != opener_id && self.is_still_open(file).await;
-        let is_still_open = is_open_in_closer || is_open_in_opener || self.is_inherited(file).await;
+        file.is_closed_by_opener.fetch_or(is_opener && !is_open_in_closer, Ordering::SeqCst);
+        let is_open_in_opener = !is_opener && self.is_still_open(file).await;
+        let has_later_close = is_open_in_opener || !is_opener && self.is_open_in_parent(thread_id, file).await;
+        let is_still_open = is_open_in_closer || has_later_close || self.is_inherited(file).await;
         if !is_open_in_closer {
             file.writing_processes.lock().remove(&closer_id);
             file.last_writing_thread.store(0, Ordering::Relaxed);
@@ -65,14 +85,22 @@ impl Volume {
         if is_only_handle && is_open_in_closer && !file.is_layer {
             return Ok(());
         }
-        if is_interrupted_overwrite(thread_id, file, writer).await {
+        if is_pending_overwrite(file, writer) && is_killed(thread_id).await {
             // The overwrite belongs to another process, whose `close` decides whether it is complete.
-            if is_open_in_opener && file.writing_processes.lock().contains(&opener_id)
-                || !is_only_handle && !file.may_have_overwritten()
-            {
+            if is_open_in_opener && file.has_opener_written() || !is_only_handle && !file.may_have_overwritten() {
                 return Ok(());
             }
             writer.interrupted_key.clone_from(&writer.change_key);
+        }
+        if file.is_replacing() && !writer.is_interrupted() {
+            if has_later_close {
+                return self.defer_save(file.opener, &file.inode, writer).await;
+            }
+            // A launcher has truncated the file for a program that is still running. Memory mappings need `O_RDWR`.
+            let is_launcher = !has_written && file.flags.contains(OFlags::WRONLY) && writer.provisional_edit.is_none();
+            if is_launcher && is_only_handle && is_still_open && is_pending_overwrite(file, writer) {
+                return Ok(());
+            }
         }
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         if is_only_handle && (!is_still_open || file.is_layer) {
@@ -89,6 +117,11 @@ impl Volume {
     /// Returns whether the opener of `file` has a writable descriptor of it besides one that it is closing.
     pub(super) async fn is_still_open(&self, file: &OpenFile) -> bool {
         self.create_descriptor_target(file).find_in_process(file.opener.process.process_id).await
+    }
+
+    async fn is_open_in_parent(&self, thread_id: u32, file: &OpenFile) -> bool {
+        let Some(parent_id) = find_parent_id(thread_id).await else { return false };
+        self.create_descriptor_target(file).find_in_process(parent_id).await
     }
 
     async fn is_inherited(&self, file: &OpenFile) -> bool {
@@ -142,6 +175,9 @@ impl Volume {
         // Changes that are already kept were reported as failed, and so are not saved now.
         let result =
             if writer.is_kept() { Ok(()) } else { self.save_and_release(file.opener, &file.inode, &mut writer).await };
+        if result.is_ok() {
+            self.remove_provisional_edit(&mut writer);
+        }
         if writer.has_changes() {
             self.inodes.lock().detach_inode(&file.inode);
         }
@@ -152,8 +188,28 @@ impl Volume {
     }
 }
 
-/// Returns whether a signal is ending the thread while the draft of `writer` overwrites saved bytes.
-async fn is_interrupted_overwrite(thread_id: u32, file: &OpenFile, writer: &Writer) -> bool {
+/// Returns whether the draft of `writer` overwrites saved bytes, and is not kept yet.
+fn is_pending_overwrite(file: &OpenFile, writer: &Writer) -> bool {
     let saved_size = file.inode.get_saved_version().map_or(0, |saved| saved.size);
-    writer.has_changes() && !writer.is_kept() && writer.draft.is_overwriting(saved_size) && is_killed(thread_id).await
+    writer.has_changes() && !writer.is_kept() && writer.draft.is_overwriting(saved_size)
+}
+
+/// Handles the exit of a child process that has inherited `file` and not written to it.
+///
+/// Its death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
+/// signals also end the helpers of a program that succeeds.
+async fn record_idle_exit(thread_id: u32, file: &OpenFile) {
+    let is_interruption = |signal| {
+        signal == Signal::INT.as_raw()
+            || signal != Signal::PIPE.as_raw() && !file.has_been_written.load(Ordering::Relaxed)
+    };
+    if file.may_have_overwritten()
+        && !file.has_opener_written()
+        && find_fatal_signal(thread_id).await.is_some_and(is_interruption)
+        && let Some(writer) = file.inode.writer.write().await.as_mut()
+        && writer.handle_count == 1
+        && is_pending_overwrite(file, writer)
+    {
+        writer.interrupted_key.clone_from(&writer.change_key);
+    }
 }

@@ -85,6 +85,7 @@ pub struct OpenFile {
     writing_processes: Mutex<HashSet<i32>>,
     last_writing_thread: AtomicU32,
     has_been_written: AtomicBool,
+    is_closed_by_opener: AtomicBool,
 }
 
 impl OpenFile {
@@ -101,6 +102,7 @@ impl OpenFile {
             writing_processes: Mutex::default(),
             last_writing_thread: AtomicU32::default(),
             has_been_written: false.into(),
+            is_closed_by_opener: false.into(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use futures::FutureExt;
-use meshdrive_client::retry_write;
+use meshdrive_client::{generate_idempotency_key, retry_write};
 use meshdrive_core::interface::{Attributes, Drive, DriveError, DriveResult, VersionInfo, WriteOptions};
 
 use super::{Volume, get_current_time};
@@ -83,13 +83,48 @@ impl Volume {
     /// Saves the pending changes. If that fails, they are on the local disk before the error is returned.
     pub(super) async fn save_or_keep(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
         let Err(error) = self.save_changes(caller, inode, writer).await else { return Ok(()) };
+        self.keep_changes(inode, writer, error)
+    }
+
+    /// Describes the pending changes, whose save has `idempotency_key`.
+    fn describe_changes(&self, inode: &Inode, writer: &Writer, idempotency_key: String, reason: String) -> UnsavedEdit {
+        let mut edit = describe_edit(inode.get_state(), idempotency_key, reason);
+        edit.file_id = writer.get_file_id(edit.source.as_ref());
+        if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
+            edit.base_etag = Some(self.select_kept_base(caller, current));
+        }
+        edit
+    }
+
+    /// Makes the pending changes durable on the local disk, and leaves their save to a later call. Fails, and keeps
+    /// them, if that save would fail now, because a shell ignores the result of its own `close`.
+    pub(super) async fn defer_save(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
+        if !writer.has_changes() || inode.state.lock().is_detached {
+            return Ok(());
+        }
+        let check = async {
+            self.require_lease(inode, writer).await?;
+            self.peer_view.run_online(self.drive.get_lease_holder(&inode.get_path(), self.timeout)).await
+        };
+        match check.await {
+            // A directory above the file was moved.
+            Ok(_) | Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => {}
+            Err(error) => return self.keep_changes(inode, writer, error),
+        }
+        let reason = "the mount stopped before the last process had closed the file".to_owned();
+        let mut edit = self.describe_changes(inode, writer, generate_idempotency_key(), reason);
+        edit.is_interrupted = edit.source.as_ref().is_some_and(|saved| writer.draft.is_overwriting(saved.size));
+        match self.unsaved.update_provisional_edit(&mut writer.provisional_edit, edit, &mut writer.draft) {
+            Ok(()) => Ok(()),
+            Err(_) => self.save_or_keep(caller, inode, writer).await,
+        }
+    }
+
+    /// Stores the pending changes as an unsaved edit, and returns `error`, which has prevented their save.
+    fn keep_changes(&self, inode: &Inode, writer: &mut Writer, error: DriveError) -> MountResult<()> {
         if let Some(change_key) = writer.change_key.clone().filter(|_| !writer.is_kept()) {
             let modified_ns = inode.state.lock().metadata.modified_ns;
-            let mut edit = describe_edit(inode.get_state(), change_key, error.to_string());
-            edit.file_id = writer.get_file_id(edit.source.as_ref());
-            if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
-                edit.base_etag = Some(self.select_kept_base(caller, current));
-            }
+            let mut edit = self.describe_changes(inode, writer, change_key, error.to_string());
             writer.failed_saves.record_attempt(&self.lease_records.own_peer, edit.size, modified_ns);
             (edit.failed_saves, edit.is_interrupted) = (writer.failed_saves.clone(), writer.is_interrupted());
             match self.keep_edit(&edit, &writer.draft) {
@@ -121,10 +156,15 @@ impl Volume {
         result
     }
 
-    /// Removes the last kept copy of the draft of `writer`, which `edit` or a save supersedes.
+    /// Removes the copies of the draft of `writer`, which `edit` or a save supersedes.
     pub(super) fn replace_kept_edit(&self, writer: &mut Writer, edit: Option<UnsavedEdit>) {
         // The user may have removed it already.
         let _ = std::mem::replace(&mut writer.kept_edit, edit).map(|edit| self.unsaved.remove_edit(&edit.id));
+        self.remove_provisional_edit(writer);
+    }
+
+    pub(super) fn remove_provisional_edit(&self, writer: &mut Writer) {
+        let _ = writer.provisional_edit.take().map(|edit| self.unsaved.remove_edit(edit.get_id()));
     }
 
     /// Saves the pending changes, if there are any.
