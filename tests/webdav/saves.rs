@@ -309,3 +309,26 @@ async fn delayed_save_keeps_the_clients_own_later_one() {
     let is_refused = editor.send_request("PUT plan", &[], "first second").await.status == 412;
     assert!(is_refused || !list_conflict_copies(&drive).await.is_empty(), "the later save is only in the history");
 }
+
+#[tokio::test]
+async fn no_part_of_a_shapefile_is_saved_while_another_one_is_stale() {
+    let drive = TestDrive::start_fleet().await;
+    let editor = drive.create_client("editor");
+    for path in ["sites.shp", "sites.shx", "sites.DBF", "table.dbf", "table.shx"] {
+        drive.append_as_colleague(path, "first").await;
+        editor.expect_status(200, &format!("GET {path}"), &[], "").await;
+    }
+    for path in ["sites.DBF", "table.dbf"] {
+        drive.append_as_colleague(path, " ben").await;
+    }
+    for path in ["sites.shp", "sites.shx"] {
+        let refusal = editor.expect_status(412, &format!("PUT {path}"), &[], "edited").await;
+        assert!(refusal.text.contains("ops saved version 2"), "{refusal:?}");
+    }
+    editor.expect_status(204, "PUT table.shx", &[], "no shapefile").await;
+    editor.expect_status(200, "GET sites.DBF", &[], "").await;
+    for path in ["sites.shp", "sites.shx", "sites.DBF"] {
+        editor.expect_status(204, &format!("PUT {path}"), &[], "first ben edited").await;
+    }
+    assert_eq!(list_conflict_copies(&drive).await, [""; 0]);
+}

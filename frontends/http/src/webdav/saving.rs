@@ -1,6 +1,7 @@
 //! Applies the rule of [`meshdrive_client::FileBases`] to the reads, saves and removals of clients.
 
 use jiff::Timestamp;
+use meshdrive_client::shapefile::{MAIN_PART, PartName, RECORD_PART_COUNT};
 use meshdrive_client::{ConflictCopy, FileBases, Verdict};
 use meshdrive_core::interface::{
     Body, DEFAULT_TIMEOUT, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions,
@@ -82,6 +83,7 @@ impl WebDav {
         if target.is_etag_asserted {
             return Ok(None);
         }
+        self.check_other_parts(request, target).await?;
         let mut known = self.load_bases(request, target);
         // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
         known.bases.ignore_other_programs_saves();
@@ -93,6 +95,25 @@ impl WebDav {
         let Some(current) = target.info.as_ref().filter(|_| copy.is_none()) else { return Ok(copy) };
         let verdict = self.judge_unrecorded_bases(&known, current).await?;
         verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await
+    }
+
+    /// Refuses to change a part of a shapefile if the user has only older content of another part. The parts that a
+    /// colleague's edit left unchanged would otherwise be saved, and not match the others.
+    async fn check_other_parts(&self, request: &DavRequest, target: &Resource) -> DriveResult<()> {
+        let Some(name) = PartName::parse(&target.path).filter(|_| target.info.is_some()) else { return Ok(()) };
+        for index in (0..RECORD_PART_COUNT).filter(|index| *index != name.index) {
+            let part = self.find_resource(&name.create_path(index)).await?;
+            match &part.info {
+                Some(current) if !part.is_directory() => {
+                    let mut bases = self.load_bases(request, &part).bases;
+                    bases.ignore_other_programs_saves();
+                    bases.check_replacement(&*self.drive, current, DEFAULT_TIMEOUT).await?;
+                }
+                None if index == MAIN_PART => break,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Considers the bases that `known` no longer has: that of a delayed request, and those lost with the peer's state.

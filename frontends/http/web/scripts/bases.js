@@ -1,17 +1,24 @@
 /** Which versions this browser has downloaded and uploaded, and so which one an upload rests on. */
 
 /** @import { VersionInfo } from "#schemas" */
+import { buildUrl, callApi, getNewestVersion } from "#scripts/api.js";
 import { status } from "#scripts/identity.js";
 import { foldPath } from "#scripts/paths.js";
 
 const KEY_PREFIX = "meshdrive-base:";
 /** FAT stores modification times in steps of this length. */
 const TIME_RESOLUTION_MS = 2000;
+/** The peer compares no larger content. */
+const MAX_COMPARED_BYTES = 8 << 20;
+const SHAPEFILE_PART_PATTERN = /^(.+)\.(shp|shx|dbf|prj|cpg|qix|sbn|sbx)$/isu;
+/** The parts with one record for each feature. Without the first, there is no shapefile. */
+const RECORD_PART_EXTENSIONS = ["shp", "shx", "dbf"];
 
 /**
  * @typedef {object} BaseRecord
  * @property {number} minVersion The newest version that was downloaded or uploaded.
  * @property {Record<string, number>} saved The content of the last upload, with its modification time.
+ * @property {string} [savedEtag] The version that the last upload saved.
  * @property {Record<string, number>} read Each content that was downloaded since, with the time of its first download.
  */
 
@@ -58,8 +65,51 @@ export function recordDownload(path, info, isNewest) {
  * @param {VersionInfo} info
  * @param {File} file
  */
-export function recordUpload({ path, version, content_id }, file) {
-  setBaseRecord(path, { minVersion: version, saved: { [content_id ?? ""]: file.lastModified }, read: {} });
+export function recordUpload({ path, version, etag, content_id }, file) {
+  const saved = { [content_id ?? ""]: file.lastModified };
+  setBaseRecord(path, { minVersion: version, saved, savedEtag: etag, read: {} });
+}
+
+/**
+ * Returns whether `file` continues this browser's last upload, and undoes the changes from that to `newest`.
+ *
+ * A download of `newest` in between may have been only for viewing.
+ *
+ * @param {VersionInfo} newest
+ * @param {File} file
+ * @param {AbortSignal} signal
+ * @returns {Promise<boolean>}
+ */
+export async function continuesLastUpload({ path, version, content_id }, file, signal) {
+  const { saved, savedEtag } = getBaseRecord(path);
+  if (!savedEtag || (content_id ?? "") in saved || file.size > MAX_COMPARED_BYTES) {
+    return false;
+  }
+  return callApi("POST", buildUrl("/web/comparisons", path, { version, older_etag: savedEtag }), {
+    body: file,
+    signal,
+  });
+}
+
+/**
+ * Returns another part of the shapefile of `path` of which this browser has only older content, if there is one.
+ *
+ * @param {string} path
+ * @param {Set<string>} savingPaths The folded paths of the uploads in progress, whose results are not recorded yet.
+ */
+export async function findStalePart(path, savingPaths) {
+  const stem = SHAPEFILE_PART_PATTERN.exec(path)?.[1];
+  const partPaths = stem ? RECORD_PART_EXTENSIONS.map((extension) => foldPath(`${stem}.${extension}`)) : [];
+  const parts = await Promise.all(partPaths.map(getNewestVersion));
+  const isStale = (/** @type {VersionInfo | null} */ part) => {
+    if (!part || savingPaths.has(foldPath(part.path))) {
+      return false;
+    }
+    const { minVersion, read, saved } = getBaseRecord(part.path);
+    const contentIds = Object.keys({ ...read, ...saved });
+    return contentIds.length > 0 && part.version > minVersion && !contentIds.includes(part.content_id ?? "");
+  };
+  return parts[0] ? parts.find(isStale) : undefined;
 }
 
 /**

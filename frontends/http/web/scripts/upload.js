@@ -10,11 +10,11 @@ import {
   hasCode,
   isOutage,
 } from "#scripts/api.js";
-import { classifyBase, recordUpload } from "#scripts/bases.js";
+import { classifyBase, continuesLastUpload, findStalePart, recordUpload } from "#scripts/bases.js";
 import { computeChecksum } from "#scripts/checksum.js";
 import { describeError, formatSize, formatTime } from "#scripts/format.js";
 import { status } from "#scripts/identity.js";
-import { getName, getParent, joinPath } from "#scripts/paths.js";
+import { foldPath, getName, getParent, joinPath } from "#scripts/paths.js";
 
 /** An upload of a longer file continues by itself after an outage. The peer then sends only what the servers lack. */
 const MAX_SHORT_FILE_BYTES = 4 << 20;
@@ -23,6 +23,13 @@ const CHANGED_FILE_MESSAGE = "The file was changed or deleted after you chose it
 const MAX_NAME_BYTES = 255;
 /** How long a cancellation waits for a save whose last bytes had left the browser. */
 const CANCELLATION_TIMEOUT_MS = 3000;
+
+/**
+ * The folded paths of the saves that have been sent.
+ *
+ * @type {Set<string>}
+ */
+const savingPaths = new Set();
 
 /** @typedef {"queued" | "running" | "interrupted" | "undecided" | "failed" | "saved" | "cancelled"} UploadState */
 
@@ -136,8 +143,12 @@ export class Upload {
       return this.#setState("saved", "Created");
     }
     const newest = await getNewestVersion(path);
+    const stalePart = newest?.kind === "file" ? await findStalePart(path, savingPaths) : undefined;
+    let base = stalePart ? "older" : newest?.kind === "file" ? classifyBase(newest, file) : "newest";
+    if (newest?.kind === "file" && base === "newest" && (await continuesLastUpload(newest, file, signal))) {
+      base = "older";
+    }
     signal.throwIfAborted();
-    const base = newest?.kind === "file" ? classifyBase(newest, file) : "newest";
     if (!newest || base === "newest") {
       return this.#enqueueSave(file, path, newest);
     }
@@ -150,7 +161,9 @@ export class Upload {
         `. You had downloaded two versions, so ${getName(copy.path)} is kept.`,
       );
     }
-    const existing = `${newest.member} saved version ${newest.version} on ${formatTime(newest.saved_ns)}`;
+    const { member, version, saved_ns } = stalePart ?? newest;
+    const partName = stalePart ? ` of ${getName(stalePart.path)}` : "";
+    const existing = `${member} saved version ${version}${partName} on ${formatTime(saved_ns)}`;
     const text =
       base === "older"
         ? `Conflict: ${existing}, and your file is based on an older one.`
@@ -195,6 +208,7 @@ export class Upload {
       const options = { headers: { ...headers, "Meshdrive-Crc32": checksum }, body: file, onProgress, signal };
       /** @type {VersionInfo} */
       let saved;
+      savingPaths.add(foldPath(path));
       try {
         saved = await callApi("PUT", buildUrl("/v1/files", path), options);
       } catch (error) {
@@ -210,6 +224,8 @@ export class Upload {
         if (!isOwnVersion(saved)) {
           throw error;
         }
+      } finally {
+        savingPaths.delete(foldPath(path));
       }
       recordUpload(saved, file);
       this.#setState("saved", `Saved as version ${saved.version}${note}`);

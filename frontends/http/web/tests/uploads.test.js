@@ -79,6 +79,39 @@ test("an upload after downloads of two versions keeps a copy of the colleague's"
   assert.equal(readLatest("both/a (version 2 by ben).txt"), "both/a.txt!");
 });
 
+test("an edit of the last upload is a conflict, although the colleague's version was downloaded", async () => {
+  createFiles("viewed/other");
+  await openDirectory("viewed");
+  await chooseUpload("plan.txt", "old\n");
+  await waitForText("Saved as version 1");
+  runAsColleague(["append", "viewed/plan.txt"], "ben\n");
+  await catchUp("viewed");
+  await downloadRow(findEntry("plan.txt"));
+  await chooseUpload("plan.txt", "old\nana\n");
+  await waitForText("Conflict: ben saved version 2");
+  await clickButton("Skip");
+  await chooseUpload("plan.txt", "old\nben\nana\n");
+  await waitForText("Saved as version 3");
+  assert.deepEqual(listLatest("viewed"), ["other", "plan.txt"]);
+});
+
+test("every part of a shapefile is a conflict if one is stale", async () => {
+  const names = ["sites.shp", "sites.shx", "sites.dbf"];
+  const uploadParts = (content) =>
+    page.locator("#file-input").setInputFiles(names.map((name) => writeLocalFile(name, content)));
+  createFiles(...names.map((name) => `parts/${name}`));
+  await openDirectory("parts");
+  for (const name of names) {
+    await downloadRow(findEntry(name));
+  }
+  await uploadParts("current");
+  await waitForText("3 saved");
+  runAsColleague(["append", "parts/sites.dbf"], " and ben's");
+  await uploadParts("stale");
+  await page.getByText("Conflict: ben saved version 3 of sites.dbf").nth(2).waitFor();
+  assert.equal(readLatest("parts/sites.shp"), "current");
+});
+
 test("an upload replaces only the version that the user confirmed", async () => {
   runAsColleague(["append", "plan.dwg"], "first");
   await chooseUpload("plan.dwg", "mine");

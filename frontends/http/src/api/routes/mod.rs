@@ -17,6 +17,7 @@ use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::map_request;
 use axum::response::Response;
+use axum::routing::post;
 use meshdrive_client::wire::{ProblemDetails, UNKNOWN_ROUTE_PREFIX};
 use meshdrive_core::interface::DriveError;
 use utoipa_axum::router::UtoipaMethodRouter;
@@ -25,6 +26,7 @@ use utoipa_axum::routes;
 pub use self::reads::{Delivery, respond_with_content};
 use crate::api::Backend;
 use crate::api::error::{ApiError, respond_with_problem};
+use crate::api::web::compare_upload;
 
 pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
     vec![
@@ -84,6 +86,7 @@ pub fn create_router(backend: Backend) -> Router {
     }
     router
         .route_layer(map_request(parameter_names::check_parameter_names))
+        .route("/web/comparisons/{*path}", post(compare_upload))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
         .with_state(backend)

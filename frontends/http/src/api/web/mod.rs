@@ -1,7 +1,9 @@
-//! The web page, and the one route that exists only for it.
+//! The web page, and the routes that exist only for it.
 
+mod comparisons;
 mod download_links;
 mod page;
 
+pub use comparisons::compare_upload;
 pub use download_links::{LinkSigner, create_download_link};
 pub use page::render_page;

@@ -1,0 +1,31 @@
+//! Compares a file that the page is about to upload with two versions, as the mount and WebDAV do for their saves.
+
+use axum::Json;
+use axum::extract::State;
+use meshdrive_client::Verdict;
+use meshdrive_core::interface::{DEFAULT_TIMEOUT, ReadOptions};
+use serde::Deserialize;
+
+use crate::api::Backend;
+use crate::api::error::ApiResult;
+use crate::api::extract::{EntryPath, Parameters, Upload};
+
+#[derive(Deserialize)]
+pub struct ComparisonQuery {
+    /// The version that the upload would replace.
+    version: u64,
+    /// An earlier version, of which the user may still have a copy.
+    older_etag: String,
+}
+
+/// Returns whether the body is an edit of `older_etag` that undoes the changes up to `version`. It saves nothing.
+pub async fn compare_upload(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parameters(ComparisonQuery { version, older_etag }): Parameters<ComparisonQuery>,
+    Upload(mut body): Upload,
+) -> ApiResult<Json<bool>> {
+    let displaced = backend.drive.get_info(&path, ReadOptions { version: Some(version), ..Default::default() }).await?;
+    let verdict = Verdict::new(displaced, Vec::new(), vec![older_etag]);
+    Ok(Json(verdict.plan_conflict_copy(&*backend.drive, &path, &mut body, DEFAULT_TIMEOUT).await?.is_some()))
+}
