@@ -6,8 +6,8 @@
 
 **Cause.** The pin kept the numbers of undone versions, which are used again. Its path was sealed with a drive key that the recovery discarded.
 
-**Fix.** A row that is above the head, or has its number and another root, counts as version 0. Paths are sealed with the first drive key, and older rows are sealed again at a start.
+**Fix.** A row that is above the head, or has its number and another root, counts as version 0. Paths were then sealed with the first drive key, which [exposed them](bug-pinned-paths-under-first-key.md).
 
 **Cost.** None.
 
-**Tests.** `pin_downloads_a_version_whose_number_a_recovery_has_freed`, `pinned_path_is_sealed_with_a_key_that_no_recovery_discards`.
+**Tests.** `pin_downloads_a_version_whose_number_a_recovery_has_freed`, `pinned_path_is_sealed_under_no_drive_key_also_after_an_upgrade`.

@@ -120,6 +120,10 @@ impl KeyRing {
         Self { drive_id, own_id, grant_seed, grant: None, sealed_predecessors, keys, whole_rotations, last_rotation }
     }
 
+    pub fn derive_local_key(&self, domain: &str) -> SecretKey {
+        self.grant_seed.derive_key(domain, &())
+    }
+
     /// Stores this peer's grant of the newest key version.
     pub fn set_grant(&mut self, grant: &Grant) {
         self.grant = Some((self.sealed_predecessors.len() as KeyVersion + 1, grant.clone()));

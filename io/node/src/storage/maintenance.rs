@@ -10,7 +10,7 @@ use meshdrive_core::roster::PeerKind;
 use meshdrive_store::{ChunkStore, Retention};
 use tokio::time::sleep;
 
-use super::{DATABASE_FILE, RECOVERY, read_recovery_cause};
+use super::{DATABASE_FILE, RECOVERY, back_up_pins, read_recovery_cause};
 use crate::Node;
 
 /// A laptop reuses a chunk in memory within milliseconds or not at all. Each one that stays keeps a whole allocator page
@@ -34,6 +34,8 @@ const DATABASE_SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 const MIN_RECOVERY_REPORT_DURATION: Duration = Duration::from_secs(15);
 
 pub(crate) fn start_maintenance(node: &Arc<Node>) {
+    // The start has sealed the pins of an earlier release anew.
+    back_up_pins(&node.database);
     let store = || Arc::downgrade(&node.store);
     match node.directory.config.kind {
         PeerKind::Laptop => {

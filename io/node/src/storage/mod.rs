@@ -87,7 +87,6 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
         }
         <dyn Database>::put_value(&*database, RECOVERY, RECOVERY_COUNT_KEY, &recovery_count);
     }
-    back_up_pins(&database);
     let options = ChunkStoreOptions { cache_quota: directory.config.cache_quota, memory_cache_bytes };
     Ok((database.clone(), ChunkStore::open_on_disks(&pack_directory, &extra_directories, database, options)?))
 }

@@ -15,10 +15,11 @@ use rusqlite::{ErrorCode, ffi};
 use super::overlay::{KeyRange, Overlay, get_successor};
 use crate::OpenError;
 
-const FORMAT_VERSION: i32 = 3;
-/// Format 3 has the second index, and a checksum of the progress. Its sort may exceed the memory, so it uses files.
-const UPGRADE_TO_FORMAT_3: &str = "PRAGMA temp_store = FILE; BEGIN; PRAGMA user_version = 3;
-    CREATE INDEX checksums ON entries (key, checksum); ALTER TABLE progress ADD COLUMN checksum INTEGER;";
+/// Format 4 has the schema of format 3, and rows that a release with format 3 would misread.
+const FORMAT_VERSION: i32 = 4;
+/// Format 2 lacks the second index, and a checksum of the progress.
+const UPGRADE_FROM_FORMAT_2: &str =
+    "CREATE INDEX checksums ON entries (key, checksum); ALTER TABLE progress ADD COLUMN checksum INTEGER;";
 /// "mshd": tells this program's databases from others.
 const APPLICATION_ID: i32 = 0x6d73_6864;
 /// A large transaction grows the write-ahead log; the next checkpoint shrinks it to this size.
@@ -58,8 +59,8 @@ pub(super) fn compute_checksum(key: &[u8], value: &[u8]) -> i32 {
 }
 
 /// Covers the format too, which tells a damaged version number from a newer one.
-fn compute_progress_checksum(batch_count: i64) -> i32 {
-    compute_checksum(&FORMAT_VERSION.to_be_bytes(), &batch_count.to_be_bytes())
+fn compute_progress_checksum(format_version: i32, batch_count: i64) -> i32 {
+    compute_checksum(&format_version.to_be_bytes(), &batch_count.to_be_bytes())
 }
 
 fn build_corruption_error(cause: &str) -> rusqlite::Error {
@@ -102,11 +103,14 @@ fn build_point_range(key: &[u8]) -> KeyRange {
 
 fn write_progress(sqlite: &rusqlite::Connection, batch_count: i64) -> rusqlite::Result<()> {
     let mut statement = sqlite.prepare_cached("UPDATE progress SET batch_count = ?, checksum = ?")?;
-    statement.execute((batch_count, compute_progress_checksum(batch_count))).map(drop)
+    statement.execute((batch_count, compute_progress_checksum(FORMAT_VERSION, batch_count))).map(drop)
 }
 
-fn upgrade_to_format_3(sqlite: &rusqlite::Connection) -> rusqlite::Result<()> {
-    sqlite.execute_batch(UPGRADE_TO_FORMAT_3)?;
+/// Runs `statements` and raises the format, in one transaction. A sort may exceed the memory, so it uses files.
+fn upgrade_format(sqlite: &rusqlite::Connection, statements: &str) -> rusqlite::Result<()> {
+    sqlite.execute_batch(&format!(
+        "PRAGMA temp_store = FILE; BEGIN; PRAGMA user_version = {FORMAT_VERSION}; {statements}"
+    ))?;
     write_progress(sqlite, sqlite.query_one("SELECT batch_count FROM progress", (), |row| row.get(0))?)?;
     sqlite.execute_batch("COMMIT; PRAGMA temp_store = MEMORY;")
 }
@@ -120,10 +124,11 @@ impl Connection {
     pub fn open(path: &Path, page_cache_bytes: usize) -> Result<Self, OpenError> {
         // With `synchronous = NORMAL` a commit does not sync. The writer syncs the log itself when a caller waits.
         // It also runs the checkpoints, because SQLite ignores the errors of automatic ones.
+        // `secure_delete = FAST` erases a replaced row within its page, which costs no further write.
         let settings = format!(
             "PRAGMA cache_size = -{}; PRAGMA synchronous = NORMAL; PRAGMA checkpoint_fullfsync = ON;
              PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 0;
-             PRAGMA journal_size_limit = {LOG_SIZE_LIMIT_BYTES};",
+             PRAGMA journal_size_limit = {LOG_SIZE_LIMIT_BYTES}; PRAGMA secure_delete = FAST;",
             page_cache_bytes / 1024
         );
         let sqlite = rusqlite::Connection::open(path).map_err(|error| convert_error(path, error))?;
@@ -155,11 +160,16 @@ impl Connection {
         );
         let path = self.path.clone();
         let upgrade = |statements: &str| {
-            self.run_sql(|sqlite| sqlite.execute_batch(statements).and_then(|()| upgrade_to_format_3(sqlite)))
+            self.run_sql(|sqlite| {
+                sqlite.execute_batch(statements).and_then(|()| upgrade_format(sqlite, UPGRADE_FROM_FORMAT_2))
+            })
         };
         match header {
             (0, 0, 0) => upgrade(&schema),
             (APPLICATION_ID, 2, _) => upgrade(""),
+            (APPLICATION_ID, 3, _) => {
+                self.read_progress(3).and_then(|_| self.run_sql(|sqlite| upgrade_format(sqlite, "")))
+            }
             (APPLICATION_ID, FORMAT_VERSION, _) => Ok(()),
             (APPLICATION_ID, found, _)
                 if (found ^ FORMAT_VERSION).count_ones() == 1 && self.read_batch_count().is_ok() =>
@@ -206,8 +216,15 @@ impl Connection {
 
     /// Returns the number of batches that have ever been committed.
     pub fn read_batch_count(&self) -> Result<u64, OpenError> {
+        self.read_progress(FORMAT_VERSION)
+    }
+
+    /// Returns the batch count, if its checksum is that of `format_version`.
+    fn read_progress(&self, format_version: i32) -> Result<u64, OpenError> {
         let parse_progress = |row: &rusqlite::Row<'_>| match <(i64, i32)>::try_from(row)? {
-            (count, checksum) if checksum == compute_progress_checksum(count) => Ok(count.cast_unsigned()),
+            (count, checksum) if checksum == compute_progress_checksum(format_version, count) => {
+                Ok(count.cast_unsigned())
+            }
             _ => Err(build_corruption_error("the batch count does not match its checksum")),
         };
         self.run_sql(|sqlite| sqlite.query_one("SELECT batch_count, checksum FROM progress", (), parse_progress))

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{Manifest, SealedManifest};
 use meshdrive_core::ids::{KeyVersion, PathHash};
 use meshdrive_core::interface::{DriveError, DriveResult, PinStatus};
@@ -13,8 +14,10 @@ use crate::pins::{PINS, Pins, get_seal_position};
 
 /// Each pin has a task and a subscription. A pin of a directory covers any number of files.
 const MAX_PIN_COUNT: usize = 256;
-/// The key that seals pinned paths. A recovery may undo a rotation, and any newer key is then gone.
-pub(super) const SEAL_KEY_VERSION: KeyVersion = 1;
+/// Marks a path that is sealed under a key of this peer alone. Removed members hold the older drive keys, and a recovery
+/// may discard the newer ones.
+pub(super) const LOCAL_KEY_VERSION: KeyVersion = 0;
+const KEY_DOMAIN: &str = "pinned paths";
 
 impl Pins {
     /// Pins `path` durably, and begins its download.
@@ -57,7 +60,7 @@ impl Pins {
         if is_new && pin_count >= MAX_PIN_COUNT {
             return Err(DriveError::TooLarge(format!("this peer has {MAX_PIN_COUNT} pins; pin a directory instead")));
         }
-        database.put_value(PINS, pin.0, &(pin, self.seal_path(pin, &path)?));
+        database.put_value(PINS, pin.0, &(pin, self.seal_path(pin, &path)));
         if let Err(error) = database.sync().await {
             if is_new {
                 database.delete_value(PINS, pin.0);
@@ -67,10 +70,18 @@ impl Pins {
         Ok(self.activate_pin(pin, path))
     }
 
-    pub(super) fn seal_path(&self, pin: PathHash, path: &DrivePath) -> DriveResult<SealedManifest> {
+    pub(super) fn seal_path(&self, pin: PathHash, path: &DrivePath) -> SealedManifest {
         let manifest = Manifest { name: path.to_string(), ..Manifest::default() };
-        let drive_key = self.namespace.get_drive_key(SEAL_KEY_VERSION)?;
-        Ok(manifest.seal(&drive_key, SEAL_KEY_VERSION, get_seal_position(pin), self.environment.generate_bytes()))
+        let key = self.roster.derive_local_key(KEY_DOMAIN);
+        manifest.seal(&key, LOCAL_KEY_VERSION, get_seal_position(pin), self.environment.generate_bytes())
+    }
+
+    /// Returns the key that opens `sealed`. Earlier releases used a drive key.
+    pub(super) fn find_seal_key(&self, sealed: &SealedManifest) -> Option<SecretKey> {
+        match sealed.key_version {
+            LOCAL_KEY_VERSION => Some(self.roster.derive_local_key(KEY_DOMAIN)),
+            key_version => self.roster.get_drive_key(key_version),
+        }
     }
 
     async fn delete_pin(self: Arc<Self>, path: DrivePath) -> DriveResult<()> {

@@ -104,7 +104,7 @@ impl Pins {
         });
         let database = &pins.environment.database;
         for (_, (pin, sealed)) in database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, usize::MAX) {
-            if pins.roster.get_drive_key(sealed.key_version).is_some() {
+            if pins.find_seal_key(&sealed).is_some() {
                 pins.resume_pin(pin, &sealed);
             } else {
                 pins.environment.spawn(pins.clone().resume_pin_later(pin, sealed));
@@ -115,15 +115,11 @@ impl Pins {
     }
 
     fn resume_pin(self: &Arc<Self>, pin: PathHash, sealed: &SealedManifest) {
-        let drive_key = self.roster.get_drive_key(sealed.key_version);
-        let manifest = drive_key.and_then(|drive_key| sealed.open(&drive_key, get_seal_position(pin)).ok());
+        let manifest = self.find_seal_key(sealed).and_then(|key| sealed.open(&key, get_seal_position(pin)).ok());
         match manifest.and_then(|manifest| manifest.name.parse().ok()) {
             Some(path) => {
-                // An older release used the newest key.
-                if sealed.key_version != changes::SEAL_KEY_VERSION
-                    && let Ok(resealed) = self.seal_path(pin, &path)
-                {
-                    self.environment.database.put_value(PINS, pin.0, &(pin, resealed));
+                if sealed.key_version != changes::LOCAL_KEY_VERSION {
+                    self.environment.database.put_value(PINS, pin.0, &(pin, self.seal_path(pin, &path)));
                 }
                 self.activate_pin(pin, path);
             }

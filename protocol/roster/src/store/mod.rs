@@ -240,6 +240,11 @@ impl RosterStore {
         self.keys.lock().get_key(key_version)
     }
 
+    /// Returns a key for `domain` that only this peer has. No rotation or recovery changes it.
+    pub fn derive_local_key(&self, domain: &str) -> SecretKey {
+        self.keys.lock().derive_local_key(domain)
+    }
+
     /// Returns the key that hashes names. It never changes, because the hashes identify the file logs.
     pub fn get_naming_key(&self) -> Option<SecretKey> {
         Some(self.get_drive_key(1)?.derive_key("naming", &()))

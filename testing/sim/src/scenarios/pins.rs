@@ -127,14 +127,34 @@ fn pin_downloads_a_version_whose_number_a_recovery_has_freed() {
 }
 
 #[test]
-fn pinned_path_is_sealed_with_a_key_that_no_recovery_discards() {
+fn pinned_path_is_sealed_under_no_drive_key_also_after_an_upgrade() {
+    use meshdrive_core::entry::{Manifest, SealedManifest};
+    use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PathHash};
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
     super::roster_lease::rotate_key(&simulation, &cluster);
-    let services = cluster.get_services(SERVER).unwrap();
-    simulation.block_on(services.pins.add_pin(&parse_path("tree"))).unwrap();
-    type StoredPin = (meshdrive_core::ids::PathHash, meshdrive_core::entry::SealedManifest);
-    let table = meshdrive_core::environment::Table(100);
-    let (_, (_, sealed)) = services.environment.database.scan_prefix::<StoredPin>(table, &[], None, 1).remove(0);
-    assert_eq!(sealed.key_version, 1);
+    let (table, path) = (meshdrive_core::environment::Table(100), parse_path("tree"));
+    let get_services = || cluster.get_services(SERVER).unwrap();
+    simulation.block_on(get_services().pins.add_pin(&path)).unwrap();
+    let read_row = || get_services().environment.database.scan_prefix(table, &[], None, 1).remove(0).1;
+    let (pin, _): (PathHash, SealedManifest) = read_row();
+    let position = (FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(pin.0) }, 0);
+    let drive_keys = [1, 2].map(|key_version| (key_version, get_services().roster.get_drive_key(key_version).unwrap()));
+    let is_exposed = || drive_keys.iter().any(|(_, drive_key)| read_row().1.open(drive_key, position).is_ok());
+    assert!(!is_exposed());
+
+    for (key_version, drive_key) in &drive_keys {
+        let manifest = Manifest { name: path.to_string(), ..Manifest::default() };
+        let sealed = manifest.seal(drive_key, *key_version, position, [0; 16]);
+        get_services().environment.database.put_value(table, pin.0, &(pin, sealed));
+        assert!(is_exposed());
+        // The second start opens the row that the first has sealed.
+        for _ in 0..2 {
+            simulation.block_on(get_services().environment.database.sync()).unwrap();
+            cluster.stop_peer(SERVER, World::crash_peer);
+            cluster.start_peer(SERVER);
+            assert_eq!(get_services().pins.list_pins()[0].path, path);
+            assert!(!is_exposed());
+        }
+    }
 }
