@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use meshdrive_testbed::{Consistency, Peer, retry_until_ok};
+use meshdrive_testbed::{Client, Consistency, Fleet, Peer, retry_until_ok};
 
 use crate::support::*;
 
@@ -147,4 +147,67 @@ async fn peer_runs_although_its_log_cannot_be_written() -> Result<()> {
     fleet.start_all().await?;
     assert_eq!(fleet.peers[1].client.create("file", "saved").await?.version, 1);
     Ok(())
+}
+
+async fn wait_for_checked_replicas(peer: &Peer) -> Result<()> {
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let problems = peer.client.get_status().await?.extra["problems"].to_string();
+        let codes = ["catching_up", "checking_replicas", "under_replicated", "content_unavailable"];
+        ensure!(!codes.iter().any(|code| problems.contains(code)), "{problems}");
+        Ok(())
+    })
+    .await
+}
+
+/// Saves two versions of `file`, and kills all peers. Returns a server that holds both.
+async fn save_versions_and_kill<'a>(fleet: &'a Fleet, writer: &Client) -> Result<&'a Peer> {
+    let first = writer.create("file", generate_bytes(50_000)).await?;
+    let second = writer.overwrite("file", &first.etag, generate_bytes(60_000)).await?;
+    fleet.kill_all()?;
+    let is_holder = |peer: &&Peer| [&first, &second].iter().all(|saved| saved.replicas.contains(&peer.spec.name));
+    fleet.peers.iter().find(is_holder).context("no server holds both versions")
+}
+
+#[tokio::test]
+async fn last_copies_outlive_the_deletion_of_their_database() -> Result<()> {
+    let (fleet, writer, reader) = launch_small_fleet().await?;
+    let holder = save_versions_and_kill(&fleet, &writer).await?;
+    fs::remove_file(holder.get_state_directory().join("metadata.sqlite"))?;
+    for peer in fleet.peers.iter().filter(|peer| peer.spec.name != holder.spec.name) {
+        fs::remove_dir_all(peer.get_state_directory().join("chunks"))?;
+    }
+    fleet.start_all().await?;
+    for (version, length) in [(2, 60_000), (1, 50_000)] {
+        let content = retry_until_ok(LONG_TIMEOUT, async || reader.read("file").with_version(version).await).await?;
+        assert_eq!(content.bytes, generate_bytes(length));
+    }
+    wait_for_checked_replicas(holder).await
+}
+
+#[tokio::test]
+async fn hole_in_a_restored_pack_is_found_before_the_status_is_clean() -> Result<()> {
+    let (fleet, writer, _) = launch_small_fleet().await?;
+    let holder = save_versions_and_kill(&fleet, &writer).await?;
+    // The start verifies the packs, and records that.
+    fleet.start_all().await?;
+    wait_for_checked_replicas(holder).await?;
+    drop(stop_and_checkpoint(holder).await?);
+    for path in list_packs(holder) {
+        let mut bytes = fs::read(&path)?;
+        bytes.iter_mut().skip(20_000).take(4096).for_each(|byte| *byte = 0);
+        fs::write(path, bytes)?;
+    }
+    holder.start()?;
+    wait_for_checked_replicas(holder).await?;
+    assert!(fs::read_to_string(&holder.log_path)?.contains("dropped a corrupt object"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn status_reports_files_whose_packs_are_gone_on_all_servers() -> Result<()> {
+    let (fleet, writer, reader) = launch_small_fleet().await?;
+    save_versions_and_kill(&fleet, &writer).await?;
+    fleet.peers.iter().try_for_each(|peer| fs::remove_dir_all(peer.get_state_directory().join("chunks")))?;
+    fleet.start_all().await?;
+    wait_for_problem(&reader, "content_unavailable", "at least 1 files").await
 }

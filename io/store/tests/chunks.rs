@@ -320,3 +320,51 @@ fn one_probe_quarantines_all_copies_on_a_failed_disk() {
     block_on(store.probe_retained_copies());
     assert!(ids.iter().all(|&id| !store.is_retained(Retention::Replica, id)));
 }
+
+fn open_replica_store(directory: &Path) -> Arc<ChunkStore> {
+    let database = SqliteDatabase::open(&directory.join("database"), 1 << 20).unwrap();
+    let options = ChunkStoreOptions { cache_quota: 0, memory_cache_bytes: 0 };
+    ChunkStore::open_for_replicas(&directory.join("packs"), &[], database, options).unwrap()
+}
+
+#[test]
+fn packs_of_an_earlier_release_are_verified_once_and_then_outlive_the_database() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = retain_new_objects(&open_store(directory.path(), u64::MAX), 0..5, KIB);
+    let store = open_replica_store(directory.path());
+    assert!(store.has_unverified_packs());
+    block_on(store.verify_packs());
+    drop(store);
+    let store = open_replica_store(directory.path());
+    assert!(!store.has_unverified_packs() && !store.has_imported_replicas());
+    drop(store);
+
+    let paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.is_file()).for_each(|path| std::fs::remove_file(path).unwrap());
+    let store = open_replica_store(directory.path());
+    assert!(store.has_unverified_packs() && store.has_imported_replicas());
+    assert!(ids.iter().all(|&id| store.is_retained(Retention::Replica, id)) && are_readable(&store, &ids));
+}
+
+#[test]
+fn object_in_a_changed_pack_is_verified_before_it_is_retained_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids = retain_new_objects(&open_replica_store(directory.path()), 1..2, KIB);
+    list_packs(directory.path()).iter().for_each(|path| std::fs::write(path, [0; KIB as usize]).unwrap());
+    assert_eq!(block_on(open_replica_store(directory.path()).retain(Retention::Replica, &ids)), Ok(ids));
+}
+
+#[test]
+fn name_of_a_removed_pack_is_not_used_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path(), u64::MAX);
+    let ids = retain_new_objects(&store, 0..5, KIB);
+    let old_packs = list_packs(directory.path());
+    store.release(Retention::Replica, &ids);
+    drop(store);
+    let store = open_store(directory.path(), 0);
+    wait_until(|| list_packs(directory.path()).is_empty());
+    drop(store);
+    retain_new_objects(&open_store(directory.path(), u64::MAX), 0..5, KIB);
+    assert!(list_packs(directory.path()).iter().all(|path| !old_packs.contains(path)));
+}

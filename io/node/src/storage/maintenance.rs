@@ -19,6 +19,7 @@ const LAPTOP_CACHE_LIFETIME: Duration = Duration::from_secs(5);
 const METADATA_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PACK_VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 const QUARANTINE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a check is this many times its duration, within [`MIN_CHECK_PAUSE`] and [`MAX_CHECK_PAUSE`].
 const CHECK_PAUSE_FACTOR: u32 = 1000;
@@ -44,6 +45,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
         }
         PeerKind::Server => {
             tokio::spawn(probe_retained_copies(store()));
+            tokio::spawn(verify_packs(store()));
             tokio::spawn(maintain_disk(store()))
         }
     };
@@ -51,6 +53,9 @@ pub(crate) fn start_maintenance(node: &Arc<Node>) {
     tokio::spawn(repeat_check(store(), |store| async move { scrub_objects(&store, Retention::Pin).await }));
     tokio::spawn(reread_quarantined_copies(store()));
     tokio::spawn(scrub_database(Arc::downgrade(node)));
+    if node.store.has_imported_replicas() {
+        tokio::spawn(adopt_imported_replicas(node.clone()));
+    }
     if read_recovery_cause(&*node.database).is_some() {
         tokio::spawn(finish_recovery(node.clone()));
     }
@@ -75,6 +80,14 @@ async fn maintain_disk(store: Weak<ChunkStore>) {
     while let Some(store) = store.upgrade() {
         store.maintain_disk().await;
         sleep(SPACE_CHECK_INTERVAL).await;
+    }
+}
+
+async fn verify_packs(store: Weak<ChunkStore>) {
+    while let Some(store) = store.upgrade() {
+        store.verify_packs().await;
+        drop(store);
+        sleep(PACK_VERIFICATION_INTERVAL).await;
     }
 }
 
@@ -131,15 +144,25 @@ async fn scrub_database(node: Weak<Node>) {
     }
 }
 
-async fn finish_recovery(node: Arc<Node>) {
-    for retention in [Retention::Pin, Retention::Replica] {
-        scrub_objects(&node.store, retention).await;
-    }
+async fn wait_for_catch_up(node: &Node) {
     while !node.metadata_reader.list_unsynced_shards().is_empty()
         || !node.consensus.recovery.list_catching_up_shards().is_empty()
     {
         sleep(Duration::from_secs(1)).await;
     }
+}
+
+async fn adopt_imported_replicas(node: Arc<Node>) {
+    tracing::warn!("the index of the packs was lost. Keeping their replicas, and finding the versions that use them");
+    wait_for_catch_up(&node).await;
+    node.repair.adopt_imported_replicas().await;
+}
+
+async fn finish_recovery(node: Arc<Node>) {
+    for retention in [Retention::Pin, Retention::Replica] {
+        scrub_objects(&node.store, retention).await;
+    }
+    wait_for_catch_up(&node).await;
     sleep(MIN_RECOVERY_REPORT_DURATION).await;
     (&*node.database as &dyn Database).delete_value(RECOVERY, []);
     tracing::info!("recovered from the corrupt database");

@@ -88,7 +88,11 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
         <dyn Database>::put_value(&*database, RECOVERY, RECOVERY_COUNT_KEY, &recovery_count);
     }
     let options = ChunkStoreOptions { cache_quota: directory.config.cache_quota, memory_cache_bytes };
-    Ok((database.clone(), ChunkStore::open_on_disks(&pack_directory, &extra_directories, database, options)?))
+    let open_store = match directory.config.kind {
+        PeerKind::Server => ChunkStore::open_for_replicas,
+        PeerKind::Laptop => ChunkStore::open_on_disks,
+    };
+    Ok((database.clone(), open_store(&pack_directory, &extra_directories, database, options)?))
 }
 
 /// No other peer knows this one's pins, so they have a second copy.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::pack_directory::PackDirectory;
+use super::pack_directory::{PackDirectory, PackId};
 
 /// The reserve is this fraction of the file system, and at most [`MAX_RESERVE_BYTES`].
 const RESERVE_DIVISOR: u64 = 5;
@@ -156,8 +156,8 @@ impl Disk {
         history.last_sync_time = Some(Instant::now());
     }
 
-    /// Logs that `operation` failed, at most once in [`MIN_LOG_INTERVAL`].
-    pub fn record_error(&self, operation: &str, error: &io::Error) {
+    /// Logs that `operation` failed, on the disk of `pack`, at most once in [`MIN_LOG_INTERVAL`].
+    pub fn record_error(&self, operation: &str, pack: Option<PackId>, error: &io::Error) {
         let mut history = self.history.lock();
         if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
             history.last_error_time = Some(Instant::now());
@@ -165,7 +165,8 @@ impl Disk {
         if history.last_log_time.is_none_or(|time| time.elapsed() >= MIN_LOG_INTERVAL) {
             history.last_log_time = Some(Instant::now());
             drop(history);
-            tracing::error!(directory = ?self.directory.get_path(), %error, "cannot {operation}");
+            let directory = pack.map_or(self.directory.get_path(), |pack| self.directory.get_pack_path(pack));
+            tracing::error!(?directory, %error, "cannot {operation}");
         }
     }
 

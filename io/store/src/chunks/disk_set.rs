@@ -73,6 +73,14 @@ impl PackDirectory for DiskSet {
         self.disks[0].get_path()
     }
 
+    fn get_pack_path(&self, pack: PackId) -> &Path {
+        self.find_disk(pack).unwrap_or(&self.disks[0]).get_path()
+    }
+
+    fn read_change_time(&self, pack: PackId) -> Option<i64> {
+        self.find_disk(pack).ok()?.read_change_time(pack)
+    }
+
     fn measure_space(&self) -> Option<(u64, u64)> {
         let (total_bytes, free_bytes) = self.measure_disks();
         // Without room for metadata, the space on the other disks is of no use.

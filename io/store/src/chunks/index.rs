@@ -1,12 +1,14 @@
 //! Where each object is, and how much of each pack is in use. Memory holds one entry a pack, and none an object.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use meshdrive_core::environment::{Database, Table, WriteBatch};
 use meshdrive_core::ids::ObjectId;
 use serde::{Deserialize, Serialize};
 
+use super::member_lists::MemberLists;
 use super::pack_directory::PackId;
 use super::pack_files::Extent;
 use super::{Retention, Usage};
@@ -21,10 +23,16 @@ pub(super) const QUARANTINED_LOCATIONS: Table = Table(55);
 const PACK_MEMBERS: Table = Table(52);
 /// Pack to its ID and [`PackStatistics`].
 const PACKS: Table = Table(53);
-/// The row with an empty key counts the losses of retained objects. [`INCOMPLETE_PACKS_KEY`] is the other row.
+/// Pack to the change time of its file, when that was known to be intact.
+pub(super) const PACK_CHANGE_TIMES: Table = Table(56);
+/// The row with an empty key counts the losses of retained objects. The keys of the other rows follow.
 const LOSSES: Table = Table(54);
 /// Lists the packs with retained objects that were too short at the last start, and their lengths.
 const INCOMPLETE_PACKS_KEY: [u8; 1] = [0];
+/// Has a pack ID above those of all removed packs. A disk that was left out may still have their files.
+const NEXT_PACK_KEY: [u8; 1] = [1];
+/// Exists from the loss of the index, or of a part of it, until [`Index::finish_import`].
+const IMPORT_KEY: [u8; 1] = [2];
 
 /// The bit of [`Location::retention_mask`] that marks a quarantined copy.
 const QUARANTINE_BIT: u8 = 0x80;
@@ -112,6 +120,8 @@ pub(super) struct Index {
     database: Arc<dyn Database>,
     pub packs: BTreeMap<PackId, Pack>,
     open_packs: BTreeMap<WriteClass, PackId>,
+    /// The packs of this run with retained objects whose change times are not recorded yet.
+    pub unrecorded_packs: BTreeSet<PackId>,
     next_pack: PackId,
     max_pack_bytes: u64,
     pub cache_pack_bytes: u64,
@@ -135,9 +145,11 @@ impl Index {
         for (_, location) in database.iterate_prefix::<Location>(QUARANTINED_LOCATIONS, Vec::new()) {
             packs.entry(location.extent.pack).or_default().quarantined_count += 1;
         }
+        let next_pack = packs.keys().chain(file_lengths.keys()).max().map_or(0, |last| last + 1);
         Self {
+            next_pack: next_pack.max(database.get_value(LOSSES, &NEXT_PACK_KEY).unwrap_or(0)),
             database,
-            next_pack: packs.keys().chain(file_lengths.keys()).max().map_or(0, |last| last + 1),
+            unrecorded_packs: BTreeSet::new(),
             packs,
             open_packs: BTreeMap::new(),
             max_pack_bytes: MAX_PACK_BYTES,
@@ -146,8 +158,10 @@ impl Index {
         }
     }
 
-    /// Derives the other tables from [`LOCATIONS`], and deletes its rows that do not fit the files.
+    /// Derives the other tables from [`LOCATIONS`], and deletes its rows that do not fit the files. A store with member lists
+    /// then imports the missing ones.
     pub fn rebuild(database: Arc<dyn Database>, file_lengths: &BTreeMap<PackId, u64>) {
+        database.put_value(LOSSES, IMPORT_KEY, &());
         let mut index = Self::load(database.clone(), file_lengths, 0);
         for (key, location) in database.iterate_prefix::<Location>(LOCATIONS, Vec::new()) {
             let Location { extent, .. } = location;
@@ -162,6 +176,44 @@ impl Index {
                 _ => database.delete_value(LOCATIONS, key),
             }
         }
+    }
+
+    /// If `database` has lost its index or a part of it, retains the objects that `lists` name in the packs as replicas.
+    pub fn import_members(
+        database: Arc<dyn Database>,
+        file_lengths: &BTreeMap<PackId, u64>,
+        lists: &MemberLists,
+    ) -> io::Result<()> {
+        let has_packs = !database.scan_prefix::<(PackId, PackStatistics)>(PACKS, &[], None, 1).is_empty();
+        if has_packs && !Self::has_imported_members(&*database) {
+            return Ok(());
+        }
+        let mut index = Self::load(database.clone(), file_lengths, 0);
+        for (&pack, &length) in file_lengths {
+            for (id, extent) in lists.read_members(pack, length)? {
+                let old = index.get_location(id);
+                let member = database.get_value::<ObjectId>(PACK_MEMBERS, &build_member_key(extent));
+                if !old.is_some_and(Location::is_retained) && member.is_none_or(|member| member == id) {
+                    // It precedes the rows, so that a crash repeats the import.
+                    database.put_value(LOSSES, IMPORT_KEY, &());
+                    index.get_pack(pack).statistics.length = length;
+                    index.replace_location(
+                        id,
+                        old,
+                        Some(Location { extent, retention_mask: Retention::Replica as u8 }),
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_imported_members(database: &(dyn Database + 'static)) -> bool {
+        database.get(LOSSES, &IMPORT_KEY).is_some()
+    }
+
+    pub fn finish_import(database: &(dyn Database + 'static)) {
+        database.delete_value(LOSSES, IMPORT_KEY);
     }
 
     /// Makes new packs small enough to be compacted within `reserve_bytes`, unless that is 0.
@@ -282,6 +334,9 @@ impl Index {
                 batch.put(QUARANTINED_LOCATIONS, id.0, &new);
                 self.get_pack(new.extent.pack).quarantined_count += 1;
             }
+            if new.is_retained() && self.get_pack(new.extent.pack).recovered_length.is_none() {
+                self.unrecorded_packs.insert(new.extent.pack);
+            }
             let statistics = &mut self.get_pack(new.extent.pack).statistics;
             *statistics.usage.get_counter(new) += new.extent.length;
             statistics.was_retained |= new.is_retained();
@@ -293,7 +348,11 @@ impl Index {
     /// Forgets `pack`, which has no members.
     pub fn remove_pack(&mut self, pack: PackId) {
         self.packs.remove(&pack);
-        self.database.delete_value(PACKS, pack.to_be_bytes());
+        self.unrecorded_packs.remove(&pack);
+        let mut batch = WriteBatch::default();
+        [PACKS, PACK_CHANGE_TIMES].into_iter().for_each(|table| batch.delete(table, pack.to_be_bytes()));
+        batch.put(LOSSES, NEXT_PACK_KEY, &self.next_pack);
+        self.database.write(batch);
     }
 }
 

@@ -5,6 +5,7 @@ mod disk;
 mod disk_set;
 mod index;
 mod job_queue;
+mod member_lists;
 mod pack_directory;
 mod pack_files;
 mod packs;
@@ -29,6 +30,7 @@ pub use self::disk::DiskHealth;
 use self::disk_set::DiskSet;
 use self::index::{Index, LOCATIONS, Location, PINNED_LOCATIONS, WriteClass};
 use self::job_queue::{IoMode, JobQueue};
+use self::member_lists::MemberLists;
 use self::pack_directory::SystemDirectory;
 pub use self::pack_directory::{PackDescriptor, PackDirectory, PackId};
 use self::pack_files::PackFiles;
@@ -117,7 +119,20 @@ impl ChunkStore {
         database: Arc<dyn Database>,
         options: ChunkStoreOptions,
     ) -> Result<Arc<Self>, OpenError> {
-        Self::open_with_mode(create_directory(directory, extra_directories)?, database, options, IoMode::ThreadPool)
+        let directory = create_directory(directory, extra_directories)?;
+        Self::open_with_mode(directory, database, options, IoMode::ThreadPool, None)
+    }
+
+    /// Like [`ChunkStore::open_on_disks`], for a server, whose copies may be the last ones. Its retained objects outlive the
+    /// database, and it notices packs that have changed since the last run.
+    pub fn open_for_replicas(
+        directory: &Path,
+        extra_directories: &[PathBuf],
+        database: Arc<dyn Database>,
+        options: ChunkStoreOptions,
+    ) -> Result<Arc<Self>, OpenError> {
+        let (lists, directory) = (MemberLists::new(directory), create_directory(directory, extra_directories)?);
+        Self::open_with_mode(directory, database, options, IoMode::ThreadPool, Some(lists))
     }
 
     /// Like [`ChunkStore::open`], for tests on virtual time: it uses no other thread and no clock, and
@@ -136,7 +151,7 @@ impl ChunkStore {
         database: Arc<dyn Database>,
         options: ChunkStoreOptions,
     ) -> Result<Arc<Self>, OpenError> {
-        Self::open_with_mode(directory, database, options, IoMode::CallingThread)
+        Self::open_with_mode(directory, database, options, IoMode::CallingThread, None)
     }
 
     fn open_with_mode(
@@ -144,10 +159,15 @@ impl ChunkStore {
         database: Arc<dyn Database>,
         options: ChunkStoreOptions,
         io_mode: IoMode,
+        member_lists: Option<MemberLists>,
     ) -> Result<Arc<Self>, OpenError> {
         let convert_error = |error| OpenError::from_io(directory.get_path(), error);
-        let files = PackFiles::new(directory.clone(), io_mode);
         let file_lengths = directory.list_lengths().map_err(convert_error)?;
+        if let Some(lists) = &member_lists {
+            Index::import_members(database.clone(), &file_lengths, lists).map_err(convert_error)?;
+        }
+        let mut files = PackFiles::new(directory.clone(), io_mode);
+        files.member_lists = member_lists;
         let (disk, mut index) =
             (Disk::new(directory.clone()), Index::load(database.clone(), &file_lengths, options.cache_quota));
         index.limit_pack_length(disk.measure_space().reserve_bytes);
@@ -171,9 +191,14 @@ impl ChunkStore {
             unwritten_bytes: 0.into(),
             corrupt_count: 0.into(),
             probe_count: 0.into(),
+            unverified_packs: Mutex::default(),
+            verification_lock: Default::default(),
             quarantine_cursor: Mutex::default(),
             synced_change_count: 0.into(),
         });
+        if packs.files.member_lists.is_some() {
+            packs.compare_change_times();
+        }
         if io_mode == IoMode::CallingThread {
             packs.reclaimer.close();
         } else if has_packs {
@@ -324,6 +349,17 @@ impl ChunkStore {
         ids
     }
 
+    /// Returns whether the database was lost, and the replicas were found in the packs. Whatever named them is lost too, so
+    /// none may be released before [`ChunkStore::finish_import`].
+    pub fn has_imported_replicas(&self) -> bool {
+        self.packs.files.member_lists.is_some() && Index::has_imported_members(&*self.packs.database)
+    }
+
+    /// Records that the imported replicas that are still needed are known again.
+    pub fn finish_import(&self) {
+        Index::finish_import(&*self.packs.database);
+    }
+
     /// Returns the bytes of all stored objects.
     pub fn get_usage(&self) -> Usage {
         self.packs.index.lock().packs.values().fold(Usage::default(), |total, pack| Usage {
@@ -404,7 +440,7 @@ impl ChunkStore {
                 packs.request_reclamation();
             }
             if let Err(error) = packs.disk.adjust_ballast().and_then(|()| packs.disk.probe_if_slow()) {
-                packs.disk.record_error("write beside the packs", &error);
+                packs.disk.record_error("write beside the packs", None, &error);
             }
         };
         self.packs.run_blocking(maintain_disk).await;
@@ -429,7 +465,7 @@ fn add_cache_entry(packs: &Arc<Packs>, class: WriteClass, id: ObjectId, object: 
         packs.request_reclamation();
     }
     if !space.admits_cache_entry(object.len() as u64) {
-        return Err(packs.handle_write_error(io::ErrorKind::StorageFull.into()));
+        return Err(packs.handle_write_error(None, io::ErrorKind::StorageFull.into()));
     }
     let copy = packs.write_copy(class, id, &object)?;
     let (extent, mut index) = (copy.extent, packs.index.lock());

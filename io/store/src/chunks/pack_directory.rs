@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use meshdrive_platform::{FileExt, sync_directory};
+use meshdrive_platform::{FileExt, get_path_status, sync_directory};
 
 use crate::blocking::run_disk_call;
 use crate::directory::create_durable_directory;
@@ -20,6 +20,14 @@ pub type PackId = u64;
 pub trait PackDirectory: Send + Sync {
     /// Returns its location, beside which the store keeps auxiliary files.
     fn get_path(&self) -> &Path;
+    /// Returns the directory that has the file of `pack`.
+    fn get_pack_path(&self, _pack: PackId) -> &Path {
+        self.get_path()
+    }
+    /// Returns the time of the last change to the file of `pack`, which no program can set, if it is known.
+    fn read_change_time(&self, _pack: PackId) -> Option<i64> {
+        None
+    }
     /// Returns the total and the free bytes of the file system, if it reports them.
     fn measure_space(&self) -> Option<(u64, u64)>;
     /// Returns the length of each pack file.
@@ -64,6 +72,10 @@ impl PackDirectory for SystemDirectory {
         &self.0
     }
 
+    fn read_change_time(&self, pack: PackId) -> Option<i64> {
+        Some(get_path_status(&self.get_file_path(pack)).ok()?.changed_ns)
+    }
+
     fn measure_space(&self) -> Option<(u64, u64)> {
         let statistics = run_disk_call(|| fs4::statvfs(&self.0)).ok()?;
         (statistics.total_space() > 0).then(|| (statistics.total_space(), statistics.available_space()))
@@ -94,7 +106,7 @@ impl PackDirectory for SystemDirectory {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        sync_directory(&self.0)
+        sync_directory(&self.0).map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.0.display())))
     }
 }
 

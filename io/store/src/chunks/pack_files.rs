@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::job_queue::{IoMode, JobQueue};
+use super::member_lists::MemberLists;
 use super::pack_directory::{PackDescriptor, PackDirectory};
 use crate::chunks::pack_directory::PackId;
 
@@ -65,13 +66,19 @@ impl PackFile {
 
 pub(super) struct PackFiles {
     pub io_mode: IoMode,
+    /// Only a store of replicas has them.
+    pub member_lists: Option<MemberLists>,
     directory: Arc<dyn PackDirectory>,
     open_files: DiskMutex<LruCache<PackId, Arc<PackFile>>>,
 }
 
 impl PackFiles {
     pub fn new(directory: Arc<dyn PackDirectory>, io_mode: IoMode) -> Self {
-        Self { io_mode, directory, open_files: DiskMutex::new(LruCache::new(MAX_IDLE_FILES)) }
+        Self { io_mode, member_lists: None, directory, open_files: DiskMutex::new(LruCache::new(MAX_IDLE_FILES)) }
+    }
+
+    pub fn read_change_time(&self, pack: PackId) -> Option<i64> {
+        self.directory.read_change_time(pack)
     }
 
     /// Returns the length of the file that has the name of `pack`, 0 if there is none, and `None` after an error.
@@ -120,7 +127,9 @@ impl PackFiles {
     pub fn delete_pack(&self, pack: PackId) -> io::Result<()> {
         let result = self.directory.remove_file(pack);
         self.close_pack(pack);
-        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+        self.member_lists.iter().for_each(|lists| lists.delete_list(pack));
+        Ok(())
     }
 }
 

@@ -3,8 +3,9 @@
 mod probing;
 mod quarantine;
 pub(crate) mod reclamation;
+mod verification;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -58,6 +59,10 @@ pub(super) struct Packs {
     /// The key of the last quarantined copy that was read again.
     pub quarantine_cursor: Mutex<Option<Vec<u8>>>,
     pub probe_count: AtomicU64,
+    /// See [`super::ChunkStore::has_unverified_packs`].
+    pub unverified_packs: Mutex<BTreeSet<PackId>>,
+    /// Held while one of them is read.
+    pub verification_lock: futures::lock::Mutex<()>,
     pub lost_pin_count: AtomicU64,
     pub pin_lost: Event,
     /// The value of [`Index::retention_change_count`] that is known to be durable.
@@ -104,7 +109,7 @@ impl Packs {
                     return Ok(Some(bytes.into()));
                 }
                 Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
-                    self.disk.record_error("read a pack", &error);
+                    self.disk.record_error("read a pack", Some(location.extent.pack), &error);
                     // Any other error means that the stored bytes may be lost.
                     if is_transient_error(&error) && !location.is_quarantined() {
                         self.buffer.lock().unreadable_ids.insert(id, ());
@@ -159,7 +164,7 @@ impl Packs {
             // The fault may be this file's alone.
             self.index.lock().seal_pack(extent.pack);
             self.request_reclamation();
-            self.handle_write_error(error)
+            self.handle_write_error(Some(extent.pack), error)
         })
     }
 
@@ -193,10 +198,21 @@ impl Packs {
                 index.seal_pack(pack);
                 index.get_pack(pack).needs_verification = true;
                 drop(index);
-                return Err(self.handle_write_error(error));
+                return Err(self.handle_write_error(Some(pack), error));
             }
+            self.append_members(pack, copies);
         }
         Ok(())
+    }
+
+    /// Adds those of `copies` that are in `pack` to its member list. The index alone suffices, so a failure is only logged.
+    fn append_members(&self, pack: PackId, copies: &[ObjectCopy]) {
+        let members = copies.iter().filter(|copy| copy.extent.pack == pack).map(|copy| (copy.id, copy.extent));
+        if let Some(lists) = &self.files.member_lists
+            && let Err(error) = run_disk_call(|| lists.append_members(pack, members))
+        {
+            self.disk.record_error("write a list of members", None, &error);
+        }
     }
 
     /// Makes the first `change_count` changes of retained objects durable in the index.
@@ -208,8 +224,8 @@ impl Packs {
         Ok(())
     }
 
-    pub fn handle_write_error(self: &Arc<Self>, error: io::Error) -> StorageError {
-        self.disk.record_error("write a pack", &error);
+    pub fn handle_write_error(self: &Arc<Self>, pack: Option<PackId>, error: io::Error) -> StorageError {
+        self.disk.record_error("write a pack", pack, &error);
         let error = convert_io_error(error);
         if error == StorageError::NoSpace {
             self.request_eviction();

@@ -54,6 +54,7 @@ impl Packs {
         let mut seen_ids = HashSet::new();
         let mut pending_ids: Vec<ObjectId> = ids.iter().copied().filter(|id| seen_ids.insert(*id)).collect();
         let mut missing_ids = Vec::new();
+        self.verify_objects(&pending_ids).await;
         self.store_buffered_objects(&pending_ids).await?;
         // A later pass finds the objects that an earlier one dropped as corrupt.
         while !pending_ids.is_empty() {
@@ -101,7 +102,7 @@ impl Packs {
         let space = self.disk.measure_space();
         let has_room = |evictable_bytes| space.get_available_bytes(evictable_bytes) >= byte_count;
         if !has_room(0) && !has_room(self.count_evictable_bytes()) {
-            self.disk.record_error("retain objects", &std::io::ErrorKind::StorageFull.into());
+            self.disk.record_error("retain objects", None, &std::io::ErrorKind::StorageFull.into());
             return Err(StorageError::NoSpace);
         }
         Ok(())

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::repair::retention_states::{EvaluatedReference, UNCONFIRMED};
 use crate::repair::server_view::ServerView;
 use crate::repair::{PAGE_LENGTH, Repair};
+use crate::transfer::TreeWalk;
 
 /// Covers a server that reads the index pages of many large files from disk.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,6 +50,13 @@ impl Repair {
 
     /// Returns the stripes of `root` that this server retains, and will retain for as long as `version` needs them.
     pub(crate) async fn confirm_tree(&self, file_key: FileKey, root: TreeRoot, version: Version) -> StripeSet {
+        // A failure leaves the tree to the search of all versions.
+        self.adopt_tree(file_key, root).await.ok();
+        if self.store.has_unverified_packs()
+            && let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await
+        {
+            self.store.verify_objects(&Vec::from_iter(objects.iter().map(|object| object.id))).await;
+        }
         if !self.knows_version(file_key, root, version) {
             // The replica reference is then not released before a search of the history, which finds the version.
             self.block_service.renew_reference(file_key, root);

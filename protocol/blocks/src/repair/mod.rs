@@ -5,6 +5,7 @@
 //! keeps a report (`replica_reports`). The old versions of a file with many then go to the `archive`, which later
 //! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
 
+mod adoption;
 mod archive;
 mod baseline;
 mod checkpoints;

@@ -386,5 +386,7 @@ impl Repair {
         let is_draining = view.has_draining_holder(holders) || view.is_retired() && evaluated.reference.stripes.0 == 0;
         report.draining_count += u64::from(lacks_replicas && is_draining && count_replicas(holders, is_source) > 0);
         report.damaged_count += u64::from(!view.is_retired() && !self.is_local_copy_complete(evaluated));
+        let lost_stripes = evaluated.reference.stripes.0 & !view.find_source_stripes(holders).0;
+        report.lost_count += u64::from(evaluated.is_newest && lost_stripes != 0);
     }
 }

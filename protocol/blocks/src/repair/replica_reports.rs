@@ -41,6 +41,10 @@ pub(crate) struct PassReport {
     pub damaged_count: u64,
     /// Files whose logs could not be read, and unsettled intents whose holders are too few.
     pub unevaluated_count: u64,
+    /// Newest versions with a stripe that this server and all other live holders have lost. It is sent as a part of
+    /// [`ServerReport::lost_file_count`].
+    #[serde(skip)]
+    pub lost_count: u64,
 }
 
 impl PassReport {
@@ -88,7 +92,7 @@ pub(crate) struct ServerReport {
     /// began after its last handover and its last receipt.
     is_current: bool,
     pending_reference_count: u64,
-    /// The files of its shards that no live server holds, if it has checked that under the current servers.
+    /// The files of its shards or replica references that no live server holds, if it has checked that under the current servers.
     lost_file_count: Option<u64>,
     unstarted_servers: BTreeSet<PeerId>,
     is_catching_up: bool,
@@ -135,6 +139,8 @@ impl Repair {
     }
 
     fn build_report(&self) -> ServerReport {
+        // It is read before the view, which has the count of the objects that a verification has quarantined.
+        let is_verified = !self.store.has_unverified_packs() && !self.store.has_imported_replicas();
         let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
         let (last_pass, late_save_count) =
             (self.replica_reports.last_pass.lock(), &self.replica_reports.late_save_count);
@@ -143,13 +149,14 @@ impl Repair {
                 && (view.is_retired() || !view.draining.contains(&self.environment.peer_id))
         };
         let lost_files = self.lost_files.lock();
-        let lost_file_count = (lost_files.view.as_ref() == Some(&view)).then_some(lost_files.file_count);
+        let lost_count = last_pass.as_ref().map_or(0, |pass| pass.report.lost_count).max(lost_files.file_count);
+        let lost_file_count = (lost_files.view.as_ref() == Some(&view)).then_some(lost_count);
         drop(lost_files);
         ServerReport {
             lost_file_count,
             unstarted_servers: self.list_unstarted_servers(&view),
             last_pass: last_pass.as_ref().map(|pass| pass.report.clone()).unwrap_or_default(),
-            is_current: last_pass.as_ref().is_some_and(is_current),
+            is_current: is_verified && last_pass.as_ref().is_some_and(is_current),
             pending_reference_count: self.replica_reports.pending_reference_count.load(Ordering::Relaxed),
             is_catching_up: !self.consensus.recovery.list_catching_up_shards().is_empty(),
             servers_digest: view.hash_servers(),

@@ -38,7 +38,10 @@ impl Repair {
         if self.environment.database.get(LAST_SWEEP, &[]).is_none() {
             self.environment.database.put_value(LAST_SWEEP, [], &self.retention_states.get_uptime());
         }
-        if self.environment.database.get(SWEEP_REQUEST, &[]).is_none() || !self.is_sweep_due() {
+        if self.environment.database.get(SWEEP_REQUEST, &[]).is_none()
+            || self.store.has_imported_replicas()
+            || !self.is_sweep_due()
+        {
             return;
         }
         let mut sweep = self.block_service.begin_sweep().await;

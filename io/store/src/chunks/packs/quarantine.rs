@@ -93,7 +93,7 @@ impl Packs {
         let bytes = object.clone();
         let write_copy = move |packs: &Arc<Self>| {
             if !packs.disk.measure_space().admits_cache_entry(bytes.len() as u64) {
-                return Err(packs.handle_write_error(io::ErrorKind::StorageFull.into()));
+                return Err(packs.handle_write_error(None, io::ErrorKind::StorageFull.into()));
             }
             packs.write_copy(WriteClass::BulkDurable, id, &bytes)
         };

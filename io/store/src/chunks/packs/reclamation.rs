@@ -196,7 +196,7 @@ impl Packs {
         }
         let last_relocation = self.index.lock().get_pack(pack).last_relocation;
         self.sync_index(last_relocation).await?;
-        self.files.delete_pack(pack).map_err(|error| self.handle_write_error(error))?;
+        self.files.delete_pack(pack).map_err(|error| self.handle_write_error(Some(pack), error))?;
         self.index.lock().remove_pack(pack);
         Ok(true)
     }

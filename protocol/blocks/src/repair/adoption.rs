@@ -1,0 +1,82 @@
+//! Restores the replica references of a server that has lost its database, but not its packs.
+//!
+//! A tree that a version names, and whose objects the store retains, gets a replica reference as if for a receipt. The
+//! passes then find its version and its other holders.
+
+use meshdrive_core::content::{StripeSet, TreeRoot};
+use meshdrive_core::content_tree::ContentError;
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::record::Record;
+use meshdrive_store::Retention;
+
+use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
+use crate::transfer::{Placement, TreeWalk};
+
+impl Repair {
+    /// Adopts the trees of all versions, and then lets a sweep release the other objects. The heads must have caught up.
+    pub async fn adopt_imported_replicas(&self) {
+        // The newest versions come first, because a history can be long or unreadable.
+        for includes_history in [false, true] {
+            while !self.adopt_versions(includes_history).await {
+                self.environment.sleep(STEP_TIMEOUT).await;
+            }
+        }
+        self.request_sweep();
+        self.store.finish_import();
+    }
+
+    /// Returns false if a step has failed.
+    async fn adopt_versions(&self, includes_history: bool) -> bool {
+        let (roster, mut is_complete) = (self.roster.get_roster(), true);
+        for (shard, _) in roster.iterate_shards() {
+            let mut cursor = None;
+            while let heads @ [.., last_head] = &self.heads.list_shard(shard, cursor, PAGE_LENGTH)[..] {
+                cursor = Some(last_head.log);
+                for head in heads {
+                    is_complete &= self.adopt_log(head, includes_history).await.is_some();
+                }
+                self.yield_to_clients().await;
+            }
+        }
+        is_complete
+    }
+
+    async fn adopt_log(&self, head: &Record, includes_history: bool) -> Option<()> {
+        let Some(file_key) = head.get_file_key() else { return Some(()) };
+        let mut entries: Vec<Entry> =
+            head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry)).cloned().collect();
+        let mut first_version = 1;
+        loop {
+            for content in entries.iter().filter_map(|entry| entry.content.as_ref()) {
+                self.adopt_tree(file_key, content.root).await.ok()?;
+            }
+            if !includes_history || first_version >= head.get_version() {
+                return Some(());
+            }
+            let last_version = (head.get_version() - 1).min(first_version + PAGE_LENGTH as u64 - 1);
+            let read = self.consensus.reader.read_versions(file_key, first_version..=last_version, STEP_TIMEOUT);
+            (entries, first_version) = (read.await.ok()?, last_version + 1);
+        }
+    }
+
+    /// Gives `root` a replica reference for the stripes that the store retains completely, during an import.
+    pub(crate) async fn adopt_tree(&self, file_key: FileKey, root: TreeRoot) -> Result<(), ContentError> {
+        if !self.store.has_imported_replicas()
+            || !self.store.is_retained(Retention::Replica, root.id)
+            || self.block_service.get_reference(file_key, root).is_some()
+        {
+            return Ok(());
+        }
+        // Without all index pages, this server was no holder of the tree.
+        let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await else { return Ok(()) };
+        self.store.verify_objects(&Vec::from_iter(objects.iter().map(|object| object.id))).await;
+        let missing = objects.iter().filter(|object| !self.store.is_retained(Retention::Replica, object.id));
+        let stripes = missing.fold(u64::MAX, |stripes, object| stripes & !(1 << StripeSet::get_stripe(object.id)));
+        if stripes == 0 || self.build_view().is_retired() {
+            return Ok(());
+        }
+        let sources = Placement::default();
+        self.block_service.acquire_reference(file_key, root, StripeSet(stripes), sources, STEP_TIMEOUT).await
+    }
+}
