@@ -3,6 +3,7 @@
 mod cold_start;
 mod content;
 mod contention;
+mod events;
 mod fast_commits;
 mod leases;
 mod listings;

@@ -24,8 +24,41 @@ struct Watcher {
     tree: DirectoryId,
     /// The logs of the path to `tree`, if the watcher follows that path and not the directory.
     path_keys: Vec<FileKey>,
+    /// The folded prefix of an *event stream*, which ends rather than omit a version below it. Any other watcher only
+    /// needs to learn of each file's newest state.
+    prefix: Option<String>,
     visibility: Visibility,
     events: mpsc::Sender<Arc<(FileKey, Entry)>>,
+}
+
+impl Watcher {
+    /// Returns whether the file of `scope` is watched, or has the name of a directory above the prefix.
+    fn is_watching(&self, scope: &EventScope) -> bool {
+        scope.directories.contains(&self.tree)
+            && self.prefix.as_ref().zip(scope.path.as_ref()).is_none_or(|(prefix, path)| is_concerned(prefix, path))
+    }
+
+    fn needs_event(&self, scope: &EventScope) -> bool {
+        scope.directories.contains(&self.tree)
+            && self.prefix.as_ref().zip(scope.path.as_ref()).is_none_or(|(prefix, path)| path.starts_with(prefix))
+    }
+
+    fn is_event_stream(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) -> bool {
+        self.index < added_count && self.prefix.as_deref().is_some_and(has_prefix)
+    }
+}
+
+/// What selects the watchers of a file.
+pub(crate) struct EventScope {
+    /// The directories above the file.
+    pub directories: BTreeSet<DirectoryId>,
+    /// The folded path, if the manifests reveal it.
+    pub path: Option<Arc<str>>,
+}
+
+/// Returns whether `path`, or a path below it, can start with `prefix`. Both are folded.
+pub(crate) fn is_concerned(prefix: &str, path: &str) -> bool {
+    path.starts_with(prefix) || prefix.strip_prefix(path).is_some_and(|rest| rest.starts_with('/'))
 }
 
 type LeaseWatcher = mpsc::Sender<Box<(FileKey, Entry)>>;
@@ -68,6 +101,7 @@ impl ChangeFeed {
         &self,
         tree: DirectoryId,
         path_keys: Vec<FileKey>,
+        prefix: Option<String>,
         visibility: Visibility,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let mut watchers = self.lock_watchers();
@@ -81,6 +115,7 @@ impl ChangeFeed {
             index: self.added_count.fetch_add(1, Ordering::Relaxed),
             tree,
             path_keys,
+            prefix,
             visibility,
             events,
         });
@@ -136,9 +171,19 @@ impl ChangeFeed {
         self.watchers.lock().clear();
     }
 
-    /// Tells the watchers of `ancestors` that they miss a change.
-    pub(crate) fn end_tree_streams(&self, ancestors: &BTreeSet<DirectoryId>) {
-        self.watchers.lock().retain(|watcher| !ancestors.contains(&watcher.tree));
+    /// Tells the watchers of `scope` that they miss a change.
+    pub(crate) fn end_tree_streams(&self, scope: &EventScope) {
+        self.watchers.lock().retain(|watcher| !watcher.is_watching(scope));
+    }
+
+    /// Returns whether one of the first `added_count` watchers is an event stream whose prefix `has_prefix` accepts.
+    pub(crate) fn has_event_stream(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) -> bool {
+        self.lock_watchers().iter().any(|watcher| watcher.is_event_stream(added_count, &has_prefix))
+    }
+
+    /// Ends the streams that [`Self::has_event_stream`] looks for.
+    pub(crate) fn end_event_streams(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) {
+        self.watchers.lock().retain(|watcher| !watcher.is_event_stream(added_count, &has_prefix));
     }
 
     /// Returns the number of watchers added since this peer started.
@@ -146,25 +191,25 @@ impl ChangeFeed {
         self.added_count.load(Ordering::Relaxed)
     }
 
-    /// Returns whether one of the first `added_count` watchers still watches one of `ancestors`.
-    pub(crate) fn has_early_watcher(&self, ancestors: &BTreeSet<DirectoryId>, added_count: u64) -> bool {
-        self.lock_watchers().iter().any(|watcher| watcher.index < added_count && ancestors.contains(&watcher.tree))
+    /// Returns whether one of the first `added_count` watchers still watches `scope`.
+    pub(crate) fn has_early_watcher(&self, scope: &EventScope, added_count: u64) -> bool {
+        self.lock_watchers().iter().any(|watcher| watcher.index < added_count && watcher.is_watching(scope))
     }
 
-    /// Returns the visibility of each watcher of one of `ancestors`.
-    pub(crate) fn list_visibilities(&self, ancestors: &BTreeSet<DirectoryId>) -> Vec<Visibility> {
+    /// Returns the visibility of each watcher of `scope`.
+    pub(crate) fn list_visibilities(&self, scope: &EventScope) -> Vec<Visibility> {
         self.lock_watchers()
             .iter()
-            .filter(|watcher| ancestors.contains(&watcher.tree))
+            .filter(|watcher| watcher.is_watching(scope))
             .map(|watcher| watcher.visibility)
             .collect()
     }
 
-    /// Sends `entry` to each watcher of one of `ancestors`, and ends the streams that are full.
-    pub(crate) fn send_event(&self, ancestors: &BTreeSet<DirectoryId>, file_key: FileKey, entry: Entry) {
+    /// Sends `entry` to each watcher of `scope`, and ends the streams that are full.
+    pub(crate) fn send_event(&self, scope: &EventScope, file_key: FileKey, entry: Entry) {
         let event = Arc::new((file_key, entry));
         self.watchers
             .lock()
-            .retain(|watcher| !ancestors.contains(&watcher.tree) || watcher.events.try_send(event.clone()).is_ok());
+            .retain(|watcher| !watcher.needs_event(scope) || watcher.events.try_send(event.clone()).is_ok());
     }
 }

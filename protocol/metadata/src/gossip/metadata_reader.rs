@@ -1,5 +1,6 @@
 //! The versions that this peer makes visible.
 
+mod event_paths;
 pub(crate) mod publisher;
 
 use std::collections::BTreeSet;
@@ -316,22 +317,25 @@ impl MetadataReader {
         visibility: Visibility,
         timeout: Duration,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
-        self.watch_path(directory, Vec::new(), visibility, timeout).await
+        self.watch_path(directory, Vec::new(), None, visibility, timeout).await
     }
 
     /// Like [`MetadataReader::watch_tree`], but the stream covers the whole drive once a directory leaves one of
     /// `path_keys`.
+    ///
+    /// With a folded `prefix`, it has only the versions whose paths start with that, and ends rather than omit one.
     pub async fn watch_path(
         &self,
         directory: DirectoryId,
         path_keys: Vec<FileKey>,
+        prefix: Option<String>,
         visibility: Visibility,
         timeout: Duration,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
         self.source.wait_for_feed(None, deadline).await?;
-        let stream = self.feed.add_watcher(directory, path_keys, visibility)?;
+        let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility)?;
         self.source.wait_for_feed(Some(directory), deadline).await?;
         Ok(stream)
     }

@@ -16,6 +16,7 @@ mod liveness;
 mod messages;
 mod metadata_reader;
 mod metrics;
+mod move_order;
 mod past_parts;
 mod policy;
 mod proposals;

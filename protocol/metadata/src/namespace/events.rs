@@ -14,57 +14,75 @@ use crate::namespace::errors::convert_read_error;
 use crate::namespace::resolution::Component;
 use crate::namespace::{FileVersion, Namespace};
 
+/// The search for a directory can miss it while it is being moved.
+const MAX_PATH_ATTEMPTS: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Delivery {
+    Events,
+    Hints,
+}
+
+fn build_gap_error() -> DriveError {
+    let detail = "the stream would omit a version: the subscriber or this peer fell behind, or content is unavailable";
+    DriveError::Overloaded(format!("{detail}; subscribe and list again"))
+}
+
 impl Namespace {
     /// Streams each version that becomes visible after this call, if its folded path starts with the folded `prefix`.
+    /// The stream ends with an error rather than omit one.
     pub async fn subscribe_events(self: &Arc<Self>, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
-        Ok(self.describe_versions(self.watch_prefix(prefix).await?, prefix, Visibility::Newest))
+        Ok(self.describe_versions(self.watch_prefix(prefix, Delivery::Events).await?, prefix, Delivery::Events))
     }
 
-    /// As [`Self::subscribe_events`], but it raises no read watermark.
+    /// As [`Self::subscribe_events`], but it raises no read watermark, and omits the versions that a later version or
+    /// the move of a directory has made obsolete.
     pub async fn subscribe_hints(self: &Arc<Self>, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
-        Ok(self.describe_versions(self.watch_prefix(prefix).await?, prefix, Visibility::Peek))
+        Ok(self.describe_versions(self.watch_prefix(prefix, Delivery::Hints).await?, prefix, Delivery::Hints))
     }
 
     /// As [`Self::subscribe_hints`], for the records that acquire or release the lease of an existing file.
     pub async fn subscribe_lease_hints(self: &Arc<Self>, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
         // A laptop receives those records only for a tree that it watches.
-        let watch = self.watch_prefix(prefix).await?.try_filter(|_| std::future::ready(false));
+        let watch = self.watch_prefix(prefix, Delivery::Hints).await?.try_filter(|_| std::future::ready(false));
         let versions = stream::select(watch, self.open_versions(self.metadata_reader.watch_leases()));
-        Ok(self.describe_versions(versions.boxed(), prefix, Visibility::Peek))
-    }
-
-    async fn watch_prefix(self: &Arc<Self>, prefix: &str) -> DriveResult<DriveStream<FileVersion>> {
-        self.watch_path(&prefix.rsplit_once('/').and_then(|(parent, _)| parent.parse().ok()).unwrap_or_default()).await
+        Ok(self.describe_versions(versions.boxed(), prefix, Delivery::Hints))
     }
 
     fn describe_versions(
         self: &Arc<Self>,
         versions: DriveStream<FileVersion>,
         prefix: &str,
-        visibility: Visibility,
+        delivery: Delivery,
     ) -> DriveStream<VersionInfo> {
         let (namespace, prefix) = (self.clone(), Arc::<str>::from(fold_name(prefix)));
         let events = versions.try_filter_map(move |version| {
             let (namespace, prefix) = (namespace.clone(), prefix.clone());
             async move {
-                let parent = namespace
-                    .find_directory_path(
-                        version.file_key.directory,
-                        ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT),
-                    )
-                    .await?;
-                let event = parent.map(|parent| namespace.describe_version(&parent, &version));
+                let event = namespace.describe_event(&version).await?;
                 let event = event.filter(|info| info.path.fold().starts_with(&*prefix));
-                // A raised read watermark ends the fallback to a pinned version, so only a delivered event raises it.
-                if event.is_some() && visibility != Visibility::Peek {
+                if delivery == Delivery::Events {
+                    event.as_ref().ok_or_else(build_gap_error)?;
+                    // A raised read watermark ends the fallback to a pinned version, so only a delivered event raises it.
                     namespace.metadata_reader.record_returned(version.file_key, version.entry);
                 }
                 Ok(event)
             }
         });
-        let overflow =
-            DriveError::Overloaded("the subscriber fell too far behind, or this peer lost its servers".to_owned());
-        events.chain(stream::iter([Err(overflow)])).boxed()
+        let events = events.chain(stream::iter([Err(build_gap_error())])).boxed();
+        // It ends at the first error.
+        stream::try_unfold(events, async |mut events| Ok(events.try_next().await?.map(|event| (event, events)))).boxed()
+    }
+
+    /// Returns `None` if no path leads to the directory of `version`.
+    async fn describe_event(&self, version: &FileVersion) -> DriveResult<Option<VersionInfo>> {
+        let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+        for _ in 0..MAX_PATH_ATTEMPTS {
+            if let Some(parent) = self.find_directory_path(version.file_key.directory, policy).await? {
+                return Ok(Some(self.describe_version(&parent, version)));
+            }
+        }
+        Ok(None)
     }
 
     /// Streams each version below `directory` that becomes visible after this call. It ends if the consumer lags too
@@ -82,19 +100,23 @@ impl Namespace {
         Ok(self.open_versions(entries))
     }
 
-    /// Streams at least the versions below `path`, whichever directory is there at the time. It raises no read
+    /// Streams at least the versions below `prefix`, whichever directory is there at the time. It raises no read
     /// watermark.
-    async fn watch_path(self: &Arc<Self>, path: &DrivePath) -> DriveResult<DriveStream<FileVersion>> {
+    async fn watch_prefix(self: &Arc<Self>, prefix: &str, delivery: Delivery) -> DriveResult<DriveStream<FileVersion>> {
+        let path = &prefix.rsplit_once('/').and_then(|(parent, _)| parent.parse().ok()).unwrap_or_default();
+        let watch_path = async |directory, path_keys| {
+            let prefix = (delivery == Delivery::Events).then(|| fold_name(prefix));
+            let entries =
+                self.metadata_reader.watch_path(directory, path_keys, prefix, Visibility::Peek, DEFAULT_TIMEOUT);
+            DriveResult::Ok(self.open_versions(entries.await.map_err(convert_read_error)?))
+        };
         let (path_keys, directories) = self.resolve_directories(path).await?;
-        let directory = directories.last().copied().unwrap_or(DirectoryId::ROOT);
-        let entries =
-            self.metadata_reader.watch_path(directory, path_keys.clone(), Visibility::Peek, DEFAULT_TIMEOUT).await;
-        let versions = self.open_versions(entries.map_err(convert_read_error)?);
+        let versions = watch_path(directories.last().copied().unwrap_or(DirectoryId::ROOT), path_keys.clone()).await?;
         // The watch notices only the moves that arrive after it has begun.
         if self.resolve_directories(path).await? == (path_keys, directories) {
             return Ok(versions);
         }
-        self.watch_tree(DirectoryId::ROOT, Visibility::Peek).await
+        watch_path(DirectoryId::ROOT, Vec::new()).await
     }
 
     /// Returns the logs and the IDs of the existing directories on `path`.

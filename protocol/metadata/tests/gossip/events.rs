@@ -292,3 +292,21 @@ fn stream_ends_if_its_only_continuous_server_is_cut_off_from_the_others() {
     cluster.write_file(create_root_key("file"));
     assert!(!watcher.collect_events(&cluster).is_empty() || watcher.0.is_done());
 }
+
+#[test]
+fn event_stream_waits_for_content_that_seems_unavailable_and_ends_if_it_omits_that() {
+    for (reader, is_restored) in list_readers().into_iter().flat_map(|reader| [(reader, false), (reader, true)]) {
+        let (cluster, file_key) = (Cluster::start(), create_root_key("file"));
+        let (metadata_reader, prefix) = (&cluster.get_peer(reader).metadata_reader, Some(String::new()));
+        let watch = metadata_reader.watch_path(DirectoryId::ROOT, Vec::new(), prefix, Visibility::Newest, SECOND);
+        let mut watcher = Watcher(cluster.block_on(watch).unwrap().fuse());
+        cluster.set_available(file_key, 2, false);
+        while cluster.write_file(file_key) < 3 {}
+        assert_eq!(watcher.collect_events(&cluster), [(file_key, 1)]);
+        cluster.set_available(file_key, 2, is_restored);
+        cluster.run_for(SECOND * 10);
+        let expected = if is_restored { vec![(file_key, 2), (file_key, 3)] } else { vec![(file_key, 3)] };
+        assert_eq!(watcher.collect_events(&cluster), expected);
+        assert_eq!(watcher.0.is_done(), !is_restored);
+    }
+}

@@ -1,7 +1,7 @@
 //! Passes changes through the visibility filter. Each file has its own task, so a version that waits delays no other
 //! file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +10,12 @@ use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{MonotonicTime, Table};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
 use meshdrive_core::interface::Consistency;
-use meshdrive_core::record::RecordKind;
+use meshdrive_core::record::{LogId, RecordKind};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use super::event_paths::{EventPath, EventPaths};
 use crate::gossip::change_feed::{FeedItem, MAX_BACKLOG};
 use crate::gossip::messages::Change;
 use crate::gossip::policy::Read;
@@ -32,6 +33,10 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration:
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a version waits for the skipped versions before it. Then its streams end.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a version waits for a path before the event streams end. One in a replaced directory never gets a path.
+const PATH_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long an event stream waits for content that seems unavailable. After a partition, liveness lags for seconds.
+const CONTENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Most versions of one file that become events after an outage. Beyond that, its streams end.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
 
@@ -56,13 +61,19 @@ struct Backlog {
     history_deadline: Option<MonotonicTime>,
     /// When the wait for a conclusive check of a version ends, which a later one has overtaken.
     omission_deadline: Option<MonotonicTime>,
+    /// When the wait for the content of such a version ends.
+    content_deadline: Option<MonotonicTime>,
+    /// When the wait for the file's path ends.
+    path_deadline: Option<MonotonicTime>,
+    /// The number of watchers that had been added at the last change.
+    added_watcher_count: u64,
 }
 
 impl Backlog {
     fn append_backlog(&mut self, mut later: Self) {
         self.entries.append(&mut later.entries);
         self.awaited_version = self.awaited_version.max(later.awaited_version);
-        self.last_change_time = later.last_change_time;
+        (self.last_change_time, self.added_watcher_count) = (later.last_change_time, later.added_watcher_count);
         self.advance_base(0);
     }
 
@@ -83,6 +94,7 @@ impl Backlog {
 
     fn discard_versions(&mut self) {
         (self.awaited_version, self.history_deadline, self.omission_deadline) = (0, None, None);
+        self.content_deadline = None;
         self.advance_base(self.get_last_version());
     }
 
@@ -91,8 +103,13 @@ impl Backlog {
     }
 }
 
+fn build_step_policy() -> ReadPolicy {
+    ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, STEP_TIMEOUT) }
+}
+
 pub(crate) struct EventPublisher {
     metadata_reader: Arc<MetadataReader>,
+    paths: EventPaths,
     /// Has a key for each file whose task runs, with the changes that the task has not taken yet.
     inboxes: Mutex<BTreeMap<FileKey, Option<Backlog>>>,
 }
@@ -100,7 +117,8 @@ pub(crate) struct EventPublisher {
 impl EventPublisher {
     pub fn start(metadata_reader: Arc<MetadataReader>, mut changes: mpsc::Receiver<FeedItem>) {
         let environment = metadata_reader.context.environment.clone();
-        let publisher = Arc::new(Self { metadata_reader, inboxes: Mutex::default() });
+        let paths = EventPaths::new(metadata_reader.clone(), build_step_policy());
+        let publisher = Arc::new(Self { metadata_reader, paths, inboxes: Mutex::default() });
         environment.spawn(async move {
             while let Some(item) = changes.recv().await {
                 match item {
@@ -156,6 +174,7 @@ impl EventPublisher {
             return;
         }
         backlog.last_change_time = environment.get_time();
+        backlog.added_watcher_count = self.metadata_reader.feed.get_added_count();
         let mut inboxes = self.inboxes.lock();
         let is_full = inboxes.len() == MAX_BACKLOG;
         match inboxes.get_mut(&file_key) {
@@ -200,8 +219,7 @@ impl EventPublisher {
     }
 
     fn begin_step(&self) -> Read {
-        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, STEP_TIMEOUT) };
-        Read::begin(&self.metadata_reader.context.environment, policy)
+        Read::begin(&self.metadata_reader.context.environment, build_step_policy())
     }
 
     /// Sends the versions of `backlog` that pass the visibility filter, and drops the ones that those supersede.
@@ -209,12 +227,14 @@ impl EventPublisher {
         let MetadataReader { context, visibility_filter, feed, .. } = &*self.metadata_reader;
         let now = context.environment.get_time();
         let is_abandoned = now > backlog.last_change_time + ABANDONMENT_TIMEOUT;
-        let ancestors = match self.collect_ancestors(file_key).await {
-            Some(ancestors) => ancestors,
-            None if is_abandoned => BTreeSet::new(),
-            None => return,
+        let Some(path) = self.locate_backlog(file_key, backlog).await else {
+            if is_abandoned {
+                backlog.discard_versions();
+            }
+            return;
         };
-        if feed.list_visibilities(&ancestors).is_empty() {
+        let scope = &path.scope;
+        if feed.list_visibilities(scope).is_empty() {
             return backlog.discard_versions();
         }
         if is_abandoned {
@@ -222,7 +242,7 @@ impl EventPublisher {
         }
         // A server whose session began later may have known more than the streams have received.
         if let Some(last) = self.read_publication(file_key).filter(|last| last.boot_id == context.environment.boot_id)
-            && feed.has_early_watcher(&ancestors, last.added_watcher_count)
+            && feed.has_early_watcher(scope, last.added_watcher_count)
         {
             backlog.base_version = last.version;
             backlog.advance_base(0);
@@ -234,9 +254,10 @@ impl EventPublisher {
         {
             return;
         } else {
-            feed.end_tree_streams(&ancestors);
+            feed.end_tree_streams(scope);
             return backlog.discard_versions();
         }
+        self.paths.record_entries(file_key, &path, backlog.entries.values());
         let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();
         let check_time = context.environment.get_time();
         let results = visibility_filter.check_versions(&versions, self.begin_step()).await;
@@ -253,22 +274,35 @@ impl EventPublisher {
                 passed_count = count_passed(&results[..index]);
             }
             Some(_) => {
-                feed.end_tree_streams(&ancestors);
+                feed.end_tree_streams(scope);
                 return backlog.discard_versions();
             }
+        }
+        let needs_file = |prefix: &str| scope.path.as_ref().is_none_or(|path| path.starts_with(prefix));
+        let omitted_index = results[..passed_count].iter().position(|result| !is_available(result));
+        let mut has_omission = false;
+        match omitted_index.filter(|_| feed.has_event_stream(backlog.added_watcher_count, needs_file)) {
+            None => backlog.content_deadline = None,
+            Some(index) if now < *backlog.content_deadline.get_or_insert(now + CONTENT_TIMEOUT) => {
+                passed_count = count_passed(&results[..index]);
+            }
+            Some(_) => (has_omission, backlog.content_deadline) = (true, None),
         }
         let results = backlog.entries.values().zip(results).take(passed_count);
         let mut published_version = None;
         for (entry, _) in results.filter(|(_, result)| is_available(result)) {
-            if feed.list_visibilities(&ancestors).iter().any(|&visibility| visibility != Visibility::Peek) {
+            if feed.list_visibilities(scope).iter().any(|&visibility| visibility != Visibility::Peek) {
                 visibility_filter.record_returned(file_key, entry);
             }
-            feed.send_event(&ancestors, file_key, entry.clone());
+            feed.send_event(scope, file_key, entry.clone());
             // No change names the other parts of a version that came from the history.
             if entry.version < backlog.get_last_version() {
                 self.queue_intents(visibility_filter.list_committed_intents(entry));
             }
             published_version = Some(entry.version);
+        }
+        if has_omission {
+            feed.end_event_streams(backlog.added_watcher_count, needs_file);
         }
         if let Some(version) = published_version {
             let publication = Publication {
@@ -281,15 +315,31 @@ impl EventPublisher {
         }
     }
 
-    /// Returns the directories above `file_key`, or `None` until all of them pass the visibility filter.
-    async fn collect_ancestors(&self, mut file_key: FileKey) -> Option<BTreeSet<DirectoryId>> {
-        let mut ancestors = BTreeSet::from([DirectoryId::ROOT]);
-        while ancestors.insert(file_key.directory) {
-            (file_key, _) =
-                self.metadata_reader.find_directory(file_key.directory, self.begin_step().policy).await.ok()??;
+    /// Returns the path of `file_key`, after ending the event streams that need `backlog` under another one.
+    async fn locate_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> Option<EventPath> {
+        let MetadataReader { context, feed, .. } = &*self.metadata_reader;
+        let (first_entry, added_count) = (backlog.entries.values().next(), backlog.added_watcher_count);
+        let head = context.heads.get_head(LogId::File(file_key)).filter(|_| first_entry.is_none());
+        let head_entry =
+            head.as_ref().and_then(|head| head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref()));
+        let mut path = self.paths.find_path(file_key, first_entry.or(head_entry)).await;
+        // An intent may never take effect. If it does, the record that settles it brings its entry.
+        if first_entry.is_none() {
+            return path;
         }
-        // Directory moves that are read at different moments can look like a cycle.
-        (file_key.directory == DirectoryId::ROOT).then_some(ancestors)
+        if let Some(found) = &path {
+            self.paths.record_entries(file_key, found, backlog.entries.values());
+            let check =
+                self.paths.check_departure((file_key, backlog.base_version + 1), first_entry, found, added_count);
+            path = check.await.ok().and(path);
+        }
+        let now = context.environment.get_time();
+        if path.is_some() {
+            backlog.path_deadline = None;
+        } else if now >= *backlog.path_deadline.get_or_insert(now + PATH_TIMEOUT) {
+            feed.end_event_streams(added_count, |_| true);
+        }
+        path
     }
 
     /// Adds the awaited version if it has taken effect, and the versions that the heads skipped.

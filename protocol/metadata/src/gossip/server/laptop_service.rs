@@ -1,7 +1,7 @@
 //! Answers laptops' lookups, queries and polls.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use crate::gossip::messages::{
     POLL_HOLD_TIME, Poll, PollReply, QueryHeads, QueryPastParts, QueryReply, RequestLeaseOffer, SessionCursor,
     SessionId,
 };
+use crate::gossip::move_order::{RecentVersions, get_moved_directory};
 
 /// A standby poll gets watched changes only after this time. It is the most that a failure of the laptop's fastest
 /// server adds to an event.
@@ -37,11 +38,14 @@ pub(crate) struct LaptopService {
     context: Arc<Context>,
     sync: Arc<QuorumSync>,
     state: DiskMutex<State>,
+    /// The changes that a watching laptop did not get. Describes each location by the directories above the file.
+    withheld_versions: RecentVersions<Arc<BTreeSet<DirectoryId>>>,
 }
 
 impl LaptopService {
     pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>) -> Arc<Self> {
-        let service = Arc::new(Self { context, sync, state: DiskMutex::default() });
+        let service =
+            Arc::new(Self { context, sync, state: DiskMutex::default(), withheld_versions: RecentVersions::new() });
         let environment = &service.context.environment;
         environment.serve(&service, Self::look_up_files);
         environment.serve(&service, Self::query_heads);
@@ -87,18 +91,67 @@ impl LaptopService {
     /// Queues `change` for each laptop that subscribes to the file or watches a tree that holds it.
     pub fn push_change(&self, file_key: FileKey, change: &Change) {
         let part_keys = change.committed_intents.iter().map(|&(part_key, _)| part_key);
-        let ancestors = LazyCell::new(|| self.context.collect_ancestors(part_keys.chain([file_key]).collect()));
+        let ancestors =
+            LazyCell::new(|| self.context.collect_ancestors(part_keys.chain([file_key]).collect()).map(Arc::new));
+        let is_overtaken =
+            LazyCell::new(|| ancestors.iter().any(|ancestors| self.record_withheld(file_key, change, ancestors)));
+        let outdated_locations = LazyCell::new(|| self.list_outdated_locations(file_key, change));
         let shard = self.context.get_shard(file_key.directory);
         let State { required_rounds, sessions } = &mut *self.state.lock();
         sessions.retain(|laptop, session| {
+            let is_outside = |ancestors: &Arc<BTreeSet<_>>| ancestors.is_disjoint(&session.watched_trees);
             // Before the sync, a change may be old news: this server's disk may have been empty.
             let is_watched = !session.watched_trees.is_empty()
                 && self.sync.get_coverage(shard, required_rounds[laptop].1) == Coverage::Current
                 && (session.is_watching_all()
                     || change.displaces_directory
-                    || ancestors.as_ref().is_none_or(|ancestors| !ancestors.is_disjoint(&session.watched_trees)));
-            session.push_change(file_key, change, is_watched)
+                    || !ancestors.as_ref().is_some_and(is_outside)
+                    || *is_overtaken);
+            let has_gap = is_watched
+                && outdated_locations.iter().any(is_outside)
+                && (change.displaces_directory || !ancestors.as_ref().is_some_and(is_outside));
+            !has_gap && session.push_change(file_key, change, is_watched)
         });
+    }
+
+    /// Remembers that `change` is outside a watched tree. Returns whether it may precede the move of one of `ancestors`,
+    /// and so have been inside.
+    fn record_withheld(&self, file_key: FileKey, change: &Change, ancestors: &Arc<BTreeSet<DirectoryId>>) -> bool {
+        let Context { environment, heads, .. } = &*self.context;
+        let entries = change.head.list_new_entries().into_iter().chain(&change.head.entry);
+        let entries = Vec::from_iter(entries.filter(|entry| entry.version > change.previous_version));
+        let Some(first) = entries.iter().min_by_key(|entry| entry.version) else { return false };
+        let Some(time) = self.context.read_save_time(file_key, first) else { return false };
+        let (skips_versions, now_ns) =
+            (first.version > change.previous_version + 1, environment.runtime.get_wall_time_ns());
+        let mut is_overtaken = false;
+        for &directory in ancestors.iter() {
+            for location_key in heads.find_directory_logs(directory) {
+                let Some(head) = heads.get_head(LogId::File(location_key)) else { continue };
+                let Some(location) = &head.entry else { continue };
+                let Some(location_time) = self.context.read_save_time(location_key, location) else { continue };
+                self.withheld_versions.record_version(directory, location_time, time, ancestors);
+                is_overtaken |=
+                    location.get_last_part_version() > 0 && (skips_versions || time.may_precede(location_time, now_ns));
+            }
+        }
+        is_overtaken
+    }
+
+    /// If `change` has moved a directory, returns the directories above each withheld version that may follow that move.
+    fn list_outdated_locations(&self, file_key: FileKey, change: &Change) -> Vec<Arc<BTreeSet<DirectoryId>>> {
+        let find_locations = || {
+            let entry = change.head.entry.as_ref()?;
+            // The move may be among the versions that `change` skips.
+            let directory = entry.directory_id.filter(|_| entry.get_last_part_version() > change.previous_version)?;
+            let time = self.context.read_save_time(file_key, entry)?;
+            let now_ns = self.context.environment.runtime.get_wall_time_ns();
+            Some(match get_moved_directory(entry) {
+                Some(_) => self.withheld_versions.list_outdated_locations(directory, time, now_ns),
+                None => self.withheld_versions.list_locations(directory),
+            })
+        };
+        find_locations().unwrap_or_default()
     }
 
     async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> FilesReply {

@@ -34,7 +34,8 @@ impl Transactions {
                 Ok(Some(location)) => location,
                 // No path leads to the part on any peer.
                 Ok(None) => return true,
-                Err(Unconfirmed) => return false,
+                // A deleted part is absent with or without a path to it. A replaced directory has none.
+                Err(Unconfirmed) => return !has_live_part,
             };
             let timeout = environment.get_remaining_time(read.deadline);
             if has_live_part

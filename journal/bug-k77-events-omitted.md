@@ -1,0 +1,23 @@
+# Event streams omitted versions and stayed open (K77, K38)
+
+**Found by** model-run independent testing, with subscribers that were paused or cut off for a few seconds.
+
+| Omitted | Cause | The stream now |
+| --- | --- | --- |
+| Versions in a directory that was then replaced | No path leads to them. | Ends after 15 s. |
+| Versions in a directory that then left the prefix | The prefix was tested against the later path. | Ends. |
+| Versions that arrived before their directory's move into the prefix | They were discarded as outside it. | Ends. |
+| Versions just after a partition | Liveness lagged, so content counted as unavailable while a later version passed. | Waits 10 s, and ends if it must omit one. |
+
+A stream also went on after an `error` event.
+
+**Order.** No record says whether a version precedes the move of its directory, so their timestamps decide, with a tolerance of 60 s for a late record of another writer.
+A wrong guess within that only ends a stream. Larger clock errors can still hide an omission.
+
+**Rejected.** Delivering under the old path would leave a file in a consumer's mirror after the event of its directory's move. Ending at every move of a directory would make `sync`
+list its tree each time. A quorum sync after each move orders the two without clocks only in one direction.
+
+**Cost.** A server with watching laptops, and a peer with a stream, decrypt the manifests on the path of each change, and remember up to 32,768 directories. A version without a path ends
+all streams of that peer.
+
+**Tests.** `testing/sim/src/scenarios/events.rs`, and `event_stream_waits_for_content_that_seems_unavailable_and_ends_if_it_omits_that`.

@@ -1,0 +1,94 @@
+//! Notices that a version and the move of a directory above it have arrived in the opposite order of their saves.
+//!
+//! The version was then matched against the watched paths at a path that it did not have when it was saved. The two are
+//! in different logs, so only their writers' clocks order them.
+
+use std::collections::BTreeMap;
+
+use meshdrive_core::entry::{Entry, EntryKind, Manifest};
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
+use parking_lot::Mutex;
+
+use crate::gossip::context::Context;
+
+/// A record that is handled further than this from its timestamp was delayed, or the clocks differ.
+const MAX_PROMPT_DELAY_NS: u64 = 2_000_000_000;
+/// The assumed difference between the clock of such a record's writer and that of any other peer.
+const MAX_CLOCK_ERROR_NS: i64 = 60_000_000_000;
+/// Bounds [`RecentVersions`]. Reaching it drops the older half.
+const MAX_LOCATION_COUNT: usize = 32_768;
+
+/// When a version was saved, and by whose clock.
+#[derive(Clone, Copy)]
+pub(crate) struct SaveTime {
+    pub saved_ns: i64,
+    author: PeerId,
+}
+
+impl SaveTime {
+    pub fn new(entry: &Entry, manifest: &Manifest) -> Self {
+        Self { saved_ns: manifest.saved_ns, author: entry.author }
+    }
+
+    /// Returns whether this version, which is handled at `now_ns`, may have been saved before `other`.
+    pub fn may_precede(self, other: Self, now_ns: i64) -> bool {
+        let is_reliable = self.author == other.author || self.saved_ns.abs_diff(now_ns) <= MAX_PROMPT_DELAY_NS;
+        self.saved_ns.saturating_sub(if is_reliable { 0 } else { MAX_CLOCK_ERROR_NS }) < other.saved_ns
+    }
+}
+
+/// Returns the ID of the directory that `entry` has moved to its log, if it is such a version.
+pub(crate) fn get_moved_directory(entry: &Entry) -> Option<DirectoryId> {
+    entry.directory_id.filter(|_| entry.kind == EntryKind::Directory && entry.transaction.is_some())
+}
+
+impl Context {
+    /// Returns `None` if this peer lacks the key of `entry`, or its manifest is damaged.
+    pub fn open_manifest(&self, file_key: FileKey, entry: &Entry) -> Option<Manifest> {
+        entry.manifest.open(&self.roster.get_drive_key(entry.manifest.key_version)?, (file_key, entry.version)).ok()
+    }
+
+    pub fn read_save_time(&self, file_key: FileKey, entry: &Entry) -> Option<SaveTime> {
+        Some(SaveTime::new(entry, &self.open_manifest(file_key, entry)?))
+    }
+}
+
+/// The newest version that was handled below each directory at each of its locations, with a description `T` of that.
+pub(crate) struct RecentVersions<T>(Mutex<BTreeMap<(DirectoryId, i64), (SaveTime, T)>>);
+
+impl<T: Clone> RecentVersions<T> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    /// Records a version of `time` below `directory`, whose own entry is of `location_time`.
+    pub fn record_version(&self, directory: DirectoryId, location_time: SaveTime, time: SaveTime, location: &T) {
+        let mut versions = self.0.lock();
+        if versions.len() >= MAX_LOCATION_COUNT {
+            let mut times = Vec::from_iter(versions.values().map(|(time, _)| time.saved_ns));
+            let median_ns = *times.select_nth_unstable(MAX_LOCATION_COUNT / 2).1;
+            versions.retain(|_, (time, _)| time.saved_ns > median_ns);
+        }
+        let newest = versions.entry((directory, location_time.saved_ns)).or_insert_with(|| (time, location.clone()));
+        if newest.0.saved_ns < time.saved_ns {
+            *newest = (time, location.clone());
+        }
+    }
+
+    /// Returns the locations of `directory` at which any version was handled.
+    pub fn list_locations(&self, directory: DirectoryId) -> Vec<T> {
+        let versions = self.0.lock();
+        versions
+            .range((directory, i64::MIN)..=(directory, i64::MAX))
+            .map(|(_, (_, location))| location.clone())
+            .collect()
+    }
+
+    /// Returns the earlier locations of `directory` at which a version was handled that may follow its move.
+    pub fn list_outdated_locations(&self, directory: DirectoryId, move_time: SaveTime, now_ns: i64) -> Vec<T> {
+        let versions = self.0.lock();
+        let earlier =
+            versions.range((directory, i64::MIN)..(directory, move_time.saved_ns)).map(|(_, version)| version);
+        earlier.filter(|(time, _)| move_time.may_precede(*time, now_ns)).map(|(_, location)| location.clone()).collect()
+    }
+}

@@ -1,0 +1,159 @@
+//! Event streams of a peer that lags while directories are moved.
+
+use std::collections::BTreeSet;
+
+use meshdrive_core::interface::DriveStream;
+
+use super::*;
+
+const SUBSCRIBING_SERVER: PeerId = PeerId(3);
+const SEEDS: std::ops::Range<u64> = 0..4;
+
+struct Subscriber {
+    events: DriveStream<VersionInfo>,
+    etags: BTreeSet<String>,
+    has_ended: bool,
+}
+
+impl Subscriber {
+    fn start(simulation: &Simulation, cluster: &Cluster, peer: PeerId, prefix: &str) -> Self {
+        simulation.run_for(DEFAULT_TIMEOUT);
+        let events =
+            simulation.block_on(cluster.get_services(peer).unwrap().namespace.subscribe_events(prefix)).unwrap();
+        Self { events, etags: BTreeSet::new(), has_ended: false }
+    }
+
+    /// Receives events for `duration`, or until the stream ends.
+    fn receive_events(&mut self, simulation: &Simulation, duration: Duration) {
+        let receive = async {
+            while let Some(Ok(event)) = self.events.next().await {
+                self.etags.insert(event.etag);
+            }
+            assert!(self.events.next().await.is_none());
+            self.has_ended = true;
+        };
+        simulation.block_on(futures::future::select(Box::pin(receive), Box::pin(simulation.sleep(duration))));
+    }
+
+    fn has_all(&self, versions: &[VersionInfo]) -> bool {
+        versions.iter().all(|version| self.etags.contains(&version.etag))
+    }
+}
+
+async fn append_files(cluster: &Cluster, directory: &str) -> DriveResult<Vec<VersionInfo>> {
+    let mut versions = Vec::new();
+    for name in ["a", "b", "c"] {
+        versions.push(append_body(cluster, SERVER, &format!("{directory}/{name}"), WriteOptions::default()).await?);
+    }
+    Ok(versions)
+}
+
+/// Asserts that a stream with `prefix` gets the versions that `change` saves while the subscriber lags, or ends. A stream
+/// with an unrelated prefix must go on, if `spares_other_streams`.
+fn check_lagging_stream(
+    prefix: &str,
+    spares_other_streams: bool,
+    change: impl AsyncFn(&Cluster) -> DriveResult<Vec<VersionInfo>>,
+) -> DriveResult<()> {
+    for (seed, peer) in SEEDS.flat_map(|seed| [(seed, SUBSCRIBING_SERVER), (seed, LAPTOP)]) {
+        let simulation = Simulation::new(seed);
+        let cluster = start_cluster(&simulation);
+        for directory in ["inbox/job", "staging", "other"] {
+            simulation.block_on(append_files(&cluster, directory))?;
+        }
+        let mut subscriber = Subscriber::start(&simulation, &cluster, peer, prefix);
+        let mut other_subscriber = Subscriber::start(&simulation, &cluster, peer, "other/");
+        simulation.isolate_peer(peer);
+        simulation.run_for(DEFAULT_TIMEOUT);
+        let versions = simulation.block_on(change(&cluster))?;
+        simulation.heal_network();
+        subscriber.receive_events(&simulation, DEFAULT_TIMEOUT * 4);
+        assert!(subscriber.has_ended || subscriber.has_all(&versions), "seed {seed}, peer {peer}");
+        other_subscriber.receive_events(&simulation, DEFAULT_TIMEOUT);
+        assert!(!(spares_other_streams && other_subscriber.has_ended), "seed {seed}, peer {peer}");
+    }
+    Ok(())
+}
+
+#[test]
+fn stream_does_not_omit_a_version_whose_directory_left_its_prefix() -> DriveResult<()> {
+    for (prefix, directory) in [("inbox/", "inbox"), ("inbox/", "inbox/job"), ("in", "inbox")] {
+        check_lagging_stream(prefix, true, async |cluster| {
+            let versions = append_files(cluster, "inbox/job").await?;
+            move_directory(cluster, SERVER, directory, "done").await?;
+            append_files(cluster, if directory == "inbox" { "done/job" } else { "done" }).await?;
+            Ok(versions)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn stream_does_not_omit_a_version_whose_directory_had_entered_its_prefix() -> DriveResult<()> {
+    check_lagging_stream("inbox/", true, async |cluster| {
+        move_directory(cluster, SERVER, "staging", "inbox/new").await?;
+        append_files(cluster, "inbox/new").await
+    })
+}
+
+#[test]
+fn stream_does_not_omit_the_deletions_in_a_replaced_directory() -> DriveResult<()> {
+    check_lagging_stream("", false, async |cluster| {
+        let (namespace, mut tombstones) = (&cluster.get_services(SERVER).unwrap().namespace, Vec::new());
+        for file in append_files(cluster, "staging").await? {
+            let options = WriteOptions { base_etag: Some(file.etag), ..WriteOptions::default() };
+            tombstones
+                .push(namespace.begin_write(&file.path, BaseRule::Required, options).await?.commit_deletion().await?);
+        }
+        namespace.remove_directory(&parse_path("staging"), WriteOptions::default()).await?;
+        move_directory(cluster, SERVER, "other", "staging").await?;
+        Ok(tombstones)
+    })
+}
+
+#[test]
+fn stream_of_a_prompt_peer_goes_on_while_directories_enter_and_leave_its_prefix() -> DriveResult<()> {
+    for peer in [SUBSCRIBING_SERVER, LAPTOP] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        simulation.block_on(append_files(&cluster, "inbox"))?;
+        let mut subscriber = Subscriber::start(&simulation, &cluster, peer, "inbox/");
+        for round in 0..3 {
+            let versions = simulation.block_on(async {
+                append_files(&cluster, "staging").await?;
+                move_directory(&cluster, SERVER, "staging", "inbox/job").await?;
+                append_files(&cluster, "inbox/job").await
+            })?;
+            subscriber.receive_events(&simulation, DEFAULT_TIMEOUT / 10);
+            simulation.block_on(move_directory(&cluster, SERVER, "inbox/job", &format!("done-{round}")))?;
+            let later_versions = simulation.block_on(append_files(&cluster, &format!("done-{round}")))?;
+            subscriber.receive_events(&simulation, DEFAULT_TIMEOUT / 10);
+            assert!(!subscriber.has_ended && subscriber.has_all(&versions), "peer {peer}, round {round}");
+            assert!(later_versions.iter().all(|version| !subscriber.etags.contains(&version.etag)));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn cut_off_holder_reads_a_file_whose_former_directory_was_replaced() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (namespace, options) = (&cluster.get_services(LAPTOP).unwrap().namespace, WriteOptions::default);
+    let moved = simulation.block_on(async {
+        let saved = append_body(&cluster, LAPTOP, "incoming/scan", options()).await?;
+        let request =
+            MoveRequest { from: saved.path, to: parse_path("scan"), from_etag: Some(saved.etag), ..Default::default() };
+        let moved = namespace.move_entry(request, options()).await?;
+        namespace.remove_directory(&parse_path("incoming"), options()).await?;
+        move_directory(&cluster, LAPTOP, "next", "incoming").await.map(|_| moved)
+    })?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let is_holder = |&peer: &PeerId| moved.replicas.contains(&get_peer_name(peer));
+    let holder = (0..5).map(PeerId).find(is_holder).unwrap();
+    simulation.isolate_peer(holder);
+    let (namespace, policy) =
+        (&cluster.get_services(holder).unwrap().namespace, ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
+    assert_eq!(simulation.block_on(namespace.get_info(&moved.path, None, policy))?.etag, moved.etag);
+    Ok(())
+}
