@@ -7,6 +7,6 @@ deletions, or after it.
 
 **Fix.** The run of deletions ends at the last move onto the path or above it. If the path led to another log at the resulting time, the command refuses and says what to do.
 
-**Not done.** Following the moved directory instead of refusing needs separate past and present paths throughout the plan.
+**Later.** [The plan no longer uses a time](bug-undelete-restored-part-of-tree.md), so it follows the moved directory.
 
 **Test.** `deleted_tree_is_never_restored_from_another_directory_of_its_path`.

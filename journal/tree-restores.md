@@ -16,8 +16,7 @@ started a new history. The old logs were intact, but nothing led to them, and a 
 The plan is the difference between two quorum listings, one of them at the past time. It keeps no state, so a repetition does
 only the rest. Each write names the etag that the plan saw. Deletions run last, so that an interruption leaves a renamed file
 under both names. A failed listing fails the whole plan, because the entries that it lacks would be deleted. The cost: a renamed
-directory comes back as a new directory, whose files reach their earlier versions only through `--at`, and the parts of a
-shapefile come back in separate commits.
+directory comes back as a new directory, whose files reach their earlier versions only through `--at`.
 
 Files are compared by `content_id`, not by size and time, which a malicious program can keep. After a key rotation a restored file has a
 new `content_id`, and each repetition would encrypt it again. So two versions with equal attributes and different key

@@ -5,9 +5,9 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
-use meshdrive_client::trees::{TreeChange, find_time_before_deletion, plan_restore, stream_history};
+use meshdrive_client::trees::{TreeStep, plan_restore, plan_undeletion, stream_history};
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, parse_file_id,
+    Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions, parse_file_id,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -46,13 +46,13 @@ pub async fn restore_path(session: &Session, arguments: RestoreArguments) -> Res
 
 async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result<()> {
     let (RestoreArguments { path, batch, dry_run, .. }, Session { drive, timeout, .. }) = (arguments, session);
-    let time_ns = match arguments.at {
-        Some(time_ns) => time_ns,
-        None => find_time_before_deletion(drive, path, *timeout).await.context(path.clone())?,
+    let plan = match arguments.at {
+        Some(time_ns) => plan_restore(drive, path, time_ns, *timeout).await,
+        None => plan_undeletion(drive, path, *timeout).await,
     };
-    let plan = plan_restore(drive, path, time_ns, *timeout).await.context(path.clone())?;
+    let plan = plan.context(path.clone())?;
     let bases = &session.open_base_versions().await?;
-    let outcomes = plan.run_changes(batch.select_job_count()?, |change| run_change(session, bases, change, *dry_run));
+    let outcomes = plan.run_steps(batch.select_job_count()?, |step| run_step(session, bases, step, *dry_run));
     let unchanged_files = futures::stream::iter(0..plan.unchanged_count).map(|_| Ok(Outcome::Unchanged));
     let verb = if *dry_run { "would restore or delete" } else { "restored or deleted" };
     batch
@@ -60,27 +60,41 @@ async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result
         .await
 }
 
-async fn run_change(
-    session: &Session,
-    bases: &BaseVersionStore,
-    change: &TreeChange,
-    is_dry_run: bool,
-) -> Result<Outcome> {
-    let (path, is_directory) = (&change.path, change.kind == FileKind::Directory);
-    let outcome = if is_dry_run {
-        let text = format!("{} {path}{}", format_variant(change.action), if is_directory { "/" } else { "" });
-        session.format.print_result(change, text)?;
-        Outcome::Planned(0)
-    } else {
-        let apply_change = |options| change.apply_to(&session.drive, options);
-        let saved = retry_write(session.create_write_options(path, None), apply_change).await.context(path.clone())?;
-        if saved.deleted {
-            forget_bases(session, bases, path, saved.version - 1).await;
+async fn run_step(session: &Session, bases: &BaseVersionStore, step: &TreeStep, is_dry_run: bool) -> Result<Outcome> {
+    let (changes, mut outcomes) = (step.get_changes(), Vec::new());
+    if is_dry_run {
+        for change in changes {
+            let suffix = if change.kind == FileKind::Directory { "/" } else { "" };
+            session
+                .format
+                .print_result(change, format!("{} {}{suffix}", format_variant(change.action), change.path))?;
+            outcomes.push(Outcome::Planned(0));
         }
-        bases.set_min_version(path, saved.version);
-        Outcome::Changed(Box::new(saved))
-    };
-    Ok(if is_directory { Outcome::Directory } else { outcome })
+    } else {
+        let get_lease_epoch = |path: &DrivePath| session.get_lease_epoch(path);
+        let apply_step = |options| step.apply_to(&session.drive, options, &get_lease_epoch);
+        let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+        let list_paths = || Vec::from_iter(changes.iter().map(|change| change.path.as_str())).join(", ");
+        let result = retry_write(options, apply_step).await;
+        let versions = match changes {
+            [change] => result.context(change.path.clone())?,
+            _ => result
+                .with_context(|| format!("saved only together: {}", list_paths()))
+                .context(changes[0].path.clone())?,
+        };
+        for saved in versions {
+            if saved.deleted {
+                forget_bases(session, bases, &saved.path, saved.version - 1).await;
+            }
+            bases.set_min_version(&saved.path, saved.version);
+            outcomes.push(Outcome::Changed(Box::new(saved)));
+        }
+    }
+    Ok(match changes[0].kind {
+        FileKind::Directory => Outcome::Directory,
+        FileKind::File if outcomes.len() == 1 => outcomes.remove(0),
+        FileKind::File => Outcome::Unit(outcomes),
+    })
 }
 
 async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result<()> {

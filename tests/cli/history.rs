@@ -40,9 +40,21 @@ async fn restore_undoes_every_kind_of_change_and_can_be_repeated() -> Result<()>
     assert_contains(&ana.run_failing_script(RESTORE_TREE, 3).await?, &["job/b", "user-1"]);
     lock.wait_for_exit_code().await?;
     // Any of the new files may be the failed one under another name, so the first run has deleted none of them.
-    let mut paths = ana.collect_field(&format!("{RESTORE_TREE} --json"), "path").await?;
-    paths.sort_by_key(ToString::to_string);
-    assert_eq!(paths, ["job/a.locked", "job/b", "job/moved/day/d"]);
+    let script = "for path in a.locked kind/new/x maps moved/day/d; do meshdrive cat job/$path; done";
+    assert_eq!(ana.run_script(script).await?, "X\nX\nX\nraw/day/d\n");
+    let paths = ana.collect_field(&format!("{RESTORE_TREE} --json"), "path").await?;
+    let mut paths = Vec::from_iter(paths.iter().filter_map(|path| path.as_str()?.split(" version").next()));
+    paths.sort_unstable();
+    let expected_paths = [
+        "job/a.locked",
+        "job/b",
+        "job/kind",
+        "job/kind (replaced",
+        "job/maps (replaced",
+        "job/maps/m",
+        "job/moved/day/d",
+    ];
+    assert_eq!(paths, expected_paths);
     ana.run_script(COMPARE_TREE).await?;
     assert_eq!(list_content_ids().await?, content_ids);
     assert_eq!(ana.run_script(&format!("{RESTORE_TREE} --json")).await?, "");
@@ -120,9 +132,8 @@ async fn deleted_tree_is_never_restored_from_another_directory_of_its_path() -> 
     assert_eq!(list_lines(&ana, "meshdrive ls -r job; meshdrive cat job/plan").await?, ["plan", "draft/plan"]);
 
     ana.run_script("meshdrive rm -r next/raw; meshdrive mv archive old; meshdrive mv next archive").await?;
-    assert_contains(&ana.run_failing_script("meshdrive restore -r archive/raw", 3).await?, &["move it back"]);
-    ana.run_script("meshdrive mv archive next; meshdrive restore -r next/raw").await?;
-    assert_eq!(list_lines(&ana, "meshdrive ls -r next/raw").await?, ["new"]);
+    ana.run_script("meshdrive restore -r archive/raw").await?;
+    assert_eq!(list_lines(&ana, "meshdrive ls -r archive/raw").await?, ["new"]);
     Ok(())
 }
 
@@ -134,5 +145,91 @@ async fn deletion_is_undone_after_another_directory_took_the_path() -> Result<()
     )
     .await?;
     assert_eq!(ana.run_script("meshdrive restore job/plan > /dev/null; meshdrive cat job/plan").await?, "old\n");
+    Ok(())
+}
+
+/// Returns a script that saves each of `paths` with its path as its content, and then writes the time to the file `time`.
+fn build_save_script(paths: &str) -> String {
+    format!("for path in {paths}; do echo $path | meshdrive put - $path; done; date -Ins | tr , . > time")
+}
+
+/// Runs `restore`, which must fail, while `holder` has the lease of `leased_path`.
+async fn restore_during_lease(user: &User, restore: &str, holder: &User, leased_path: &str) -> Result<()> {
+    let mut lock =
+        holder.spawn_command(&format!("meshdrive lock --ttl 1m {leased_path} -- sh -c 'echo locked; cat'"))?;
+    lock.read_until("locked").await?;
+    user.run_failing_script(restore, 3).await?;
+    lock.wait_for_exit_code().await.map(drop)
+}
+
+#[tokio::test]
+async fn failed_restore_leaves_each_renamed_file_under_one_of_its_names() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&build_save_script("job/report job/final/notes job/log job/log.1")).await?;
+    ana.run_script(
+        "meshdrive rm -r job/final job/log.1; meshdrive mv job/report job/final; meshdrive mv job/log job/log.1",
+    )
+    .await?;
+    restore_during_lease(&ana, RESTORE_TREE, &ben, "job/log").await?;
+    assert_eq!(ana.run_script("meshdrive cat job/final; meshdrive cat job/log.1").await?, "job/report\njob/log\n");
+    ana.run_script(RESTORE_TREE).await?;
+    assert_eq!(list_lines(&ana, "meshdrive ls -r job").await?, ["final/", "final/notes", "log", "log.1", "report"]);
+    assert_eq!(ana.run_script("meshdrive cat job/log; meshdrive cat job/log.1").await?, "job/log\njob/log.1\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn entry_stays_if_the_version_that_would_replace_it_is_purged() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&build_save_script("job/export")).await?;
+    ana.run_script("meshdrive rm job/export; echo new | meshdrive put - job/export/points").await?;
+    User::create(Some(fleet.peers[0].data_directory.clone()))?.run_script("meshdrive purge job/export 1").await?;
+    let is_purged =
+        "for attempt in $(seq 600); do meshdrive cat --version 1 job/export || exit 0; sleep 0.1; done; false";
+    ana.run_script(is_purged).await?;
+    assert_eq!(ana.run_script(&format!("! {RESTORE_TREE} >&2 && meshdrive cat job/export/points")).await?, "new\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn shapefile_and_database_are_restored_whole_or_not_at_all() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&build_save_script("job/roads.shp job/roads.shx job/roads.dbf job/db job/other")).await?;
+    let list_content_ids = || ana.collect_field("meshdrive ls --json --consistency latest job", "content_id");
+    let old_content_ids = list_content_ids().await?;
+    ben.run_script("for name in roads.dbf roads.qix db db-wal; do echo new | meshdrive put --force - job/$name; done")
+        .await?;
+    restore_during_lease(&ana, RESTORE_TREE, &ben, "job/roads.shp").await?;
+    let names = list_lines(&ana, "meshdrive ls job; meshdrive cat job/roads.dbf; meshdrive cat job/db").await?;
+    assert_eq!(names, ["db", "other", "roads.dbf", "roads.qix", "roads.shp", "roads.shx", "new", "job/db"]);
+    ana.run_script(RESTORE_TREE).await?;
+    assert_eq!(list_content_ids().await?, old_content_ids);
+    assert_eq!(ana.run_script(&format!("{RESTORE_TREE} --json")).await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletion_is_undone_whole_although_a_colleague_changed_the_tree_meanwhile() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&build_save_script("job/a/first job/b job/c job/d")).await?;
+    ana.run_script("meshdrive rm -r job/a").await?;
+    ben.run_script("meshdrive rm job/b; echo ben | meshdrive put --force - job/c; meshdrive mv job/d job/e").await?;
+    restore_during_lease(&ana, "meshdrive rm -r job; meshdrive restore -r job", &ben, "job/a/first").await?;
+    ana.run_script("meshdrive rm job/b; meshdrive restore -r job").await?;
+    assert_eq!(list_lines(&ana, "meshdrive ls -r job; meshdrive cat job/c").await?, ["a/", "a/first", "c", "e", "ben"]);
+    assert_contains(&ana.run_failing_script("meshdrive restore -r job", 2).await?, &["not deleted"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn log_has_a_deleted_directory_whose_name_a_file_has_taken() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&build_save_script("job/export/day/points")).await?;
+    ana.run_script("meshdrive rm -r job/export; echo 1 | meshdrive put - job/export").await?;
+    for arguments in ["job", "job/export", "job --at $(date -Ins | tr , .)"] {
+        let paths = ana.collect_field(&format!("meshdrive log -r --json {arguments}"), "path").await?;
+        assert_eq!(paths.iter().filter(|path| *path == "job/export/day/points").count(), 2, "{arguments}: {paths:?}");
+        assert_eq!(paths.iter().filter(|path| *path == "job/export").count(), 3, "{arguments}: {paths:?}");
+    }
     Ok(())
 }

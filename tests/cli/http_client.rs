@@ -119,8 +119,8 @@ async fn restore_refuses_a_file_that_is_saved_before_its_directory_is_listed() -
     let mut planning = std::pin::pin!(plan_restore(&drive, &root, time_ns, WAIT_TIMEOUT));
     assert!(futures::poll!(&mut planning).is_pending());
     ben.run_script("echo 2 | meshdrive put --force - job/plan; echo 2 | meshdrive put - job/new").await?;
-    for change in planning.await?.get_changes() {
-        let result = change.apply_to(&drive, WriteOptions::default()).await;
+    for step in planning.await?.get_steps() {
+        let result = step.apply_to(&drive, WriteOptions::default(), &|_| None).await;
         assert!(matches!(result, Err(DriveError::PreconditionRequired(_) | DriveError::PathConflict(_))), "{result:?}");
     }
     Ok(())

@@ -259,6 +259,7 @@ impl Executor {
             PartChange::Replace => self.drive.write_file(&path, WriteMode::Replace, body, options).await?,
             PartChange::Edit { .. } => self.drive.set_attributes(&path, options).await?,
             PartChange::Delete => self.drive.delete_file(&path, options).await?,
+            PartChange::Copy { .. } => unreachable!("a snapshot copies no version"),
         };
         Ok(vec![version])
     }

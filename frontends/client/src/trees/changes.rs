@@ -76,8 +76,14 @@ pub async fn list_changes(
             .await
     };
     let info = drive.get_info(root, options).await?;
+    let mut changes = Vec::new();
     if info.kind == FileKind::File {
-        return list_versions(info.path, info.file_id).await;
+        changes = list_versions(info.path.clone(), info.file_id).await?;
+        // The file may have the name of a deleted directory.
+        match drive.list_directory(root, PageRequest { cursor: None, limit: Some(1) }, options).await {
+            Err(DriveError::PathConflict(_)) => return Ok(changes),
+            result => drop(result?),
+        }
     }
     let mut histories = list_tree(drive, info.path, true, options)
         .err_into::<DriveError>()
@@ -89,7 +95,6 @@ pub async fn list_changes(
         changes.sort_by_key(|info| Reverse(info.saved_ns));
         changes.truncate(limit);
     };
-    let mut changes = Vec::new();
     while let Some(versions) = histories.try_next().await? {
         changes.extend(versions);
         if changes.len() / 2 > limit {

@@ -2,18 +2,24 @@
 
 mod changes;
 mod comparison;
+mod displacements;
+mod file_sets;
 mod plans;
 mod restores;
 mod search;
 mod snapshots;
 mod start_time;
+mod steps;
+mod undeletions;
 mod walk;
 
 pub use self::changes::{ChangeFilter, list_changes, stream_history};
 pub use self::comparison::{hash_content, list_earlier_encryptions};
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
-pub use self::restores::{find_time_before_deletion, plan_deletion, plan_restore};
+pub use self::restores::{plan_deletion, plan_restore};
 pub use self::search::{NamePattern, search_tree};
 pub use self::snapshots::list_snapshot;
 pub use self::start_time::StartTime;
+pub use self::steps::TreeStep;
+pub use self::undeletions::plan_undeletion;
 pub use self::walk::{ListingError, TreeEntry, list_tree};

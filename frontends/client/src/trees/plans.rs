@@ -1,17 +1,21 @@
 //! The writes that turn one tree into another, and their order.
+//!
+//! Nothing is deleted before every restore has succeeded, since any entry may be a renamed one whose restore fails.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt};
-use meshdrive_core::interface::{
-    Attributes, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, MoveRequest, VersionInfo, WriteOptions,
-    parse_file_id,
-};
+use meshdrive_core::interface::{DirectoryEntry, FileKind};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use crate::trees::displacements::{Displacement, plan_displacements};
+use crate::trees::file_sets::group_changes;
+use crate::trees::steps::TreeStep;
 
 /// What a change does to its path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -23,22 +27,25 @@ pub enum TreeAction {
     Delete,
 }
 
-/// The changes of one stage run concurrently. A field is the depth of a directory.
+/// A phase runs only if the restores of all earlier ones have succeeded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    /// Deletes what has the path of a past entry of the other kind.
-    Unblock(DeletionStage),
-    RestoreDirectory(usize),
-    RestoreFile,
-    /// It is last and needs every restore, so that a failure leaves a moved file under both names and not under neither.
-    Delete(DeletionStage),
+pub(super) enum Phase {
+    Restore,
+    /// Restores the paths at or below which an entry of the other kind is.
+    RestoreBlocked,
+    Delete,
 }
 
+/// The steps of one stage of a phase run concurrently. A field is the depth of a directory.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum DeletionStage {
+pub(super) enum Stage {
+    CreateDirectory(usize),
     File,
-    Directory(std::cmp::Reverse<usize>),
+    RemoveDirectory(Reverse<usize>),
 }
+
+/// The paths that a plan has not restored yet.
+pub(super) type UnrestoredPaths = Mutex<BTreeSet<(Phase, DrivePath)>>;
 
 /// One write.
 #[derive(Clone, Serialize, ToSchema)]
@@ -50,113 +57,88 @@ pub struct TreeChange {
     /// What is restored or deleted.
     pub kind: FileKind,
     #[serde(skip)]
-    pub(crate) past: Option<Box<DirectoryEntry>>,
+    pub(super) past: Option<Box<DirectoryEntry>>,
     /// The version that the plan saw. The write is refused if there is a later one.
     #[serde(skip)]
-    base_etag: Option<String>,
+    pub(super) base_etag: Option<String>,
+    /// The `content_id` of the file that a restore overwrites.
     #[serde(skip)]
-    stage: Stage,
-    /// The paths that the plan has not restored yet.
+    pub(super) replaced_content_id: Option<String>,
+    /// The rename that frees `path`, or a path above it, for an entry of the other kind.
     #[serde(skip)]
-    unrestored_paths: Arc<Mutex<BTreeSet<DrivePath>>>,
+    pub(super) displacement: Option<Arc<Displacement>>,
 }
 
 impl TreeChange {
-    pub(crate) fn build_restore(path: DrivePath, past: DirectoryEntry, base_etag: Option<String>) -> Self {
-        let stage = match past.kind {
-            FileKind::Directory => Stage::RestoreDirectory(path.iterate_names().count()),
-            FileKind::File => Stage::RestoreFile,
+    pub(super) fn build_restore(path: DrivePath, past: DirectoryEntry, current: Option<&DirectoryEntry>) -> Self {
+        Self {
+            path,
+            action: TreeAction::Restore,
+            kind: past.kind,
+            past: Some(Box::new(past)),
+            base_etag: current.and_then(|current| current.etag.clone()),
+            replaced_content_id: current.and_then(|current| current.content_id.clone()),
+            displacement: None,
+        }
+    }
+
+    pub(super) fn build_deletion(path: DrivePath, current: DirectoryEntry) -> Self {
+        let (action, kind, base_etag) = (TreeAction::Delete, current.kind, current.etag);
+        Self { path, action, kind, past: None, base_etag, replaced_content_id: None, displacement: None }
+    }
+
+    pub(super) fn get_order(&self) -> (Phase, Stage) {
+        let phase = match self.action {
+            TreeAction::Restore if self.displacement.is_some() => Phase::RestoreBlocked,
+            TreeAction::Restore => Phase::Restore,
+            TreeAction::Delete => Phase::Delete,
         };
-        let (action, unrestored_paths) = (TreeAction::Restore, Arc::default());
-        Self { path, action, kind: past.kind, past: Some(Box::new(past)), base_etag, stage, unrestored_paths }
-    }
-
-    pub(crate) fn build_deletion(path: DrivePath, current: DirectoryEntry, is_blocking: bool) -> Self {
-        let stage = match current.kind {
-            FileKind::Directory => DeletionStage::Directory(std::cmp::Reverse(path.iterate_names().count())),
-            FileKind::File => DeletionStage::File,
+        let depth = self.path.iterate_names().count();
+        let stage = match (self.kind, self.action) {
+            (FileKind::File, _) => Stage::File,
+            (FileKind::Directory, TreeAction::Restore) => Stage::CreateDirectory(depth),
+            (FileKind::Directory, TreeAction::Delete) => Stage::RemoveDirectory(Reverse(depth)),
         };
-        let stage = if is_blocking { Stage::Unblock(stage) } else { Stage::Delete(stage) };
-        let (action, unrestored_paths) = (TreeAction::Delete, Arc::default());
-        Self { path, action, kind: current.kind, past: None, base_etag: current.etag, stage, unrestored_paths }
+        (phase, stage)
     }
-
-    /// Performs the write. `options` gives its idempotency key, lease and timeout.
-    pub async fn apply_to(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<VersionInfo> {
-        if let (Stage::Delete(_), Some(path)) = (self.stage, self.unrestored_paths.lock().first()) {
-            return Err(DriveError::PathConflict(format!("it is not deleted, because {path} could not be restored")));
-        }
-        let saved = self.write_change(drive, options).await?;
-        if self.action == TreeAction::Restore {
-            self.unrestored_paths.lock().remove(&self.path);
-        }
-        Ok(saved)
-    }
-
-    async fn write_change(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let (path, options) = (&self.path, WriteOptions { base_etag: self.base_etag.clone(), ..options });
-        match (&self.past, self.kind) {
-            (None, FileKind::File) => drive.delete_file(path, options).await,
-            (None, FileKind::Directory) => drive.remove_directory(path, options).await,
-            (Some(past), FileKind::File) => {
-                let build_error = || DriveError::Unavailable("the version to restore cannot be fetched".to_owned());
-                let version = past.version.ok_or_else(build_error)?;
-                drive.copy_version(path, parse_file_id(&past.file_id)?, version, options).await
-            }
-            (Some(past), FileKind::Directory) => restore_directory(drive, path, past, options).await,
-        }
-    }
-}
-
-/// Each step checks the result of the one before, so a retry needs no idempotency key.
-async fn restore_directory(
-    drive: &dyn Drive,
-    path: &DrivePath,
-    past: &DirectoryEntry,
-    options: WriteOptions,
-) -> DriveResult<VersionInfo> {
-    let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), symlink: None };
-    let options = WriteOptions { attributes, timeout: options.timeout, ..WriteOptions::default() };
-    let mut info = drive.create_directory(path, options.clone()).await?;
-    if info.mode != past.mode {
-        info = drive.set_attributes(path, options.clone()).await?;
-    }
-    if info.path.iterate_names().next_back() != Some(&past.name) {
-        let request =
-            MoveRequest { from: info.path, to: path.clone(), from_etag: Some(info.etag), ..MoveRequest::default() };
-        info = drive.move_entry(request, options).await?;
-    }
-    Ok(info)
 }
 
 /// The writes of a restore or deletion of a tree.
 pub struct TreePlan {
-    changes: Vec<TreeChange>,
+    steps: Vec<TreeStep>,
     /// The files that are already as they were.
     pub unchanged_count: u64,
 }
 
 impl TreePlan {
-    pub(crate) fn new(mut changes: Vec<TreeChange>, unchanged_count: u64) -> Self {
-        changes.sort_unstable_by(|left, right| (left.stage, &left.path).cmp(&(right.stage, &right.path)));
-        let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
-        let unrestored_paths = Arc::new(Mutex::new(restores.map(|change| change.path.clone()).collect()));
-        changes.iter_mut().for_each(|change| change.unrestored_paths = Arc::clone(&unrestored_paths));
-        Self { changes, unchanged_count }
+    /// `unchanged_main_parts` has a restore for each `.shp` that is as it was. It is saved only with another part.
+    pub(super) fn new(
+        mut changes: Vec<TreeChange>,
+        unchanged_main_parts: Vec<TreeChange>,
+        mut unchanged_count: u64,
+    ) -> Self {
+        changes.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        plan_displacements(&mut changes);
+        let (change_count, unrestored_paths) = (changes.len(), Arc::default());
+        let groups = group_changes(changes, unchanged_main_parts);
+        unchanged_count -= (groups.iter().map(Vec::len).sum::<usize>() - change_count) as u64;
+        let mut steps = Vec::from_iter(groups.into_iter().map(|changes| TreeStep::new(changes, &unrestored_paths)));
+        steps.sort_by_key(|step| step.order);
+        Self { steps, unchanged_count }
     }
 
-    /// Returns the writes in their order.
-    pub fn get_changes(&self) -> &[TreeChange] {
-        &self.changes
+    /// Returns the steps in their order.
+    pub fn get_steps(&self) -> &[TreeStep] {
+        &self.steps
     }
 
-    /// Calls `apply` for each change, `job_count` at once, and streams the results. A failure does not stop the others.
-    pub fn run_changes<'a, Apply: Future + 'a>(
+    /// Calls `apply` for each step, `job_count` at once, and streams the results. A failure does not stop the others.
+    pub fn run_steps<'a, Apply: Future + 'a>(
         &'a self,
         job_count: usize,
-        apply: impl Fn(&'a TreeChange) -> Apply + Copy + 'a,
+        apply: impl Fn(&'a TreeStep) -> Apply + Copy + 'a,
     ) -> impl Stream<Item = Apply::Output> + 'a {
-        stream::iter(self.changes.chunk_by(|left, right| left.stage == right.stage))
-            .flat_map(move |changes| stream::iter(changes).map(apply).buffer_unordered(job_count))
+        stream::iter(self.steps.chunk_by(|left, right| left.order == right.order))
+            .flat_map(move |steps| stream::iter(steps).map(apply).buffer_unordered(job_count))
     }
 }

@@ -69,7 +69,8 @@ pub fn list_tree(
         let entries = Vec::from_iter(page.entries.into_iter().map(|entry| {
             let path = (directory.join(&entry.name))
                 .map_err(|error| ListingError { path: format!("{directory}/{}", entry.name), error: error.into() })?;
-            if is_recursive && entry.kind == FileKind::Directory {
+            // A listing with deleted entries gives a file the ID of the directory that had its name.
+            if is_recursive && (entry.kind == FileKind::Directory || entry.directory_id.is_some()) {
                 next_pages.push((path.clone(), None));
             }
             Ok(TreeEntry { path, entry })

@@ -89,7 +89,7 @@ pub struct DirectoryEntry {
     /// As in a version object.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub content_id: Option<String>,
-    /// As in a version object.
+    /// As in a version object. With `deleted=true`, also the ID of a deleted directory that had this name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub directory_id: Option<String>,
     /// The exposed version.

@@ -197,6 +197,13 @@ pub enum PartChange {
     },
     /// Deletes the file. It needs a base etag and an empty body.
     Delete,
+    /// Saves a past version of any file again, with its attributes. It needs an empty body.
+    Copy {
+        /// The file that has the version.
+        file_id: String,
+        /// The version to copy.
+        version: u64,
+    },
 }
 
 /// One file of a file set.

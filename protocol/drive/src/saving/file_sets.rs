@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use meshdrive_core::interface::{
     DriveError, DriveResult, DriveStream, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionInfo, WriteMode,
-    WriteOptions,
+    WriteOptions, parse_file_id,
 };
 use meshdrive_metadata::namespace::BaseRule;
 
@@ -37,11 +37,16 @@ impl FileSaver {
                 false => (base_etag, lease_epoch),
             };
             let is_deletion = change == PartChange::Delete;
-            if is_deletion && body.length != Some(0) {
-                return Err(DriveError::InvalidRequest(format!("the part that deletes {path} must have size 0")));
+            let source = match &change {
+                PartChange::Copy { file_id, version } => Some((parse_file_id(file_id)?, *version)),
+                _ => None,
+            };
+            if (is_deletion || source.is_some()) && body.length != Some(0) {
+                let verb = if is_deletion { "deletes" } else { "copies a version to" };
+                return Err(DriveError::InvalidRequest(format!("the part that {verb} {path} must have size 0")));
             }
             let (mode, base_rule) = match change {
-                PartChange::Replace => (WriteMode::Replace, BaseRule::RequiredIfExists),
+                PartChange::Replace | PartChange::Copy { .. } => (WriteMode::Replace, BaseRule::RequiredIfExists),
                 PartChange::Delete => (WriteMode::Replace, BaseRule::Required),
                 PartChange::Edit { ranges, size } => {
                     let ranges = ranges.into_iter().map(|[start, end]| start..end).collect();
@@ -70,6 +75,9 @@ impl FileSaver {
             declare_body(&mut write, &mode, &mut chunker).await?;
             if is_deletion {
                 write.set_deletion();
+            }
+            if let Some((file_key, version)) = source {
+                write.set_copy(file_key, version);
             }
             writes.push(write);
         }

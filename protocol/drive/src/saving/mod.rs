@@ -93,7 +93,13 @@ impl FileSaver {
         head.file.as_ref().is_some_and(|file| file.manifest.saved_ns.abs_diff(now_ns) < period.as_nanos() as u64)
     }
 
-    async fn read_past_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<Body> {
+    /// Returns the log and the content of `version` of `path`.
+    async fn read_past_version(
+        &self,
+        path: &DrivePath,
+        version: u64,
+        timeout: Duration,
+    ) -> DriveResult<(FileKey, Body)> {
         let policy =
             ReadPolicy { consistency: Consistency::Local, min_version: 0, timeout, visibility: Visibility::Peek };
         let (version, info) = self.namespace.find_version(path, Some(version), policy).await?;
@@ -104,7 +110,7 @@ impl FileSaver {
                 path.as_str()
             )));
         }
-        let length = info.size;
+        let (file_key, length) = (version.file_key, info.size);
         let reader = VersionReader {
             namespace: self.namespace.clone(),
             block_service: self.uploader.block_service.clone(),
@@ -113,7 +119,7 @@ impl FileSaver {
             is_explicit_version: true,
         };
         let read_range = if length > MAX_PREFETCHED_BYTES { FileReader::stream_range } else { FileReader::read_range };
-        Ok(Body { stream: read_range(&reader, 0..length, timeout).await?, length: Some(length) })
+        Ok((file_key, Body { stream: read_range(&reader, 0..length, timeout).await?, length: Some(length) }))
     }
 
     /// Runs `save` of `file_key` with a permit of the save window. It gives that up if its shard has no live quorum,

@@ -45,12 +45,14 @@ impl FileSaver {
             WriteMode::Replace | WriteMode::Restore { .. } => BaseRule::RequiredIfExists,
             WriteMode::Patch { .. } | WriteMode::Edit { .. } => BaseRule::Required,
         };
+        let mut restore_source = None;
         if let WriteMode::Restore { version } = mode {
             if let Some(mut write) = self.namespace.find_saved_write(path, &options).await? {
                 write.set_body(&mode, BodyDigest::compute(&[]));
                 return write.acknowledge_commit(&write.read_saved_commit().await?).await;
             }
-            body = self.read_past_version(path, version, timeout).await?;
+            let (file_key, past_body) = self.read_past_version(path, version, timeout).await?;
+            (restore_source, body) = (Some(file_key), past_body);
         }
         let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
         if options.idempotency_key.is_some() {
@@ -66,6 +68,9 @@ impl FileSaver {
         if write.is_saved() {
             declare_body(&mut write, &mode, &mut chunker).await?;
             return write.acknowledge_commit(&write.read_saved_commit().await?).await;
+        }
+        if let Some(source) = restore_source {
+            write.check_restore_source(source).await?;
         }
         if let Some(body) =
             chunker.peek_whole_body().filter(|body| is_plain_append && body.len() <= MAX_FORWARDED_BYTES)

@@ -1,12 +1,16 @@
 //! Saves a past version again, at any path, without sending its content.
 
-use meshdrive_consensus::paxos::{Draft, QueueWait};
+use std::time::Duration;
+
+use meshdrive_consensus::paxos::QueueWait;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::gossip::{ReadPolicy, Visibility};
+use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::errors::build_conflict;
+use crate::namespace::versions::NewVersion;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite, Selection, WriteStep};
 
@@ -24,13 +28,7 @@ impl Namespace {
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         let timeout = options.timeout;
-        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, timeout) };
-        let selection = Selection { file_key: Some(source), version: Some(version), ..Selection::default() };
-        let (original, _) = self.select_version(path, selection, policy).await?;
-        if !original.is_file() {
-            return Err(build_conflict(path, &format!("is a directory in version {version}")));
-        }
-        self.check_not_purged(&original)?;
+        let original = self.read_original(path, source, version, timeout).await?;
         let is_long_encryption = original.manifest.size > MAX_SHORT_FILE_BYTES
             && original.entry.manifest.key_version < self.roster.get_roster().key_version;
         let _permit = if is_long_encryption { self.encryption_permits.acquire().await.ok() } else { None };
@@ -42,15 +40,51 @@ impl Namespace {
             result => result,
         }
     }
+
+    /// Returns `version` of the log `source`, for a copy at `path`.
+    pub(crate) async fn read_original(
+        &self,
+        path: &DrivePath,
+        source: FileKey,
+        version: Version,
+        timeout: Duration,
+    ) -> DriveResult<FileVersion> {
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, timeout) };
+        let selection = Selection { file_key: Some(source), version: Some(version), ..Selection::default() };
+        let (original, _) = self.select_version(path, selection, policy).await?;
+        if !original.is_file() {
+            return Err(build_conflict(path, &format!("is a directory in version {version}")));
+        }
+        self.check_not_purged(&original)?;
+        Ok(original)
+    }
 }
 
 impl PendingWrite<'_> {
+    /// Fails unless `source`, to which this write's path led before, is its own log or a former one that it continues.
+    ///
+    /// Otherwise a directory above the path was replaced in between, and `source` is another file.
+    pub async fn check_restore_source(&self, source: FileKey) -> DriveResult<()> {
+        if source == self.get_file_key() {
+            return Ok(());
+        }
+        let policy = ReadPolicy::new(Consistency::Local, self.options.timeout);
+        let has_own_versions = self.predict_head().await.record.is_some_and(|record| record.get_version() > 0);
+        match has_own_versions || self.namespace.find_directory_path(source.directory, policy).await?.is_some() {
+            true => Err(build_moved_error(self.get_path())),
+            false => Ok(()),
+        }
+    }
+
     pub(crate) async fn commit_copy(&self, original: &FileVersion) -> DriveResult<VersionInfo> {
         self.predict_head().await;
         let mut commit = self.begin_commit(self.options.timeout, QueueWait::WhileProgressing).await?;
         let committed = loop {
             match commit.prepare().await? {
-                WriteStep::Build(state) => commit.propose(self.build_copy(&state, original).await).await?,
+                WriteStep::Build(state) => {
+                    let copy = self.build_copy(&state, original).await;
+                    commit.propose(copy.and_then(|copy| self.build_write_draft(&state, copy))).await?
+                }
                 WriteStep::Committed(committed) => break committed,
             }
         };
@@ -59,9 +93,9 @@ impl PendingWrite<'_> {
     }
 
     /// The name gets the spelling of `original`, unless that had another name.
-    async fn build_copy(&self, state: &LogState, original: &FileVersion) -> DriveResult<Draft> {
+    pub(crate) async fn build_copy(&self, state: &LogState, original: &FileVersion) -> DriveResult<NewVersion> {
         let name = self.check_file_base(state)?.map_or(&self.location.name, |existing| &existing.manifest.name);
         let name = if fold_name(name) == fold_name(&original.manifest.name) { &original.manifest.name } else { name };
-        self.build_write_draft(state, self.namespace.copy_version(original, state, name, self.options.timeout).await?)
+        self.namespace.copy_version(original, state, name, self.options.timeout).await
     }
 }

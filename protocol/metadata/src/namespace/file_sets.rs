@@ -6,12 +6,13 @@ use async_trait::async_trait;
 use futures::future::{BoxFuture, try_join_all};
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::EntryKind;
+use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::operations::Operation;
-use crate::namespace::{ContentBuilder, Namespace, PendingWrite};
+use crate::namespace::{ContentBuilder, FileVersion, Namespace, PendingWrite};
 
 impl Namespace {
     /// Saves each of `writes` with the content from the builder at the same index, all or nothing.
@@ -33,13 +34,21 @@ impl Namespace {
         }
         let is_deletion = |write: &PendingWrite| matches!(write.operation, Some(Operation::DeleteFile));
         let deletion_flags = writes.iter().map(is_deletion).collect();
+        let is_saved = writes.iter().any(PendingWrite::is_saved);
+        let originals = try_join_all(writes.iter().map(|write| async move {
+            let Some(Operation::Copy { source, version }) = write.operation.clone().filter(|_| !is_saved) else {
+                return Ok(None);
+            };
+            self.read_original(write.get_path(), source, version, write.get_timeout()).await.map(Some)
+        }));
+        let originals = originals.await?;
         let mut writes = writes.to_vec();
         let parts = writes.iter_mut().map(|write| (write.location.path.fold(), write.operation.take())).collect();
         writes[0].operation = Some(Operation::FileSet(parts));
-        writes[0].is_saved = writes.iter().any(PendingWrite::is_saved);
+        writes[0].is_saved = is_saved;
         writes[0].links = Vec::from_iter(BTreeSet::from_iter(writes.iter().flat_map(|write| write.links.clone())));
         let writes = &writes[..];
-        self.commit_transaction(writes, &mut FileSetPlan { writes, builders, deletion_flags }).await
+        self.commit_transaction(writes, &mut FileSetPlan { writes, builders, deletion_flags, originals }).await
     }
 }
 
@@ -48,6 +57,11 @@ impl PendingWrite<'_> {
     pub fn set_deletion(&mut self) {
         self.operation = Some(Operation::DeleteFile);
     }
+
+    /// Declares that this part of a file set copies `version` of `source`. Its builder must supply empty content.
+    pub fn set_copy(&mut self, source: FileKey, version: Version) {
+        self.operation = Some(Operation::Copy { source, version });
+    }
 }
 
 struct FileSetPlan<'a, B> {
@@ -55,6 +69,8 @@ struct FileSetPlan<'a, B> {
     builders: &'a mut [B],
     /// Whether the write at each index deletes its file.
     deletion_flags: Vec<bool>,
+    /// The version that the write at each index copies.
+    originals: Vec<Option<FileVersion>>,
 }
 
 #[async_trait]
@@ -64,7 +80,11 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
         for ((write, builder), state) in self.writes.iter().zip(self.builders.iter_mut()).zip(states) {
             let base = write.check_file_base(state)?;
             let kind = if self.deletion_flags[versions.len()] { EntryKind::Tombstone } else { EntryKind::File };
+            let original = self.originals[versions.len()].as_ref();
             versions.push(async move {
+                if let Some(original) = original {
+                    return Ok(write.build_copy(state, original).await?.with_attributes(write.options.attributes));
+                }
                 let content = builder.build_for_state(base, state).await?;
                 let empty_file = write.namespace.draft_version(state, kind, &write.location.name);
                 Ok(NewVersion { content, ..empty_file }.with_attributes(write.options.attributes))

@@ -80,7 +80,10 @@ impl Namespace {
             let newest = self.read_named_version(&location, ReadPolicy { min_version: 0, ..policy }).await?;
             let Some(newest) = newest else { return Ok(None) };
             let version = self.find_version_at(newest, time_ns, policy.timeout).await?;
-            let Some(child) = (Component { location, version }).enter_directory() else { return Ok(None) };
+            // A file retains the ID of a deleted directory that had its name, whose entries are all deleted.
+            let retained = (version.as_ref().and_then(|version| version.entry.directory_id))
+                .map(|id| Directory { id, path: location.path.clone() });
+            let Some(child) = (Component { location, version }).enter_directory().or(retained) else { return Ok(None) };
             directory = child;
         }
         let location = self.locate_child(&directory, name)?;
@@ -180,6 +183,7 @@ impl Namespace {
             let found = self.read_version_at(path, time_ns, policy).await?;
             let (_, version) = found.ok_or_else(|| build_not_found(path, None))?;
             directory = match version.entry.directory_id {
+                Some(directory) if has_deleted => directory,
                 _ if version.is_file() => return Err(build_conflict(path, "is a file, not a directory")),
                 _ if version.is_tombstone() && !has_deleted => {
                     return Err(build_not_found(path, Some(version.entry.version)));
@@ -265,6 +269,7 @@ impl Namespace {
         let name = self.find_name(&version, timeout).await;
         let available = is_visible && !version.is_damaged;
         let info = self.describe_version(&DrivePath::ROOT, &version);
+        let retained_directory_id = version.entry.directory_id.filter(|_| has_deleted).map(|id| id.to_string());
         Ok(Some(DirectoryEntry {
             name,
             kind: if deleted { self.find_former_kind(&version, timeout).await? } else { info.kind },
@@ -276,7 +281,7 @@ impl Namespace {
             etag: available.then_some(info.etag),
             file_id: info.file_id,
             content_id: info.content_id.filter(|_| available),
-            directory_id: info.directory_id,
+            directory_id: info.directory_id.or(retained_directory_id),
             member: info.member,
             peer: info.peer,
             saved_ns: info.saved_ns,

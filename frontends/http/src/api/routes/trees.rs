@@ -150,11 +150,10 @@ pub async fn restore_tree(
 ) -> ApiResult<Json<TreeReport>> {
     reject_preconditions(&options)?;
     let drive = &*backend.drive;
-    let time_ns = match at {
-        Some(time_ns) => time_ns,
-        None => meshdrive_client::trees::find_time_before_deletion(drive, &path, timeout).await?,
+    let plan = match at {
+        Some(time_ns) => meshdrive_client::trees::plan_restore(drive, &path, time_ns, timeout).await?,
+        None => meshdrive_client::trees::plan_undeletion(drive, &path, timeout).await?,
     };
-    let plan = meshdrive_client::trees::plan_restore(drive, &path, time_ns, timeout).await?;
     Ok(Json(run_plan(drive, &plan, query, timeout).await))
 }
 
@@ -186,11 +185,12 @@ fn reject_preconditions(options: &WriteOptions) -> ApiResult<()> {
 
 async fn run_plan(drive: &dyn Drive, plan: &TreePlan, query: DryRunQuery, timeout: Duration) -> TreeReport {
     let is_dry_run = query.dry_run == Some(true);
-    let results = plan.run_changes(JOB_COUNT, move |change| async move {
+    let results = plan.run_steps(JOB_COUNT, move |step| async move {
         let options = WriteOptions { timeout, ..WriteOptions::default() };
-        (change, if is_dry_run { None } else { change.apply_to(drive, options).await.err() })
+        let error = if is_dry_run { None } else { step.apply_to(drive, options, &|_| None).await.err() };
+        futures::stream::iter(step.get_changes().to_vec().into_iter().map(move |change| (change, error.clone())))
     });
-    let mut results = results.boxed();
+    let mut results = results.flatten().boxed();
     let mut report = TreeReport { unchanged_count: plan.unchanged_count, ..TreeReport::default() };
     while let Some((change, error)) = results.next().await {
         match (&error, change.action) {

@@ -1,0 +1,141 @@
+//! Commits the changes of a plan.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use meshdrive_core::interface::{
+    Attributes, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, FileSetPart, MoveRequest, PartChange,
+    VersionInfo, WriteOptions, parse_file_id,
+};
+use meshdrive_core::path::DrivePath;
+
+use crate::trees::plans::{Phase, Stage, UnrestoredPaths};
+use crate::trees::{TreeAction, TreeChange};
+
+/// The changes of one commit: a single write, or a file set.
+pub struct TreeStep {
+    changes: Vec<TreeChange>,
+    pub(super) order: (Phase, Stage),
+    unrestored_paths: Arc<UnrestoredPaths>,
+}
+
+impl TreeStep {
+    /// Adds the restores among `changes` to `unrestored_paths`. The step has the order of the last of them, if any.
+    pub(super) fn new(changes: Vec<TreeChange>, unrestored_paths: &Arc<UnrestoredPaths>) -> Self {
+        let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
+        let order = restores.clone().map(TreeChange::get_order).max().unwrap_or_else(|| changes[0].get_order());
+        unrestored_paths.lock().extend(restores.map(|change| (order.0, change.path.clone())));
+        Self { changes, order, unrestored_paths: unrestored_paths.clone() }
+    }
+
+    /// Returns the changes, of which there is at least one.
+    pub fn get_changes(&self) -> &[TreeChange] {
+        &self.changes
+    }
+
+    /// Commits all changes or none, and returns the version that each has saved.
+    ///
+    /// `options` gives the idempotency key and the timeout, and `get_lease_epoch` the leases that the caller holds.
+    pub async fn apply_to(
+        &self,
+        drive: &dyn Drive,
+        options: WriteOptions,
+        get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
+    ) -> DriveResult<Vec<VersionInfo>> {
+        self.check_earlier_phases()?;
+        let mut parts = Vec::new();
+        for change in &self.changes {
+            let lease_epoch = get_lease_epoch(&change.path);
+            parts.push(change.prepare_part(drive, WriteOptions { lease_epoch, ..options.clone() }).await?);
+        }
+        let saved = match (&self.changes[..], &parts[..]) {
+            ([change], [part]) => {
+                let options =
+                    WriteOptions { base_etag: part.base_etag.clone(), lease_epoch: part.lease_epoch, ..options };
+                vec![change.write_alone(drive, &part.path.clone(), options).await?]
+            }
+            _ => drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await?,
+        };
+        let mut unrestored_paths = self.unrestored_paths.lock();
+        self.changes.iter().for_each(|change| _ = unrestored_paths.remove(&(self.order.0, change.path.clone())));
+        Ok(saved)
+    }
+
+    fn check_earlier_phases(&self) -> DriveResult<()> {
+        let unrestored_paths = self.unrestored_paths.lock();
+        let Some((_, path)) = unrestored_paths.first().filter(|(phase, _)| *phase < self.order.0) else {
+            return Ok(());
+        };
+        let verb = if self.order.0 == Phase::Delete { "deleted" } else { "replaced" };
+        Err(DriveError::PathConflict(format!("it is not {verb}, because {path} could not be restored")))
+    }
+}
+
+impl TreeChange {
+    /// Frees the path of a restore, and returns the write as a part of a file set.
+    async fn prepare_part(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<FileSetPart> {
+        let (mut path, mut base_etag, mut lease_epoch) =
+            (self.path.clone(), self.base_etag.clone(), options.lease_epoch);
+        match (&self.displacement, self.action) {
+            (None, _) => {}
+            (Some(displacement), TreeAction::Restore) => displacement.free_path(drive, &path, options).await?,
+            (Some(displacement), TreeAction::Delete) => {
+                if let Some(etag) = displacement.get_new_etag(&path) {
+                    (base_etag, lease_epoch) = (Some(etag), None);
+                }
+                path = displacement.translate_path(&path)?;
+            }
+        }
+        let change = match &self.past {
+            Some(past) if self.kind == FileKind::File => {
+                PartChange::Copy { file_id: past.file_id.clone(), version: get_version(past)? }
+            }
+            Some(_) => PartChange::Replace,
+            None => PartChange::Delete,
+        };
+        let (attributes, body) = (Attributes::default(), Bytes::new().into());
+        Ok(FileSetPart { path, base_etag, lease_epoch, attributes, change, body })
+    }
+
+    async fn write_alone(
+        &self,
+        drive: &dyn Drive,
+        path: &DrivePath,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        match (&self.past, self.kind) {
+            (None, FileKind::File) => drive.delete_file(path, options).await,
+            (None, FileKind::Directory) => drive.remove_directory(path, options).await,
+            (Some(past), FileKind::File) => {
+                drive.copy_version(path, parse_file_id(&past.file_id)?, get_version(past)?, options).await
+            }
+            (Some(past), FileKind::Directory) => restore_directory(drive, path, past, options).await,
+        }
+    }
+}
+
+pub(super) fn get_version(past: &DirectoryEntry) -> DriveResult<u64> {
+    past.version.ok_or_else(|| DriveError::Unavailable("the version to restore cannot be fetched".to_owned()))
+}
+
+/// Each write checks the result of the one before, so a retry needs no idempotency key.
+async fn restore_directory(
+    drive: &dyn Drive,
+    path: &DrivePath,
+    past: &DirectoryEntry,
+    options: WriteOptions,
+) -> DriveResult<VersionInfo> {
+    let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), symlink: None };
+    let options = WriteOptions { attributes, timeout: options.timeout, ..WriteOptions::default() };
+    let mut info = drive.create_directory(path, options.clone()).await?;
+    if info.mode != past.mode {
+        info = drive.set_attributes(path, options.clone()).await?;
+    }
+    if info.path.iterate_names().next_back() != Some(&past.name) {
+        let request =
+            MoveRequest { from: info.path, to: path.clone(), from_etag: Some(info.etag), ..MoveRequest::default() };
+        info = drive.move_entry(request, options).await?;
+    }
+    Ok(info)
+}
