@@ -91,9 +91,12 @@ impl Generations {
             };
             self.states.entry(generation).or_insert_with(load).is_stopped = generation < row.get_generation();
         }
-        for (generation, _) in self.states.extract_if(..row.complete_generation, |_, _| true) {
-            for table in [RESERVATIONS, GENERATIONS] {
-                environment.database.delete_value(table, encode_key(self.shard, generation));
+        // See [`GenerationState::has_outdated_state`].
+        let awaits_state = self.states.range(row.complete_generation..).any(|(_, state)| !state.has_previous_state());
+        for (generation, state) in self.states.extract_if(..row.complete_generation, |_, _| true) {
+            environment.database.delete_value(RESERVATIONS, encode_key(self.shard, generation));
+            if !(awaits_state && state.has_previous_state()) {
+                environment.database.delete_value(GENERATIONS, encode_key(self.shard, generation));
             }
         }
     }
@@ -140,6 +143,13 @@ impl GenerationState {
 
     pub fn has_previous_state(&self) -> bool {
         self.stored.has_previous_state
+    }
+
+    /// Returns whether `database` has the shard's state of an earlier generation, which no handover has carried on here.
+    pub fn has_outdated_state(&self, database: &(dyn Database + 'static)) -> bool {
+        let rows = database.scan_prefix::<StoredState>(GENERATIONS, &self.shard.0.to_be_bytes(), None, usize::MAX);
+        let own_key = encode_key(self.shard, self.generation);
+        rows.iter().any(|(key, stored)| key[..] < own_key[..] && stored.has_previous_state)
     }
 
     pub fn has_gap_index(&self) -> bool {

@@ -66,12 +66,30 @@ impl Recovery {
     async fn inherit_state(&self, group: Group) -> Result<(), Rejection> {
         let group = &Group { quorum_size: 1, ..group };
         let changes = self.acceptor.get_shard(group.shard).generation_changes.listen();
+        let sources = run_until_change(self.find_inheritance_sources(group), changes).await?;
+        self.merge_sources(group, &sources).await?;
+        self.finish_handover(group.shard, group.generation)
+    }
+
+    /// Returns one ready acceptor of `group`, or all others if every disk predates the generation and this one is not empty.
+    ///
+    /// A quorum had the generation's state, so the latter happens only after a quorum was restored from backups.
+    async fn find_inheritance_sources(&self, group: &Group) -> Result<Vec<Source>, Rejection> {
         let is_ready = |report: &ShardReport| report.is_caught_up && report.has_previous_state;
         let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Any, None);
-        let answers = run_until_change(self.call_other_acceptors(group, None, read_source, is_ready), changes).await?;
-        let source = answers.into_iter().find(|answer| is_ready(&answer.value)).ok_or(Rejection::CatchingUp)?;
-        self.merge_sources(group, &[source]).await?;
-        self.finish_handover(group.shard, group.generation)
+        let mut first_round = self.call_other_acceptors(group, None, read_source, is_ready).await?;
+        if let Some(index) = first_round.iter().position(|source| is_ready(&source.value)) {
+            return Ok(vec![first_round.swap_remove(index)]);
+        }
+        let has_outdated_state = |state: &mut GenerationState| state.has_outdated_state(&*self.environment.database);
+        if !self.acceptor.update_generation(group.shard, group.generation, has_outdated_state)? {
+            return Err(Rejection::CatchingUp);
+        }
+        // As in a cold start, two rounds with the same incarnations show one instant.
+        let second_round = self.call_other_acceptors(group, None, read_source, is_ready).await?;
+        let is_state_lost = have_same_incarnations(&first_round, &second_round)
+            && second_round.iter().all(|source| !source.value.has_previous_state);
+        is_state_lost.then_some(second_round).ok_or(Rejection::CatchingUp)
     }
 
     async fn catch_up(&self, group: &Group) -> Result<(), Rejection> {

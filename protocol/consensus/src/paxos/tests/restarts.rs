@@ -83,6 +83,54 @@ fn shard_of_a_used_drive_waits_until_one_acceptor_has_its_state() {
 }
 
 #[test]
+fn backups_from_an_earlier_generation_restart_the_shard() {
+    for (wiped_count, is_roster_file_restored) in [(0, false), (4, false), (0, true)] {
+        let mut cluster = Cluster::launch(5, 1);
+        let (servers, laptop) = (cluster.servers.clone(), cluster.laptops[0]);
+        cluster.append_version(laptop, 1);
+        cluster.run_for(TIMEOUT);
+        let backups = Vec::from_iter(servers.iter().map(|&server| cluster.snapshot_disk(server)));
+        for _ in 0..2 {
+            cluster.begin_handover(&servers);
+            cluster.wait_for_handover();
+        }
+        cluster.run_for(TIMEOUT);
+        let roster = cluster.get_peer(ADMIN).reader.roster.clone();
+        if !is_roster_file_restored {
+            cluster.genesis = roster.export_genesis(roster.get_roster().version).unwrap();
+            cluster.wipe_disk(laptop);
+        }
+        servers.iter().zip(backups).for_each(|(&server, backup)| cluster.restore_disk(server, backup));
+        servers[..wiped_count].iter().for_each(|&server| cluster.wipe_disk(server));
+        cluster.start_all_peers();
+        assert_eq!(cluster.append_version(laptop, 2), 2);
+        assert_eq!(cluster.read_history(laptop), [1, 2]);
+    }
+}
+
+#[test]
+fn backups_from_an_earlier_generation_wait_for_the_acceptor_with_the_newest_state() {
+    let mut cluster = Cluster::launch(5, 1);
+    let (servers, laptop) = (cluster.servers.clone(), cluster.laptops[0]);
+    let backups = Vec::from_iter(servers[1..].iter().map(|&server| cluster.snapshot_disk(server)));
+    cluster.begin_handover(&servers);
+    cluster.wait_for_handover();
+    cluster.append_version(laptop, 1);
+    cluster.run_for(TIMEOUT);
+    let roster = cluster.get_peer(ADMIN).reader.roster.clone();
+    cluster.genesis = roster.export_genesis(roster.get_roster().version).unwrap();
+    cluster.crash_peer(servers[0]);
+    servers[1..].iter().zip(backups).for_each(|(&server, backup)| cluster.restore_disk(server, backup));
+    cluster.wipe_disk(laptop);
+    cluster.start_peers(&[&servers[1..], &[laptop]].concat());
+    cluster.run_for(TIMEOUT * 6);
+    assert!(!servers[1..].iter().any(|&server| cluster.is_caught_up(server)));
+    cluster.start_peers(&servers[..1]);
+    cluster.wait_for_catch_up();
+    assert_eq!(cluster.read_history(laptop), [1]);
+}
+
+#[test]
 fn saved_versions_survive_a_power_loss_of_all_peers() {
     let mut cluster = Cluster::launch(5, 1);
     (1..=3).for_each(|number| _ = cluster.append_version(cluster.laptops[0], number));
