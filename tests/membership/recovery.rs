@@ -228,6 +228,11 @@ async fn history_omits_the_versions_that_only_lost_acceptors_had() -> Result<()>
     for _ in 0..3 {
         lost[0].client.append("plan", "old").with_timeout(TIMEOUT).await?;
     }
+    // Each later version of a renamed file names the move, which is lost with the history.
+    lost[0].client.create("report.tmp", "old").with_timeout(TIMEOUT).await?;
+    run_meshdrive(&lost[0].data_directory, "mv report.tmp report").await?;
+    lost[0].client.append("report", " new").with_timeout(TIMEOUT).await?;
+    survivor.client.read("report").with_min_version(2).with_timeout(TIMEOUT).await?;
     survivor.client.read("plan").with_min_version(3).with_timeout(TIMEOUT).await?;
     lost.iter().try_for_each(|server| server.kill())?;
     let recover = format!("recover --lost {}", join_names(&lost));
@@ -237,5 +242,9 @@ async fn history_omits_the_versions_that_only_lost_acceptors_had() -> Result<()>
     run_meshdrive(&survivor.data_directory, "rm plan").await?;
     let history = servers[0].client.get_history("plan").with_timeout(TIMEOUT).await?;
     assert_eq!(Vec::from_iter(history.items.iter().map(|item| item.version)), [3, 4]);
+    std::fs::write(fleet.get_data_directory("backup"), "restored")?;
+    let put = format!("put --force {} report", fleet.get_data_directory("backup").display());
+    run_meshdrive(&survivor.data_directory, &put).await?;
+    assert_eq!(servers[0].client.read("report").with_min_version(3).with_timeout(TIMEOUT).await?.bytes, "restored");
     Ok(())
 }

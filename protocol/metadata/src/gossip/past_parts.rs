@@ -14,6 +14,8 @@ use crate::gossip::messages::PartRange;
 
 /// Maps a file key and a version to its entry.
 const PAST_PARTS: Table = Table(49);
+/// Maps a file key and a version that a recovery has lost, or that is no part, to the next version that may be a part.
+const PART_LINKS: Table = Table(77);
 /// Versions in one request to an acceptor. A file that is saved by rename has a part in each.
 const HISTORY_PAGE_LENGTH: Version = 256;
 
@@ -30,23 +32,44 @@ impl Context {
 
     /// Returns the parts in `range`, newest first, up to the first that is not stored here.
     pub fn iterate_past_parts(&self, mut range: PartRange) -> impl Iterator<Item = Entry> {
-        std::iter::from_fn(move || {
-            let key = (!range.is_empty()).then(|| encode_key(range.file_key, range.last_version))?;
-            self.environment.database.get_value(PAST_PARTS, &key).inspect(|part| range = range.remove_part(part))
-        })
+        std::iter::from_fn(move || self.take_newest_part(&mut range))
     }
 
-    /// Returns the rest of `range` from its newest part that is not stored here.
-    pub fn find_missing_parts(&self, range: PartRange) -> PartRange {
-        self.iterate_past_parts(range).last().map_or(range, |oldest_part| range.remove_part(&oldest_part))
+    /// Removes the newest part from `range` if it is stored here, and the lost ones above it in any case.
+    fn take_newest_part(&self, range: &mut PartRange) -> Option<Entry> {
+        let database = &self.environment.database;
+        loop {
+            let key = (!range.is_empty()).then(|| encode_key(range.file_key, range.last_version))?;
+            if let Some(part) = database.get_value(PAST_PARTS, &key) {
+                *range = range.remove_part(&part);
+                return Some(part);
+            }
+            range.last_version = database.get_value(PART_LINKS, &key)?;
+        }
+    }
+
+    /// Returns the rest of `range` from its newest part that is neither stored here nor lost.
+    pub fn find_missing_parts(&self, mut range: PartRange) -> PartRange {
+        while self.take_newest_part(&mut range).is_some() {}
+        range
     }
 
     /// Stores the newest parts of `range` from the acceptors' history. After a failure they stay missing.
     pub async fn fetch_part_history(&self, range: PartRange, timeout: Duration) {
         let after = range.after.max(range.last_version.saturating_sub(HISTORY_PAGE_LENGTH));
         let versions = after.saturating_add(1)..=range.last_version;
-        for entry in self.consensus.reader.read_versions(range.file_key, versions, timeout).await.unwrap_or_default() {
-            self.store_past_part(range.file_key, &entry);
+        let Ok(entries) = self.consensus.reader.read_versions(range.file_key, versions, timeout).await else { return };
+        entries.iter().for_each(|entry| self.store_past_part(range.file_key, entry));
+        // The history omits only what a recovery has lost. Such a part never arrives, so nothing may wait for it.
+        let get_newest_part =
+            |entry: &Entry| entry.transaction.as_ref().map_or(entry.previous_part_version, |_| entry.version);
+        let next_version = entries.last().map_or(after, get_newest_part);
+        if next_version < range.last_version {
+            self.environment.database.put_value(
+                PART_LINKS,
+                encode_key(range.file_key, range.last_version),
+                &next_version,
+            );
         }
     }
 }
