@@ -8,6 +8,7 @@ mod copy_records;
 mod failure;
 mod locations;
 mod peer_selection;
+mod removal_keys;
 mod session;
 mod supervisor;
 mod sync;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use meshdrive_core::interface::{
     Administration, DriveError, DriveResult, InvitationRequest, KeyRotation, PeerInfo, PeerKind, RemovalRequest, Role,
@@ -10,6 +10,7 @@ use meshdrive_core::interface::{
 };
 
 use crate::arguments::create_variant_parser;
+use crate::removal_keys::{RemovalKeys, fold_name};
 use crate::session::Session;
 use crate::terminal::{OutputFormat, format_count, format_size, format_time, format_variant, print_diagnostic};
 
@@ -134,11 +135,14 @@ pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result
         PeerCommand::List => {
             let heading =
                 ["PEER", "MEMBER", "SITE", "KIND", "ADDRESS", "SHARDS", "STATE", "VERSION", "USED", "LAST CONTACT"];
-            Ok(session.format.print_list(&session.drive.list_peers().await?, heading, format_peer)?)
+            let peers = session.drive.list_peers().await?;
+            session.format.print_list(&peers, heading, format_peer)?;
+            if RemovalKeys::has_database() {
+                RemovalKeys::open(session.drive.get_drive_id().await?)?.forget_listed_names(&peers)?;
+            }
+            Ok(())
         }
-        PeerCommand::Remove { names, lost } => {
-            remove_access(session, RemovalRequest { peers: names, lost, ..Default::default() }).await
-        }
+        PeerCommand::Remove { names, lost } => remove_peers(session, names, lost).await,
         PeerCommand::Set { name, site, advertise } => {
             let text = format!("changed peer {name}");
             super::administration::apply_change(session, SettingsChange::Peer { name, site, address: advertise }, text)
@@ -175,10 +179,40 @@ fn format_peer(peer: &PeerInfo) -> [String; 10] {
 }
 
 async fn remove_access(session: &Session, request: RemovalRequest) -> Result<()> {
-    let names = [&request.members[..], &request.peers].concat().join(", ");
+    let names = [&request.members[..], &request.peers].concat();
     let rotation = wait_for_rotation(session, session.drive.remove_access(request, session.timeout)).await?;
-    let text = format!("removed {names}; the drive key is now at version {}", rotation.key_version);
-    Ok(session.format.print_result(&rotation, text)?)
+    print_removal(session, &names, &rotation)
+}
+
+/// A repetition waits for the peers that the first command named, and fails if others have their names now.
+async fn remove_peers(session: &Session, names: Vec<String>, lost: bool) -> Result<()> {
+    // A removal must also work with a full or read-only home directory.
+    let claim =
+        RemovalKeys::open(session.drive.get_drive_id().await?).and_then(|keys| Ok((keys.claim_key(&names)?, keys)));
+    let claim = claim.inspect_err(|error| print_diagnostic(format!("cannot record this removal: {error:#}"))).ok();
+    let key = claim.as_ref().map(|((key, _), _)| key.clone());
+    let request = RemovalRequest { peers: names.clone(), lost, ..Default::default() };
+    let rotation =
+        wait_for_rotation(session, session.drive.remove_access_with_key(request, key, session.timeout)).await?;
+    if let Some(((_, is_repetition), keys)) = claim {
+        // A failure only keeps the key while a later bearer drains.
+        keys.confirm_removal(&names).ok();
+        let peers = if is_repetition { session.drive.list_peers().await? } else { Vec::new() };
+        let is_named = |peer: &&PeerInfo| names.iter().any(|name| fold_name(name) == fold_name(&peer.name));
+        if let Some(peer) = peers.iter().find(is_named) {
+            bail!(
+                "an earlier run of this command removed {0}, and the peer that has joined as {0} since was NOT removed. \
+                 To remove it too, run `meshdrive peer list` and repeat the command",
+                peer.name
+            );
+        }
+    }
+    print_removal(session, &names, &rotation)
+}
+
+fn print_removal(session: &Session, names: &[String], rotation: &KeyRotation) -> Result<()> {
+    let text = format!("removed {}; the drive key is now at version {}", names.join(", "), rotation.key_version);
+    Ok(session.format.print_result(rotation, text)?)
 }
 
 async fn wait_for_rotation(

@@ -127,3 +127,25 @@ async fn removal_does_not_wait_for_servers_that_never_started() -> Result<()> {
     }
     run_meshdrive(admin, &format!("peer remove {}", unstarted_servers[0].name)).await.map(drop)
 }
+
+#[tokio::test]
+async fn repeated_peer_remove_spares_a_replacement_until_the_peers_were_listed() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 1)).await?;
+    let (admin, name) = (&fleet.peers[0], &fleet.peers[4].spec.name);
+    let run_as_admin = async |command: &str| run_meshdrive(&admin.data_directory, command).await;
+    let removal = format!("peer remove {name}");
+    run_as_admin(&removal).await?;
+    // Neither this listing nor the repetition shows another bearer of the name.
+    run_as_admin("peer list").await?;
+    run_as_admin(&removal).await?;
+    let ticket = run_as_admin("invite ana").await?;
+    let join = format!("join {} --name {name} --site {}", ticket.trim(), admin.spec.site);
+    run_meshdrive(&fleet.get_data_directory("replacement"), &join).await?;
+    for _ in 0..2 {
+        assert_error_contains(run_as_admin(&removal).await, "NOT removed");
+    }
+    assert!(run_as_admin("peer list").await?.contains(name));
+    run_as_admin(&removal).await?;
+    assert!(!run_as_admin("peer list").await?.contains(name));
+    Ok(())
+}

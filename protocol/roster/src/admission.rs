@@ -31,6 +31,7 @@ pub(crate) fn check_admission(
             // Only the writer checks the ticket's expiry.
             require!(is_trusted || is_server(roster, writer), Forbidden, "only servers and admins enrol peers");
             let terms = &enrolment.request.ticket.terms;
+            state.tickets.check_unlisted_ticket(terms)?;
             let role = find_member(roster, &terms.member).and_then(|member| get_current_role(roster, member));
             require!(
                 role <= Some(terms.role),

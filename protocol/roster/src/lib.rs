@@ -27,6 +27,7 @@ pub use error::RosterError;
 pub use genesis::{Genesis, create_genesis};
 pub use keys::{Grant, Rotation, derive_grant_key};
 pub use names::{find_member, find_peer, find_site, is_same_name, validate_name};
+pub use open_tickets::derive_name_key;
 pub use removal::Removal;
 pub use roles::{check_admin, get_current_role, revokes_writing};
 pub use spec::{DriveSpec, PeerSpec, SiteSettings, validate_address};

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use meshdrive_core::codec::hash_value;
 use meshdrive_core::ids::PublicKey;
 use meshdrive_core::roster::Roster;
+use meshdrive_core::unicode::iterate_lowercase;
 use serde::{Deserialize, Serialize};
 
 use crate::change::RosterChange;
@@ -19,12 +21,37 @@ pub(crate) struct Tickets {
     /// Those that were revoked under the current key version.
     revoked: BTreeSet<PublicKey>,
     use_counts: BTreeMap<PublicKey, u32>,
+    /// The revoked keys that were not open, under the current key version. See [`derive_name_key`].
+    #[serde(skip)]
+    revoked_names: BTreeSet<PublicKey>,
+}
+
+/// Returns the key whose revocation ends all tickets for `member` that the log does not list.
+pub fn derive_name_key(member: &str) -> PublicKey {
+    PublicKey(hash_value("unlisted tickets", &String::from_iter(iterate_lowercase(member))))
 }
 
 impl Tickets {
     /// Returns each open ticket with its number of uses. It may have expired.
     pub fn list_open_tickets(&self) -> Vec<(TicketTerms, u32)> {
         self.open.values().map(|terms| (terms.clone(), self.get_use_count(terms))).collect()
+    }
+
+    /// Returns the keys whose revocation ends every ticket for `member`.
+    pub fn list_ticket_keys(&self, member: &str) -> Vec<PublicKey> {
+        let listed = self.open.values().filter(|terms| is_same_name(member, &terms.member));
+        let name_key = Some(derive_name_key(member)).filter(|key| !self.revoked_names.contains(key));
+        listed.map(|terms| terms.ticket_key).chain(name_key).collect()
+    }
+
+    /// Refuses a ticket that the log does not list, if its member's name was removed under the current key version.
+    pub fn check_unlisted_ticket(&self, terms: &TicketTerms) -> Result<(), RosterError> {
+        require!(
+            self.open.contains_key(&terms.ticket_key) || !self.revoked_names.contains(&derive_name_key(&terms.member)),
+            Forbidden,
+            "a removal has revoked the ticket; ask an admin for a new one"
+        );
+        Ok(())
     }
 
     fn get_use_count(&self, terms: &TicketTerms) -> u32 {
@@ -64,6 +91,7 @@ impl Tickets {
             }
             RosterChange::ChangeTickets { issued, revoked } => {
                 self.open.extend(issued.iter().map(|terms| (terms.ticket_key, terms.clone())));
+                self.revoked_names.extend(revoked.iter().filter(|key| !self.open.contains_key(key)));
                 self.revoke_tickets(revoked);
             }
             RosterChange::SetRole(..) => self.revoke_tickets(&self.list_affected_tickets(roster)),
@@ -72,6 +100,7 @@ impl Tickets {
         if change.get_rotation().is_some() {
             self.revoke_tickets(&self.list_affected_tickets(roster));
             self.revoked.clear();
+            self.revoked_names.clear();
             self.use_counts.retain(|key, _| self.open.contains_key(key));
         }
     }

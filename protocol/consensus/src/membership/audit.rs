@@ -4,7 +4,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::ids::{MemberId, PeerId, RosterVersion, SiteId};
 use meshdrive_core::interface::{AuditEvent, AuditPage, DriveError, DriveResult, PageRequest, format_period};
 use meshdrive_core::roster::Roster;
-use meshdrive_roster::{JoinRequest, Removal, RosterChange};
+use meshdrive_roster::{JoinRequest, Removal, RosterChange, derive_name_key};
 
 use crate::membership::open_tickets::format_ticket_id;
 use crate::membership::service::Membership;
@@ -66,7 +66,9 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
             ("invite", format!("ticket {id} for {role} {}, kind {kind}, uses {}", terms.member, terms.max_uses))
         }
         RosterChange::ChangeTickets { revoked, .. } => {
-            ("revoke", format!("ticket {}", Vec::from_iter(revoked.iter().copied().map(format_ticket_id)).join(", ")))
+            let is_name_key = |key| roster.members.iter().any(|member| derive_name_key(&member.name) == key);
+            let ids = Vec::from_iter(revoked.iter().copied().filter(|&key| !is_name_key(key)).map(format_ticket_id));
+            (!ids.is_empty()).then(|| ("revoke", format!("ticket {}", ids.join(", "))))?
         }
         RosterChange::BeginRemoval(removal) | RosterChange::LockOut(removal, _) => {
             ("begin_removal", format_removal(removal))

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join_all, select_ok};
+use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::ids::{PeerId, RequestId};
 use meshdrive_core::interface::{DriveError, DriveResult, RemovalRequest};
 use meshdrive_core::roster::Roster;
-use meshdrive_roster::{RosterChange, keeps_quorum, list_served_shards};
+use meshdrive_roster::{RosterChange, is_same_name, keeps_quorum, list_served_shards};
 
 use crate::membership::pending_removals::POLL_INTERVAL;
 use crate::membership::reporting::{RECOVERY_ADVICE, format_peer_names};
@@ -37,7 +38,33 @@ impl Membership {
     /// Signs that the servers of `request` are lost. It refuses a reachable acceptor, whose votes would be ignored.
     ///
     /// If the others are no quorum but have every confirmed record, as 2 of 4 do, it recovers the drive from them.
-    pub(crate) async fn declare_lost(self: &Arc<Self>, request: &RemovalRequest, timeout: Duration) -> DriveResult<()> {
+    /// Servers that such a recovery has removed for `request_id` are dropped from `request`.
+    pub(crate) async fn declare_lost(
+        self: &Arc<Self>,
+        request: &mut RemovalRequest,
+        request_id: RequestId,
+        timeout: Duration,
+    ) -> DriveResult<()> {
+        let recovery_id = RequestId(truncate_hash(hash_value("recovery", &request_id)));
+        let result = self.declare_or_recover(request, [request_id, recovery_id], timeout).await;
+        self.drop_recovered_names(request, recovery_id);
+        result
+    }
+
+    fn drop_recovered_names(&self, request: &mut RemovalRequest, recovery_id: RequestId) {
+        let (recovered, roster) =
+            (self.find_recorded_removal(recovery_id).unwrap_or_default(), self.roster.get_roster());
+        for server in recovered.peers.iter().filter_map(|&server| roster.get_peer(server)) {
+            request.peers.retain(|name| !is_same_name(name, &server.name));
+        }
+    }
+
+    async fn declare_or_recover(
+        self: &Arc<Self>,
+        request: &RemovalRequest,
+        request_ids @ [_, recovery_id]: [RequestId; 2],
+        timeout: Duration,
+    ) -> DriveResult<()> {
         let roster = self.roster.get_roster();
         if self.resolve_removal(&roster, request)?.list_servers(&roster).is_empty() {
             return Ok(());
@@ -45,7 +72,7 @@ impl Membership {
         let (roster, has_contact) = self.refresh_roster().await;
         let removal = self.resolve_removal(&roster, request)?;
         let servers = removal.list_servers(&roster);
-        if servers.is_empty() {
+        if servers.is_empty() || request_ids.iter().any(|&id| self.find_recorded_removal(id).is_some()) {
             return Ok(());
         }
         self.roster.validate_change(&RosterChange::BeginRemoval(removal)).map_err(convert_roster_error)?;
@@ -67,7 +94,7 @@ impl Membership {
             )));
         }
         let peers = lost_servers.iter().filter_map(|&server| Some(roster.get_peer(server)?.name.clone())).collect();
-        self.commit_recovery(&RemovalRequest { peers, ..RemovalRequest::default() }).await.map(drop)
+        self.commit_recovery(&RemovalRequest { peers, ..RemovalRequest::default() }, recovery_id).await.map(drop)
     }
 
     /// Returns the roster of the first other server that answers, and whether any did.

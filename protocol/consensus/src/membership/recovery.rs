@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::reporting::format_peer_names;
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_roster_error};
+use crate::paxos::CommitRequest;
 
 /// A recovery is planned again if the roster changes meanwhile.
 const MAX_ATTEMPTS: usize = 10;
@@ -43,16 +44,20 @@ impl Membership {
     ) -> DriveResult<KeyRotation> {
         let request = RemovalRequest { peers: request.lost_servers, ..RemovalRequest::default() };
         Self::check_name_count(&request)?;
-        let roster = self.commit_recovery(&request).await?;
+        let roster = self.commit_recovery(&request, RequestId(self.environment.generate_bytes())).await?;
         self.wait_for_cutover(&roster, timeout).await
     }
 
-    /// Returns a roster in which a recovery has removed the servers of `request`.
-    pub(crate) async fn commit_recovery(&self, request: &RemovalRequest) -> DriveResult<Arc<Roster>> {
+    /// Returns a roster in which a recovery has removed the servers of `request`. A new record gets `request_id`.
+    pub(crate) async fn commit_recovery(
+        &self,
+        request: &RemovalRequest,
+        request_id: RequestId,
+    ) -> DriveResult<Arc<Roster>> {
         for _ in 0..MAX_ATTEMPTS {
             let roster = self.roster.get_roster();
             let Some(recovery) = self.plan_recovery(&roster, request)? else { return Ok(roster) };
-            match self.decide_recovery(&roster, recovery, request).await {
+            match self.decide_recovery(&roster, recovery, request, request_id).await {
                 Err(error) if self.roster.get_roster().version == roster.version => return Err(error),
                 _ => {}
             }
@@ -68,12 +73,18 @@ impl Membership {
         Ok(Some(Recovery::new(roster, removal, rotation)))
     }
 
-    async fn decide_recovery(&self, roster: &Roster, recovery: Recovery, request: &RemovalRequest) -> DriveResult<()> {
+    async fn decide_recovery(
+        &self,
+        roster: &Roster,
+        recovery: Recovery,
+        request: &RemovalRequest,
+        request_id: RequestId,
+    ) -> DriveResult<()> {
         let (survivors, lost_servers) = (recovery.list_survivors(roster), recovery.removal.peers.clone());
         let change = RosterChange::Recover(Box::new(recovery));
         self.roster.validate_change(&change).map_err(convert_roster_error)?;
         self.pull_from_survivors(roster, &survivors).await?;
-        let mut record = self.sign_proposal(roster, &change);
+        let mut record = self.sign_proposal(roster, &change, request_id);
         let proposal = RecoveryProposal(Arc::new(record.clone()));
         let votes = try_join_all(survivors.iter().map(async |&server| {
             let reply = self.environment.call(server, &proposal, BACKGROUND_TIMEOUT).await;
@@ -87,7 +98,8 @@ impl Membership {
             self.roster.declare_lost(&lost_servers).map_err(convert_roster_error)?;
             let build_change =
                 |roster: &Roster| Ok(self.plan_recovery(roster, request)?.map(Box::new).map(RosterChange::Recover));
-            return self.commit_change(BACKGROUND_TIMEOUT, build_change).await.map(drop);
+            let commit = CommitRequest { request_id, ..self.build_request(BACKGROUND_TIMEOUT) };
+            return self.commit_request(commit, build_change).await.map(drop);
         }
         if self.roster.get_roster().version > roster.version {
             return Err(DriveError::OutcomeUnknown);
@@ -105,7 +117,7 @@ impl Membership {
         if unreachable.is_empty() { Ok(()) } else { Err(describe_unreachable_survivors(roster, unreachable)) }
     }
 
-    fn sign_proposal(&self, roster: &Roster, change: &RosterChange) -> CertifiedRecord {
+    fn sign_proposal(&self, roster: &Roster, change: &RosterChange, request_id: RequestId) -> CertifiedRecord {
         let head = self.roster.get_head();
         let record = Record {
             slot: roster.version + 1,
@@ -113,7 +125,7 @@ impl Membership {
             kind: RecordKind::Control(change.encode()),
             roster_version: roster.version,
             key_version: roster.key_version,
-            request_id: RequestId(self.environment.generate_bytes()),
+            request_id,
             writer: self.environment.peer_id,
             ..head.signed.record.clone()
         };

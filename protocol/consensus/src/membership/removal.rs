@@ -50,7 +50,7 @@ impl Membership {
     /// the first call resolved, also if others have taken their names since.
     pub async fn remove_access_with_key(
         self: &Arc<Self>,
-        request: RemovalRequest,
+        mut request: RemovalRequest,
         idempotency_key: Option<&str>,
         timeout: Duration,
     ) -> DriveResult<KeyRotation> {
@@ -58,9 +58,10 @@ impl Membership {
         let request_id = self.derive_request_id(&request, idempotency_key);
         if self.find_recorded_removal(request_id).is_none() {
             if request.lost {
-                self.declare_lost(&request, timeout).await?;
+                self.declare_lost(&mut request, request_id, timeout).await?;
             }
-            self.record_removal(&request, request_id, timeout).await.map_err(|error| match error {
+            let is_keyed = idempotency_key.is_some();
+            self.record_removal(&request, request_id, is_keyed, timeout).await.map_err(|error| match error {
                 // The statement that the servers are lost is already in effect.
                 DriveError::Unavailable(_) if request.lost => DriveError::OutcomeUnknown,
                 error => error,
@@ -77,24 +78,31 @@ impl Membership {
         RequestId(idempotency_key.map_or_else(|| self.environment.generate_bytes(), derive_id))
     }
 
-    fn find_recorded_removal(&self, request_id: RequestId) -> Option<Removal> {
+    pub(crate) fn find_recorded_removal(&self, request_id: RequestId) -> Option<Removal> {
         match RosterChange::from_record(&*self.roster.find_request(request_id)?).ok()?? {
             RosterChange::BeginRemoval(removal)
             | RosterChange::LockOut(removal, _)
             | RosterChange::Remove(removal, _) => Some(removal),
-            _ => None,
+            RosterChange::Recover(recovery) => Some(recovery.removal),
+            _ => Some(Removal::default()),
         }
     }
 
-    /// Commits the first record of the removal under `request_id`, unless everyone in `request` is removed already.
+    /// Commits the first record of the removal under `request_id`. If everyone in `request` is removed already, that
+    /// record changes nothing, and is needed only if the request `is_keyed`.
     async fn record_removal(
         &self,
         request: &RemovalRequest,
         request_id: RequestId,
+        is_keyed: bool,
         timeout: Duration,
     ) -> DriveResult<()> {
         if !request.members.is_empty() {
-            self.commit_change(timeout, |roster| self.plan_ticket_revocation(roster, request)).await?;
+            let build_change = |roster: &Roster| {
+                let change = self.plan_ticket_revocation(roster, request)?;
+                Ok(change.filter(|_| self.find_recorded_removal(request_id).is_none()))
+            };
+            self.commit_change(timeout, build_change).await?;
         }
         let build_change = |roster: &Roster| {
             let removal = self.resolve_removal(roster, request)?;
@@ -103,7 +111,7 @@ impl Membership {
             }
             let lockout = removal.select_lockout(roster);
             Ok(match (removal.is_empty(), removal.list_servers(roster).is_empty()) {
-                (true, _) => None,
+                (true, _) => is_keyed.then(|| RosterChange::ChangeTickets { issued: None, revoked: Vec::new() }),
                 (false, true) => Some(RosterChange::Remove(removal.clone(), self.create_rotation(roster, &removal)?)),
                 (false, false) if lockout.is_empty() => Some(RosterChange::BeginRemoval(removal)),
                 (false, false) => Some(RosterChange::LockOut(removal, self.create_rotation(roster, &lockout)?)),
@@ -116,12 +124,8 @@ impl Membership {
     /// revokes the tickets for the others.
     fn plan_ticket_revocation(&self, roster: &Roster, request: &RemovalRequest) -> DriveResult<Option<RosterChange>> {
         self.resolve_removal(roster, request)?;
-        let mut tickets = self.roster.list_open_tickets();
-        tickets.retain(|(terms, _)| {
-            find_member(roster, &terms.member).is_none()
-                && request.members.iter().any(|name| is_same_name(name, &terms.member))
-        });
-        let revoked = Vec::from_iter(tickets.into_iter().map(|(terms, _)| terms.ticket_key));
+        let removed_names = request.members.iter().filter(|name| find_member(roster, name).is_none());
+        let revoked = Vec::from_iter(removed_names.flat_map(|name| self.roster.list_ticket_keys(name)));
         Ok((!revoked.is_empty()).then_some(RosterChange::ChangeTickets { issued: None, revoked }))
     }
 

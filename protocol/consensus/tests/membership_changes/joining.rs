@@ -7,10 +7,10 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult, InvitationRequest, RemovalRequest};
 use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_core::signing::Signer;
-use meshdrive_roster::PeerSpec;
 use meshdrive_roster::testing::create_peer_spec;
+use meshdrive_roster::{JoinRequest, PeerSpec, TicketTerms};
 
-use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER, create_identity};
+use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER, create_identity, create_request};
 
 const TTL: Duration = Duration::from_secs(300);
 
@@ -130,4 +130,68 @@ fn removal_that_is_repeated_with_its_key_spares_a_new_bearer_of_the_name() {
     enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-1", None).unwrap(), 7).unwrap();
     assert_eq!(remove_writer("first"), 2);
     assert!(remove_writer("second") > 2);
+}
+
+#[test]
+fn keyed_removal_that_found_nobody_spares_a_later_bearer_of_the_name() {
+    let drive = Drive::start(5);
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    let remove_writer = || {
+        let request = create_request(&[WRITER], false);
+        drive.simulation.block_on(drive.get_membership(ADMIN).remove_access_with_key(request, Some("key"), TIMEOUT))
+    };
+    assert_eq!(remove_writer().unwrap().key_version, 2);
+    enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-1", None).unwrap(), 7).unwrap();
+    assert_eq!(remove_writer().unwrap().key_version, 2);
+}
+
+#[test]
+fn keyed_removal_of_two_of_four_servers_spares_a_replacement() {
+    // The short timeout of the first call ends it after its recovery, and before it has recorded anything else.
+    for first_timeout in [TIMEOUT, Duration::from_millis(1)] {
+        let drive = Drive::start(4);
+        (4..6).for_each(|id| drive.crash_peer(id));
+        let remove_servers = |timeout| {
+            let peers = vec!["peer-4".to_owned(), "peer-5".to_owned()];
+            let request = RemovalRequest { members: Vec::new(), peers, lost: true };
+            drive.simulation.block_on(drive.get_membership(ADMIN).remove_access_with_key(request, Some("key"), timeout))
+        };
+        assert_eq!(remove_servers(first_timeout).is_ok(), first_timeout == TIMEOUT);
+        drive.simulation.run_for(TIMEOUT);
+        let ticket = invite_servers(&drive, ADMIN, "ops", None).unwrap();
+        let peer = create_peer_spec(PeerId(6), 6, PeerKind::Server, create_identity(6).get_public_key());
+        let request = ticket.sign_request(PeerSpec { name: "peer-4".to_owned(), member: "ops".to_owned(), ..peer });
+        drive.simulation.block_on(drive.get_membership(ADMIN).enrol_peer(request)).unwrap();
+        assert_eq!(remove_servers(TIMEOUT).unwrap().key_version, 2);
+        assert!(!drive.get_store(ADMIN).is_lost(PeerId(6)));
+    }
+}
+
+#[test]
+fn removal_of_a_name_ends_its_tickets_that_the_roster_does_not_list() {
+    let drive = Drive::start(5);
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    // Release 0.1.0 signed tickets without recording them.
+    let create_unlisted_request = |member: &str, id| {
+        let (roster, ticket_signer) = (drive.get_roster(ADMIN), create_identity(100 + id));
+        let terms = TicketTerms {
+            ticket_key: ticket_signer.get_public_key(),
+            member: member.to_owned(),
+            role: Role::Writer,
+            kind: PeerKind::Laptop,
+            max_uses: 1,
+            expires_at: i64::MAX,
+            key_version: roster.key_version,
+            issuer: PeerId(ADMIN),
+        };
+        let peer = create_peer_spec(PeerId(id), 0, PeerKind::Laptop, create_identity(id).get_public_key());
+        let terms = terms.sign(roster.drive_id, &create_identity(ADMIN));
+        JoinRequest::sign(roster.drive_id, terms, PeerSpec { member: member.to_owned(), ..peer }, &ticket_signer)
+    };
+    let enrol_peer = |request| drive.simulation.block_on(drive.get_membership(2).enrol_peer(request));
+    let (request, other_request) = (create_unlisted_request("Member-1", 7), create_unlisted_request("ops", 7));
+    assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
+    assert!(enrol_peer(request).unwrap_err().to_string().contains("revoked"));
+    enrol_peer(other_request).unwrap();
+    enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-1", None).unwrap(), 8).unwrap();
 }
