@@ -50,7 +50,9 @@ impl Administration for Node {
             PeerKind::Server => roster.lossy_recovery_versions.last().copied(),
         };
         let suffix = recovery_version.map(|version| format!("-{version}")).unwrap_or_default();
-        Ok(format!("{}{suffix}", roster.drive_id))
+        // The versions that a client has seen through other peers say nothing about those of a diverged laptop.
+        let is_diverged = self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged());
+        Ok(format!("{}{suffix}{}", roster.drive_id, if is_diverged { "-diverged" } else { "" }))
     }
 
     async fn render_metrics(&self) -> DriveResult<String> {

@@ -30,14 +30,13 @@ pub(crate) fn start_detector(
     services.environment.spawn(async move {
         task_detector.wait_for_divergence().await;
         tracing::error!("{DIVERGENCE_CAUSE}");
-        disconnect_peer(&task_detector, &network, &*database).await;
+        disconnect_peer(&network, &*database).await;
     });
     Some(detector)
 }
 
 /// Closes the network, and makes the divergence survive a crash.
-async fn disconnect_peer(detector: &DivergenceDetector, network: &Network, database: &dyn Database) {
-    detector.store_state();
+async fn disconnect_peer(network: &Network, database: &dyn Database) {
     network.close().await;
     if let Err(error) = database.sync().await {
         tracing::warn!(%error, "cannot store that this peer is disconnected");
@@ -48,10 +47,10 @@ impl Node {
     /// Compares this laptop's records with the servers' now, if they have restarted.
     pub(crate) async fn check_divergence(&self) -> Option<Problem> {
         let detector = self.divergence_detector.as_ref()?;
-        detector.check_samples().await;
+        detector.check_now().await;
         detector.is_diverged().then_some(())?;
         // The detector's task may be between two checks, and the problem says that this peer is disconnected.
-        disconnect_peer(detector, &self.network, &*self.environment.database).await;
+        disconnect_peer(&self.network, &*self.environment.database).await;
         let detail = "The servers have lost saves or membership changes that this peer has seen, as after a restore \
                       from backups. It stays disconnected, because they reuse those version numbers.";
         let remedy = "Copy the files that only this machine has, with `meshdrive get -r --consistency offline` and from \

@@ -121,7 +121,6 @@ impl Node {
     /// Closes the connections, so that other peers route around this one at once.
     pub async fn stop(&self) {
         self.usage.store_traffic();
-        self.divergence_detector.iter().for_each(|detector| detector.store_state());
         self.network.close().await;
         // Everything confirmed is durable already. This keeps the cached metadata for offline reads too.
         if let Err(error) = self.database.sync().await {

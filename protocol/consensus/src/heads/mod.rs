@@ -3,6 +3,7 @@
 //! The acceptor and gossip share one [`HeadStore`], because adopting a higher certified head is always safe.
 //! [`HeadStore::pull_shards`] copies another peer's newer heads at a cost that follows the difference.
 
+mod guard;
 mod index;
 mod provenance;
 mod reconciliation;
@@ -14,6 +15,7 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_core::record::LogId;
 use meshdrive_roster::RosterError;
 
+pub use self::guard::HeadGuard;
 pub use self::index::Fingerprint;
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, MAX_BATCH_BYTES, WriteHook};
 
@@ -32,6 +34,12 @@ pub enum HeadError {
     /// Only retired acceptors have signed the record, and no current one has passed it on.
     #[error("no current acceptor confirms the head of log {0:?}, whose certificate is from retired acceptors")]
     UnconfirmedRecord(LogId),
+    /// The [`HeadGuard`] has found a record that the servers lack.
+    #[error("the servers have lost records that this peer has")]
+    Diverged,
+    /// The [`HeadGuard`] has got no verdict in time.
+    #[error("the servers have restarted, and have not confirmed this peer's record of log {0:?} yet")]
+    UncheckedRecord(LogId),
     /// The log is in none of the file shards.
     #[error("log {0:?} is not in a file shard")]
     UnsupportedLog(LogId),

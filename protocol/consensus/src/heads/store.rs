@@ -1,7 +1,7 @@
 //! Storage and verification of heads.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use meshdrive_core::certificate::{CertifiedRecord, VerificationError};
@@ -13,9 +13,9 @@ use meshdrive_core::record::{Intent, LogId, Record};
 use meshdrive_roster::RosterStore;
 use parking_lot::RwLock;
 
-use crate::heads::HeadError;
 use crate::heads::index::{Fingerprint, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
+use crate::heads::{HeadError, HeadGuard};
 
 /// Maps a file key to its head.
 const FILE_HEADS: Table = Table(20);
@@ -58,6 +58,7 @@ pub struct HeadStore {
     observers: RwLock<Arc<[Arc<HeadObserver>]>>,
     change_observers: RwLock<Vec<ChangeObserver>>,
     write_hook: RwLock<Option<WriteHook>>,
+    guard: RwLock<Option<Weak<dyn HeadGuard>>>,
 }
 
 impl HeadStore {
@@ -76,6 +77,7 @@ impl HeadStore {
             observers: RwLock::default(),
             change_observers: RwLock::default(),
             write_hook: RwLock::default(),
+            guard: RwLock::default(),
         });
         store.serve_pulls();
         store
@@ -139,7 +141,34 @@ impl HeadStore {
     ///
     /// A newer roster that the verification needs is fetched from `source`.
     pub async fn add_record(&self, record: Arc<CertifiedRecord>, source: PeerId) -> Result<bool, HeadError> {
-        Ok(self.verify_new_record(&record, source).await? && self.add_verified_record(record))
+        if !self.verify_new_record(&record, source).await? {
+            return Ok(false);
+        }
+        // The next slot's record names the head's hash, which the guard checks.
+        if let Some(guard) = self.get_guard().filter(|_| record.slot > self.get_slot(record.log) + 1) {
+            guard.prepare_replacement(record.log).await?;
+        }
+        Ok(self.add_verified_record(record))
+    }
+
+    /// See [`HeadGuard::is_head_trusted`].
+    pub(crate) fn is_head_trusted(&self, log: LogId) -> bool {
+        self.get_guard().is_none_or(|guard| guard.is_head_trusted(log))
+    }
+
+    /// See [`HeadGuard::confirm_head`].
+    pub(crate) async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {
+        let Some(guard) = self.get_guard() else { return Ok(()) };
+        guard.confirm_head(log, timeout).await
+    }
+
+    /// Makes each later head subject to `guard`.
+    pub fn set_guard(&self, guard: Weak<dyn HeadGuard>) {
+        *self.guard.write() = Some(guard);
+    }
+
+    fn get_guard(&self) -> Option<Arc<dyn HeadGuard>> {
+        self.guard.read().as_ref()?.upgrade()
     }
 
     /// Returns `false`, without verifying `record`, if its slot is known.
@@ -191,6 +220,7 @@ impl HeadStore {
             return None;
         }
         let mut batch = WriteBatch::default();
+        self.get_guard().is_none_or(|guard| guard.admit_head(old_head.as_ref(), record, &mut batch)).then_some(())?;
         STORED_INDEX.update_slot(database, shard, record.log, (old_slot, record.slot), &mut batch);
         if let Some(file_key) = record.get_file_key() {
             let encode_key = |directory: DirectoryId| [&directory.0[..], &key].concat();

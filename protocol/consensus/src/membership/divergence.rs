@@ -1,97 +1,60 @@
 //! Detects that a laptop has records which the servers have lost, as after most of them were restored from backups.
 //!
 //! The servers then decide those slots again, and heads compare by slot, so the laptop would show other content than
-//! they do for one version. Only restarts can undo a record. So a laptop keeps a sample of its last records, and
-//! compares each with its acceptors' once a quorum of them has restarted.
+//! they do for one version. Only a restart of a quorum can undo a record, so after one the laptop looks up *every*
+//! head of that shard. A head vouches for its predecessors by their hashes. One that is replaced by a record which
+//! skips slots is kept until it has been looked up too.
 
-use std::collections::{BTreeMap, VecDeque};
+mod lookups;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use async_trait::async_trait;
+use event_listener::Event;
+use futures::{StreamExt, stream};
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::environment::{Method, Request, Table};
-use meshdrive_core::ids::{BootId, Generation, PeerId, Signature, Slot};
+use meshdrive_core::codec::encode;
+use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
+use meshdrive_core::ids::{BootId, RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{Roster, Shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex as AsyncMutex;
 
-use crate::heads::HeadChange;
+use self::lookups::{PAGE_LENGTH, RecordId, Verdict};
+use crate::heads::{HeadError, HeadGuard, HeadStore};
 use crate::membership::service::Membership;
-use crate::paxos::SlotState;
 
 /// Its row with the empty key has the [`State`].
 const DIVERGENCE: Table = Table(81);
-/// The most samples of one [`SampleKind`].
-const MAX_QUEUE_LENGTH: usize = 24;
-const KIND_COUNT: usize = 3;
-/// The pause between checks. A check sends nothing unless servers have restarted.
-const CHECK_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
-/// Bounds the delay of `status` by an acceptor that has just failed.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Each kind has its own queue, so that listing a directory of old files does not displace the recent records.
-enum SampleKind {
-    Roster,
-    /// A record that this peer wrote, or that replaced a head.
-    Recent,
-    FirstOfLog,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Sample {
-    log: LogId,
-    slot: Slot,
-    signature: Signature,
-    /// The boot IDs of the acceptors when they last had the record.
-    boot_ids: Vec<BootId>,
-}
+/// Maps a shard to that shard and the boot IDs of its acceptors before its last complete check.
+const CHECKED_BOOT_IDS: Table = Table(82);
+/// Maps a shard, a log and a slot to the [`RecordId`] of a head whose successor skipped slots.
+const REPLACED_HEADS: Table = Table(83);
+/// The pause between two looks at the servers' boot IDs.
+const OBSERVATION_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+/// The pause after an incomplete check, unless the roster or a boot ID changes.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
+/// The mean time between the lookups that empty [`REPLACED_HEADS`] while no quorum restarts.
+const PRUNING_INTERVAL: Duration = Duration::from_secs(300);
+/// The pause before a waiting call asks acceptors again that were catching up.
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the delay of `status` and of gossip by acceptors that do not answer.
+const OPTIONAL_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// After gossip has waited for a confirmation in vain, it waits for no other for this long.
+const CONFIRMATION_PAUSE: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_SHARDS: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 struct State {
-    queues: [VecDeque<Sample>; KIND_COUNT],
+    /// Only earlier releases fill these.
+    samples: [Vec<(RecordId, Vec<BootId>)>; 3],
     is_diverged: bool,
-    #[serde(skip)]
-    is_modified: bool,
-}
-
-/// Asks for the state of each slot, in the given generation of its shard.
-#[derive(Serialize, Deserialize)]
-struct LookupRequest {
-    slots: Vec<(LogId, Generation, Slot)>,
-    /// The recoveries in the sender's roster. One that it lacks explains any difference.
-    recovery_count: usize,
-}
-
-impl Request for LookupRequest {
-    const METHOD: Method = Method::LOOK_UP_RECORDS;
-    type Reply = Vec<Option<SlotState>>;
-}
-
-/// One acceptor's answer about one sample.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Comparison {
-    Equal,
-    Different,
-    Unknown,
-}
-
-fn get_row(roster: &Roster, log: LogId) -> &Shard {
-    roster.get_shard(roster.get_log_shard(log)).unwrap_or(&roster.roster_shard)
-}
-
-impl Membership {
-    pub(crate) fn serve_record_lookups(self: &Arc<Self>) {
-        self.environment.serve(self, async |this: Arc<Self>, _, request: LookupRequest| {
-            let slots = request.slots.into_iter().take(KIND_COUNT * MAX_QUEUE_LENGTH);
-            let states = slots.map(|(log, generation, slot)| this.consensus.get_slot_state(log, generation, slot));
-            Some(states.collect())
-                .filter(|_| this.roster.get_roster().recovery_versions.len() == request.recovery_count)
-                .unwrap_or_default()
-        });
-    }
 }
 
 /// Compares one laptop's records with the servers'.
@@ -99,152 +62,241 @@ pub struct DivergenceDetector {
     membership: Arc<Membership>,
     /// The lossy recoveries that preceded this peer's database. A later one makes the peer discard its records anyway.
     lossy_recovery_count: usize,
-    state: Mutex<State>,
+    is_diverged: AtomicBool,
+    divergence: Event,
+    /// The rows of [`CHECKED_BOOT_IDS`].
+    checked_boot_ids: Mutex<BTreeMap<ShardId, Vec<BootId>>>,
+    /// Held during [`Self::check_shards`].
+    check_lock: AsyncMutex<()>,
+    /// The end of the last [`CONFIRMATION_PAUSE`].
+    pause_end: Mutex<Option<MonotonicTime>>,
 }
 
 impl DivergenceDetector {
-    /// Starts sampling the records of this peer, whose database has seen `lossy_recovery_count` such recoveries.
+    /// Starts guarding the heads of this peer, whose database has seen `lossy_recovery_count` such recoveries.
     pub fn start(membership: Arc<Membership>, lossy_recovery_count: usize) -> Arc<Self> {
-        let state = Mutex::new(membership.environment.database.get_value(DIVERGENCE, &[]).unwrap_or_default());
-        let detector = Arc::new(Self { membership, lossy_recovery_count, state });
-        let weak_detector = Arc::downgrade(&detector);
-        detector.membership.consensus.reader.logs.heads.add_change_observer(Box::new(move |change| {
-            if let Some(detector) = weak_detector.upgrade() {
-                detector.observe_head(change);
-            }
-        }));
+        let database = &membership.environment.database;
+        let state: State = database.get_value(DIVERGENCE, &[]).unwrap_or_default();
+        let rows = database.scan_prefix(CHECKED_BOOT_IDS, &[], None, usize::MAX);
+        let detector = Arc::new(Self {
+            checked_boot_ids: Mutex::new(rows.into_iter().map(|(_, row)| row).collect()),
+            membership,
+            lossy_recovery_count,
+            is_diverged: state.is_diverged.into(),
+            divergence: Event::new(),
+            check_lock: AsyncMutex::default(),
+            pause_end: Mutex::default(),
+        });
+        detector.get_heads().set_guard(Arc::<Self>::downgrade(&detector));
         detector
     }
 
     /// Returns whether the servers have lost records that this peer has. That lasts as long as its database.
     pub fn is_diverged(&self) -> bool {
-        self.state.lock().is_diverged
+        self.is_diverged.load(Ordering::Acquire)
     }
 
-    /// Checks periodically, and returns when [`Self::is_diverged`] holds.
+    /// Checks the shards whenever servers have restarted, and returns when [`Self::is_diverged`] holds.
     pub async fn wait_for_divergence(&self) {
-        let mut backoff = CHECK_BACKOFF;
+        let environment = &self.membership.environment;
+        let (mut observation_backoff, mut retry_backoff) = (OBSERVATION_BACKOFF, RETRY_BACKOFF);
+        let (mut checked_view, mut retry_time) = (None, None);
+        let mut pruning_time = environment.get_time() + environment.generate_jitter(PRUNING_INTERVAL);
         loop {
-            self.check_samples().await;
+            let (divergence, view) = (self.divergence.listen(), Some(self.observe_servers()));
             if self.is_diverged() {
                 return;
             }
-            self.membership.environment.sleep(backoff.take_delay()).await;
+            if view != checked_view {
+                (checked_view, retry_backoff, retry_time) = (view, RETRY_BACKOFF, Some(environment.get_time()));
+            }
+            if retry_time.is_some_and(|time| time <= environment.get_time()) {
+                let is_complete = self.check_shards().await;
+                retry_time = (!is_complete).then(|| environment.get_time() + retry_backoff.take_delay());
+            } else if pruning_time <= environment.get_time() {
+                self.prune_replaced_heads().await;
+                pruning_time = environment.get_time() + environment.generate_jitter(PRUNING_INTERVAL);
+            }
+            _ = environment.run_with_timeout(observation_backoff.take_delay(), divergence).await;
         }
     }
 
-    /// Compares the samples whose acceptors have restarted, and stores the samples.
-    pub async fn check_samples(&self) {
-        self.add_sample(SampleKind::Roster, &self.membership.roster.get_head());
-        self.store_state();
+    /// Checks the shards whose acceptors have restarted, for a few seconds at most.
+    pub async fn check_now(&self) {
+        _ = self.membership.environment.run_with_timeout(OPTIONAL_CHECK_TIMEOUT, self.check_shards()).await;
+    }
+
+    fn get_heads(&self) -> &HeadStore {
+        &self.membership.consensus.reader.logs.heads
+    }
+
+    fn is_comparable(&self, roster: &Roster) -> bool {
+        roster.lossy_recovery_versions.len() == self.lossy_recovery_count
+    }
+
+    /// Stores the divergence without a sync.
+    fn record_divergence(&self) {
+        let state = State { is_diverged: true, ..State::default() };
+        self.membership.environment.database.put_value(DIVERGENCE, [], &state);
+        self.is_diverged.store(true, Ordering::Release);
+        self.divergence.notify(usize::MAX);
+    }
+
+    fn observe_servers(&self) -> (RosterVersion, Vec<Option<BootId>>) {
         let roster = self.membership.roster.get_roster();
-        let mut samples = Vec::from_iter(self.state.lock().queues.iter().flatten().cloned());
-        let is_comparable = !self.is_diverged() && roster.lossy_recovery_versions.len() == self.lossy_recovery_count;
-        samples.retain(|sample| is_comparable && self.needs_check(&roster, sample));
-        let boot_ids = Vec::from_iter(samples.iter().map(|sample| self.list_boot_ids(&roster, sample.log)));
-        let comparisons = self.compare_samples(&roster, &samples).await;
-        for ((sample, boot_ids), comparisons) in samples.iter().zip(boot_ids).zip(comparisons) {
-            let count_answers = |expected| comparisons.iter().filter(|&&comparison| comparison == expected).count();
-            let mut state = self.state.lock();
-            if count_answers(Comparison::Different) >= get_row(&roster, sample.log).get_acceptor_set().get_quorum_size()
-            {
-                (state.is_diverged, state.is_modified) = (true, true);
-            } else if count_answers(Comparison::Equal) > 0 || comparisons.len() >= boot_ids.len() {
-                state.is_modified = true;
-                let stored_samples = state.queues.iter_mut().flatten().filter(|stored| *stored == sample);
-                stored_samples.for_each(|stored| stored.boot_ids.clone_from(&boot_ids));
-            }
-        }
-        self.store_state();
+        (
+            roster.version,
+            roster.iterate_servers().map(|server| self.membership.liveness.get_boot_id(server.id)).collect(),
+        )
     }
 
-    /// Writes the samples, without a sync, if they have changed.
-    pub fn store_state(&self) {
-        let mut state = self.state.lock();
-        if std::mem::take(&mut state.is_modified) {
-            self.membership.environment.database.put_value(DIVERGENCE, [], &*state);
-        }
-    }
-
-    fn observe_head(&self, change: &HeadChange<'_>) {
-        let is_recent = change.previous_head.is_some() || change.head.writer == self.membership.environment.peer_id;
-        if matches!(change.head.log, LogId::File(_)) {
-            self.add_sample(if is_recent { SampleKind::Recent } else { SampleKind::FirstOfLog }, change.head);
-        }
-    }
-
-    /// Displaces no sample that needs a check, since `record` may be from after a restore. It is added beside such a
-    /// sample, since the restart may also have been an ordinary one.
-    fn add_sample(&self, kind: SampleKind, record: &CertifiedRecord) {
-        let (roster, mut state) = (self.membership.roster.get_roster(), self.state.lock());
-        let queue = &mut state.queues[kind as usize];
-        if queue.iter().any(|sample| sample.signature == record.signed.signature) {
-            return;
-        }
-        let is_replaceable = |sample: &Sample| !self.needs_check(&roster, sample);
-        match queue.iter().position(|sample| sample.log == record.log && is_replaceable(sample)) {
-            Some(index) => drop(queue.remove(index)),
-            None if queue.len() < MAX_QUEUE_LENGTH => {}
-            None => {
-                let Some(index) = queue.iter().position(is_replaceable) else { return };
-                queue.remove(index);
-            }
-        }
-        let boot_ids = self.list_boot_ids(&roster, record.log);
-        queue.push_back(Sample { log: record.log, slot: record.slot, signature: record.signed.signature, boot_ids });
-        state.is_modified = true;
-    }
-
-    /// Returns the boot IDs of the live acceptors of `log`.
-    fn list_boot_ids(&self, roster: &Roster, log: LogId) -> Vec<BootId> {
-        let acceptors = get_row(roster, log).get_acceptor_set().acceptors.iter();
+    /// Returns the boot IDs of the live acceptors in `row`.
+    fn list_boot_ids(&self, row: &Shard) -> Vec<BootId> {
+        let acceptors = row.get_acceptor_set().acceptors.iter();
         acceptors.filter_map(|&server| self.membership.liveness.get_boot_id(server)).collect()
     }
 
-    fn needs_check(&self, roster: &Roster, sample: &Sample) -> bool {
+    fn has_live_quorum(&self, row: &Shard) -> bool {
+        row.get_acceptor_set().has_quorum(|server| self.membership.liveness.is_live(server))
+    }
+
+    /// Returns whether a quorum of the acceptors may have restarted since the last complete check of `shard`.
+    fn needs_check(&self, shard: ShardId, row: &Shard) -> bool {
+        let checked_boot_ids = self.checked_boot_ids.lock().get(&shard).cloned().unwrap_or_default();
         let get_boot_id = |server| self.membership.liveness.get_boot_id(server);
-        let has_restarted = |server| get_boot_id(server).is_some_and(|boot_id| !sample.boot_ids.contains(&boot_id));
-        get_row(roster, sample.log).get_acceptor_set().has_quorum(has_restarted)
+        row.get_acceptor_set().has_quorum(|server| get_boot_id(server).is_none_or(|id| !checked_boot_ids.contains(&id)))
     }
 
-    /// Returns, for each of `samples`, the answers of those of its acceptors that can give one now.
-    async fn compare_samples(&self, roster: &Roster, samples: &[Sample]) -> Vec<Vec<Comparison>> {
-        let mut indexes_by_server = BTreeMap::<PeerId, Vec<usize>>::new();
-        for (index, sample) in samples.iter().enumerate() {
-            let acceptors = get_row(roster, sample.log).get_acceptor_set().acceptors.iter();
-            for &server in acceptors.filter(|&&server| self.membership.liveness.is_live(server)) {
-                indexes_by_server.entry(server).or_default().push(index);
-            }
-        }
-        let query_server = async |(server, indexes): (PeerId, Vec<usize>)| {
-            let describe_slot = |&index: &usize| {
-                let Sample { log, slot, .. } = samples[index];
-                (log, get_row(roster, log).get_generation(), slot)
-            };
-            let slots = indexes.iter().map(describe_slot).collect();
-            let request = LookupRequest { slots, recovery_count: roster.recovery_versions.len() };
-            let states = self.membership.environment.call(server, &request, LOOKUP_TIMEOUT).await;
-            indexes.into_iter().zip(states.unwrap_or_default())
-        };
-        let mut comparisons = vec![Vec::new(); samples.len()];
-        for (index, state) in join_all(indexes_by_server.into_iter().map(query_server)).await.into_iter().flatten() {
-            comparisons[index].extend(state.and_then(|state| self.compare_sample(&samples[index], &state)));
-        }
-        comparisons
+    /// Checks each shard that needs it and has a live quorum. Returns whether all those checks were complete.
+    async fn check_shards(&self) -> bool {
+        let _guard = self.check_lock.lock().await;
+        let roster = self.membership.roster.get_roster();
+        let rows =
+            roster.iterate_shards().filter(|&(shard, row)| self.has_live_quorum(row) && self.needs_check(shard, row));
+        // The roster is the last shard, and goes first: if it has forked, no acceptor knows this peer's generations.
+        let checks = Vec::from_iter(rows.map(|(shard, row)| self.check_shard(&roster, shard, row)));
+        let results = stream::iter(checks.into_iter().rev()).buffer_unordered(MAX_CONCURRENT_SHARDS);
+        results.collect::<Vec<_>>().await.iter().all(Option::is_some)
     }
 
-    /// Returns `None` for a roster log that is a prefix of this peer's: it may still fork.
-    fn compare_sample(&self, sample: &Sample, state: &SlotState) -> Option<Comparison> {
-        match *state {
-            SlotState::Decided(slot, signature) if slot == sample.slot && signature == sample.signature => {
-                Some(Comparison::Equal)
+    /// Returns `None` unless the acceptors have every record of `shard` that this peer has had.
+    async fn check_shard(&self, roster: &Roster, shard: ShardId, row: &Shard) -> Option<()> {
+        let (boot_ids, mut after) = (self.list_boot_ids(row), None);
+        if shard == ShardId::ROSTER {
+            self.check_records(roster, row, &[RecordId::from(&*self.membership.roster.get_head())]).await?;
+        } else {
+            loop {
+                let heads = self.get_heads().list_shard(shard, after, PAGE_LENGTH);
+                let Some(last_head) = heads.last() else { break };
+                after = Some(last_head.log);
+                let records = heads.iter().filter(|head| head.get_file_key().is_some()).map(|head| (&**head).into());
+                self.check_records(roster, row, &Vec::from_iter(records)).await?;
             }
-            SlotState::Decided(slot, signature) if slot != sample.slot => {
-                (self.membership.roster.get_record(slot)?.signed.signature != signature)
-                    .then_some(Comparison::Different)
-            }
-            SlotState::Decided(..) | SlotState::Empty => Some(Comparison::Different),
-            SlotState::Unknown => Some(Comparison::Unknown),
+            // These come last, because heads are replaced during the listing.
+            self.check_replaced_heads(roster, shard, row).await?;
         }
+        let database = &self.membership.environment.database;
+        database.put_value(CHECKED_BOOT_IDS, shard.0.to_be_bytes(), &(shard, &boot_ids));
+        self.checked_boot_ids.lock().insert(shard, boot_ids);
+        Some(())
+    }
+
+    /// Looks up and deletes the rows of `shard` in [`REPLACED_HEADS`].
+    async fn check_replaced_heads(&self, roster: &Roster, shard: ShardId, row: &Shard) -> Option<()> {
+        let database = &self.membership.environment.database;
+        loop {
+            let rows = database.scan_prefix(REPLACED_HEADS, &shard.0.to_be_bytes(), None, PAGE_LENGTH);
+            let (keys, records): (Vec<_>, Vec<RecordId>) = rows.into_iter().unzip();
+            self.check_records(roster, row, &records).await?;
+            keys.into_iter().for_each(|key| database.delete_value(REPLACED_HEADS, key));
+            if records.len() < PAGE_LENGTH {
+                return Some(());
+            }
+        }
+    }
+
+    async fn prune_replaced_heads(&self) {
+        let roster = self.membership.roster.get_roster();
+        let rows = roster.iterate_file_shards().filter(|(_, row)| self.has_live_quorum(row));
+        let checks = Vec::from_iter(rows.map(|(shard, row)| self.check_replaced_heads(&roster, shard, row)));
+        stream::iter(checks).buffer_unordered(MAX_CONCURRENT_SHARDS).count().await;
+    }
+
+    /// Returns `None` unless the acceptors in `row` have all `records`.
+    async fn check_records(&self, roster: &Roster, row: &Shard, records: &[RecordId]) -> Option<()> {
+        (!self.is_diverged() && self.is_comparable(roster)).then_some(())?;
+        let verdict = self.membership.look_up_records(roster, row, records).await;
+        if verdict == Verdict::Lost {
+            self.record_divergence();
+        }
+        (verdict == Verdict::Kept).then_some(())
+    }
+
+    /// Returns once the acceptors have `head`, or this peer's records are lost or about to be discarded.
+    async fn wait_for_verdict(&self, head: RecordId) -> Option<()> {
+        loop {
+            let roster = Some(self.membership.roster.get_roster()).filter(|roster| self.is_comparable(roster))?;
+            let row = roster.get_shard(roster.get_log_shard(head.log))?;
+            if self.check_records(&roster, row, std::slice::from_ref(&head)).await.is_some() {
+                return Some(());
+            }
+            self.check_shard(&roster, ShardId::ROSTER, &roster.roster_shard).await;
+            (!self.is_diverged()).then_some(())?;
+            self.membership.environment.sleep(CONFIRMATION_RETRY_DELAY).await;
+        }
+    }
+}
+
+#[async_trait]
+impl HeadGuard for DivergenceDetector {
+    fn is_head_trusted(&self, log: LogId) -> bool {
+        let roster = self.membership.roster.get_roster();
+        let shard = roster.get_log_shard(log);
+        !self.is_diverged() && roster.get_shard(shard).is_some_and(|row| !self.needs_check(shard, row))
+    }
+
+    async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {
+        if let Some(head) = self.get_heads().get_head(log).filter(|head| head.get_file_key().is_some()) {
+            let verdict = self.wait_for_verdict((&*head).into());
+            self.membership
+                .environment
+                .run_with_timeout(timeout, verdict)
+                .await
+                .or(Err(HeadError::UncheckedRecord(log)))?;
+        }
+        (!self.is_diverged()).then_some(()).ok_or(HeadError::Diverged)
+    }
+
+    async fn prepare_replacement(&self, log: LogId) -> Result<(), HeadError> {
+        let (environment, roster) = (&self.membership.environment, self.membership.roster.get_roster());
+        let is_reachable = roster.get_shard(roster.get_log_shard(log)).is_some_and(|row| self.has_live_quorum(row));
+        let is_paused = *self.pause_end.lock() > Some(environment.get_time());
+        if is_reachable
+            && !is_paused
+            && !self.is_head_trusted(log)
+            && self.confirm_head(log, OPTIONAL_CHECK_TIMEOUT).await.is_err()
+        {
+            *self.pause_end.lock() = Some(environment.get_time() + CONFIRMATION_PAUSE);
+        }
+        (!self.is_diverged()).then_some(()).ok_or(HeadError::Diverged)
+    }
+
+    fn admit_head(
+        &self,
+        previous_head: Option<&CertifiedRecord>,
+        head: &CertifiedRecord,
+        batch: &mut WriteBatch,
+    ) -> bool {
+        let roster = self.membership.roster.get_roster();
+        match previous_head.filter(|head| head.get_file_key().is_some() && self.is_comparable(&roster)) {
+            Some(previous) if previous.slot + 1 < head.slot => {
+                let shard = roster.get_log_shard(head.log).0.to_be_bytes();
+                let key = [&shard[..], &encode(&(previous.log, previous.slot))].concat();
+                batch.put(REPLACED_HEADS, key, &RecordId::from(previous));
+            }
+            Some(previous) if previous.compute_hash() != head.previous_hash => self.record_divergence(),
+            _ => {}
+        }
+        !self.is_diverged()
     }
 }

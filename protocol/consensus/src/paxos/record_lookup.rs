@@ -13,12 +13,13 @@ pub(crate) enum SlotState {
     Decided(Slot, Signature),
     /// The log ends before the slot, and has no vote for it.
     Empty,
-    /// The slot is undecided here, or in a gap of the history.
+    /// The slot is in a gap of the history.
     Unknown,
 }
 
 impl Consensus {
-    /// Returns the state of `slot`, or `None` if `log` is a file log in whose `generation` this peer may not vote.
+    /// Returns the state of `slot`, or `None` if it has an undecided vote, or `log` is a file log in whose `generation`
+    /// this peer may not vote.
     pub(crate) fn get_slot_state(&self, log: LogId, generation: Generation, slot: Slot) -> Option<SlotState> {
         let (reader, roster) = (&self.reader, self.reader.roster.get_roster());
         let LogId::File(file_key) = log else {
@@ -33,7 +34,7 @@ impl Consensus {
         let signature = match reader.logs.get_head(log).filter(|head| head.slot >= slot) {
             Some(head) if head.slot == slot => Some(head.signed.signature),
             Some(_) => reader.history.get_record(file_key, slot).map(|record| record.signature),
-            None if has_vote => None,
+            None if has_vote => return None,
             None => return Some(SlotState::Empty),
         };
         Some(signature.map_or(SlotState::Unknown, |signature| SlotState::Decided(slot, signature)))

@@ -63,12 +63,14 @@ impl ReplicaReporter for FixedReporter {
     }
 }
 
+type Services = (Arc<RosterStore>, Arc<Membership>, Arc<Consensus>, Arc<HeadStore>);
+
 pub struct Drive {
     pub simulation: Simulation,
     genesis: Genesis,
     reporter: Arc<FixedReporter>,
     connectivity: Arc<Mutex<Connectivity>>,
-    peers: BTreeMap<u32, (Arc<RosterStore>, Arc<Membership>)>,
+    peers: BTreeMap<u32, Services>,
 }
 
 impl Drive {
@@ -96,17 +98,18 @@ impl Drive {
             Environment { signer: Arc::new(create_identity(id)), ..self.simulation.start_peer(PeerId(id)) };
         self.connectivity.lock().boot_ids.insert(PeerId(id), environment.boot_id);
         let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(PeerId(id))).unwrap();
-        let consensus = Consensus::start(
-            environment.clone(),
-            roster.clone(),
-            HeadStore::start(environment.clone(), roster.clone()),
-            Arc::new(NoContent),
-            |_| false,
-        );
+        let heads = HeadStore::start(environment.clone(), roster.clone());
+        let consensus =
+            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), |_| false);
         let liveness = Arc::new(ExactLiveness { observer: PeerId(id), connectivity: self.connectivity.clone() });
         self.peers.insert(
             id,
-            (roster.clone(), Membership::start(environment, roster, consensus, liveness, self.reporter.clone())),
+            (
+                roster.clone(),
+                Membership::start(environment, roster, consensus.clone(), liveness, self.reporter.clone()),
+                consensus,
+                heads,
+            ),
         );
     }
 
@@ -148,6 +151,14 @@ impl Drive {
 
     pub fn get_membership(&self, id: u32) -> &Arc<Membership> {
         &self.peers[&id].1
+    }
+
+    pub fn get_consensus(&self, id: u32) -> &Arc<Consensus> {
+        &self.peers[&id].2
+    }
+
+    pub fn get_heads(&self, id: u32) -> &HeadStore {
+        &self.peers[&id].3
     }
 
     pub fn get_store(&self, id: u32) -> &RosterStore {

@@ -1,6 +1,7 @@
 //! Tests of membership changes through the commit protocol, on simulated peers.
 #![cfg(test)]
 
+mod divergence;
 mod fixture;
 mod joining;
 mod lost_servers;

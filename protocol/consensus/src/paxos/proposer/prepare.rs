@@ -143,7 +143,7 @@ impl Proposer {
             }
         }
         let is_promised = answers.iter().all(|answer| answer.value.is_promised);
-        let mut view = self.reader.merge_answers(log, known_head.clone(), answers)?;
+        let mut view = self.reader.merge_answers(log, known_head.clone(), answers, retry.get_remaining_time()).await?;
         let assembly = self.begin_assembly(&view, round);
         let result = self.environment.run_with_timeout(assembly_timeout, OptionFuture::from(assembly.clone())).await;
         let late_assembly = assembly.filter(|_| is_fast && result.is_err());
@@ -153,7 +153,7 @@ impl Proposer {
         if let Some(voter) = view.find_dispensable_voter().filter(|_| is_promised && !is_assembled)
             && let Some(answers) = self.collect_promises_without(voter, &ballot_guard.group, &request).await
         {
-            view = self.reader.merge_answers(log, known_head, answers)?;
+            view = self.reader.merge_answers(log, known_head, answers, retry.get_remaining_time()).await?;
         }
         if let Some(head) = view.head.as_ref().filter(|_| is_assembled && target_slot.is_some()) {
             // A slot needs completion when its proposer has failed, so nobody else announces the record.

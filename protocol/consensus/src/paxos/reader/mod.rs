@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{RequestId, Slot};
 use meshdrive_core::record::{Intent, LogId};
@@ -127,9 +128,12 @@ impl LogReader {
                 read: ReadLog { log, known_slot: get_slot(&known_head), request_ids: request_ids.to_vec() },
                 slot,
             };
-            let answers =
-                self.client.call_quorum(&self.client.get_log_group(log)?, &request, retry.get_remaining_time()).await;
-            match answers.and_then(|answers| self.merge_answers(log, known_head, answers)) {
+            let group = self.client.get_log_group(log)?;
+            let answers = self.client.call_quorum(&group, &request, retry.get_remaining_time());
+            match answers
+                .and_then(|answers| self.merge_answers(log, known_head, answers, retry.get_remaining_time()))
+                .await
+            {
                 Ok(view) if view.iterate_undecided_votes().all(|vote| vote.proposal.record.slot > slot) => {
                     return Ok(view);
                 }
@@ -148,9 +152,12 @@ impl LogReader {
         let known_head = self.logs.get_head(log);
         let request = ReadLog { log, known_slot: get_slot(&known_head), request_ids };
         loop {
-            let answers =
-                self.client.call_quorum(&self.client.get_log_group(log)?, &request, retry.get_remaining_time()).await;
-            match answers.and_then(|answers| self.merge_answers(log, known_head.clone(), answers)) {
+            let group = self.client.get_log_group(log)?;
+            let answers = self.client.call_quorum(&group, &request, retry.get_remaining_time());
+            match answers
+                .and_then(|answers| self.merge_answers(log, known_head.clone(), answers, retry.get_remaining_time()))
+                .await
+            {
                 Ok(view) => return Ok(view),
                 Err(rejection) => retry.wait_after(rejection).await?,
             }

@@ -1,6 +1,7 @@
 //! What a quorum's answers together say about one log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::ids::{LeaseEpoch, PeerId, RequestId, Slot};
@@ -26,6 +27,10 @@ pub struct QuorumView {
     pub roster: Arc<Roster>,
     /// The parent intents that count as the results of their requests.
     pub request_intents: Vec<SignedRecord>,
+}
+
+fn has_reached_slot(view: &LogView, slot: Slot) -> bool {
+    view.head_slot >= slot || view.votes.iter().any(|vote| vote.proposal.record.slot >= slot)
 }
 
 impl QuorumView {
@@ -81,10 +86,7 @@ impl QuorumView {
     /// after the head was proposed, since a quorum then had the slot before it.
     pub fn is_lookup_complete(&self) -> bool {
         let head_slot = self.get_head_slot();
-        let has_reached = |view: &LogView| {
-            view.head_slot >= head_slot || view.votes.iter().any(|vote| vote.proposal.record.slot >= head_slot)
-        };
-        self.known_slot == head_slot || self.answers.iter().all(|answer| has_reached(&answer.value))
+        self.known_slot == head_slot || self.answers.iter().all(|answer| has_reached_slot(&answer.value, head_slot))
     }
 
     /// Returns the head's lease unless it has expired. A renewal reaches a quorum, so one answer knows the last one.
@@ -129,15 +131,21 @@ impl LogReader {
     }
 
     /// Verifies and stores the highest head of `answers`. `known_head` is this peer's head from before the request.
-    pub(crate) fn merge_answers(
+    pub(crate) async fn merge_answers(
         &self,
         log: LogId,
         known_head: Option<Arc<CertifiedRecord>>,
         answers: Vec<Answer<LogView>>,
+        timeout: Duration,
     ) -> Result<QuorumView, Rejection> {
         answers.iter().for_each(|answer| self.client.ballot_clock.observe_counter(answer.value.highest_counter));
         let (known_slot, roster) = (get_slot(&known_head), self.roster.get_roster());
         let highest = answers.iter().max_by_key(|answer| answer.value.head_slot);
+        // Every quorum has a voter of this peer's head, unless the servers have lost it.
+        let is_contradicted = !answers.iter().any(|answer| has_reached_slot(&answer.value, known_slot));
+        if is_contradicted || !self.logs.heads.is_head_trusted(log) {
+            self.logs.heads.confirm_head(log, timeout).await.map_err(Rejection::from_transient)?;
+        }
         let Some(highest) = highest.filter(|answer| answer.value.head_slot > known_slot) else {
             return Ok(QuorumView { log, head: known_head, known_slot, answers, roster, request_intents: Vec::new() });
         };

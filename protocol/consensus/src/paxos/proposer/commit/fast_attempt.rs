@@ -55,7 +55,9 @@ impl<'a> Commit<'a> {
         let key_version = proposer.roster.get_roster().key_version;
         let is_key_current = view.roster.key_version == key_version && proposer.roster_lease.covers_key(key_version);
         let proposal = proposer.build_proposal(&view, entry, (*request_id, *claim), draft);
-        let Some(proposal) = proposal.ok().filter(|_| is_key_current) else {
+        // A fast proposal hands this peer's head to the acceptors without reading theirs.
+        let is_head_trusted = view.head.is_none() || proposer.logs.heads.is_head_trusted(view.log);
+        let Some(proposal) = proposal.ok().filter(|_| is_key_current && is_head_trusted) else {
             self.fast_attempt_count = 0;
             return Ok(());
         };

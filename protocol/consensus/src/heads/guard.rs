@@ -1,0 +1,32 @@
+//! Lets a peer keep heads that the servers have lost, as after most of them were restored from backups.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::environment::WriteBatch;
+use meshdrive_core::record::LogId;
+
+use crate::heads::HeadError;
+
+/// Decides whether the heads of this peer may be used and replaced.
+#[async_trait]
+pub trait HeadGuard: Send + Sync {
+    /// Returns whether the acceptors of `log` are known to have this peer's head of it.
+    fn is_head_trusted(&self, log: LogId) -> bool;
+
+    /// Looks up this peer's head of `log` at its acceptors, and fails unless they confirm it within `timeout`.
+    async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError>;
+
+    /// Like [`Self::confirm_head`], before a record that skips slots replaces the head. It fails only if records are
+    /// lost, since the laptops of a site that is cut off must still follow its server.
+    async fn prepare_replacement(&self, log: LogId) -> Result<(), HeadError>;
+
+    /// Returns whether `head` may replace `previous_head` by `batch`. It runs under the shard's lock.
+    fn admit_head(
+        &self,
+        previous_head: Option<&CertifiedRecord>,
+        head: &CertifiedRecord,
+        batch: &mut WriteBatch,
+    ) -> bool;
+}

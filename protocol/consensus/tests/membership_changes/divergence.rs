@@ -1,0 +1,143 @@
+//! A laptop whose records the servers have lost in a restore from backups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_consensus::membership::DivergenceDetector;
+use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Draft, LeaseClaim};
+use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::{Entry, EntryKind, SealedManifest};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, RequestId};
+use meshdrive_core::record::LogId;
+
+use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER};
+
+const SERVERS: std::ops::Range<u32> = 2..7;
+
+fn create_log(file: u128) -> LogId {
+    LogId::File(FileKey { directory: DirectoryId::ROOT, name_hash: NameHash(file.to_le_bytes()) })
+}
+
+/// Has `author` save the next version of `file` under the request `number`.
+fn save_file(drive: &Drive, author: u32, file: u128, number: u128) -> bool {
+    let request_id = RequestId(number.to_le_bytes());
+    let request = CommitRequest {
+        log: create_log(file),
+        request_id,
+        batched_request_ids: Vec::new(),
+        claim: LeaseClaim::Unleased,
+        timeout: TIMEOUT,
+    };
+    let build_draft = |context: &BuildContext| {
+        let entry = Entry {
+            version: context.entry.as_ref().map_or(0, |entry| entry.version) + 1,
+            kind: EntryKind::File,
+            request_id,
+            author: PeerId(author),
+            lease_epoch: context.lease_epoch,
+            directory_id: None,
+            content: None,
+            transaction: None,
+            previous_part_version: 0,
+            manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
+        };
+        Ok::<_, ()>(Draft::Write { entries: vec![entry], receipts: Vec::new() })
+    };
+    drive.simulation.block_on(drive.get_consensus(author).proposer.commit_with(request, build_draft)).is_ok()
+}
+
+fn read_latest(drive: &Drive, reader: u32, file: u128) -> Option<Arc<CertifiedRecord>> {
+    drive.simulation.block_on(drive.get_consensus(reader).reader.read_latest(create_log(file), TIMEOUT)).ok()?.head
+}
+
+fn start_detector(drive: &Drive) -> Arc<DivergenceDetector> {
+    let detector = DivergenceDetector::start(drive.get_membership(WRITER).clone(), 0);
+    drive.simulation.block_on(detector.check_now());
+    detector
+}
+
+/// Runs `action`, and then restores the servers and the admin to their state before it, while the writer is cut off.
+fn undo_on_servers(drive: &mut Drive, action: impl FnOnce(&Drive)) {
+    drive.simulation.run_for(TIMEOUT);
+    let backups = Vec::from_iter(SERVERS.chain([ADMIN]).map(|id| (id, drive.simulation.snapshot_disk(PeerId(id)))));
+    action(drive);
+    drive.simulation.run_for(TIMEOUT);
+    drive.isolate_peer(WRITER);
+    backups.iter().for_each(|(id, backup)| drive.simulation.restore_disk(PeerId(*id), backup.clone()));
+    backups.iter().for_each(|&(id, _)| drive.start_peer(id));
+    drive.simulation.run_for(TIMEOUT);
+}
+
+#[test]
+fn one_undone_record_among_many_is_detected() {
+    const FILE_COUNT: u128 = 200;
+    for undone_file in [None, Some(0), Some(FILE_COUNT)] {
+        let mut drive = Drive::start(5);
+        let detector = start_detector(&drive);
+        (1..FILE_COUNT).for_each(|file| assert!(save_file(&drive, ADMIN, file, 1)));
+        undo_on_servers(&mut drive, |drive| {
+            for file in
+                undone_file.into_iter().inspect(|&file| assert!(save_file(drive, ADMIN, file, 1))).chain(1..FILE_COUNT)
+            {
+                read_latest(drive, WRITER, file).unwrap();
+            }
+        });
+        drive.heal_network();
+        drive.simulation.run_for(TIMEOUT * 3);
+        drive.simulation.block_on(detector.check_now());
+        assert_eq!(detector.is_diverged(), undone_file.is_some());
+    }
+}
+
+#[test]
+fn undone_head_neither_replaces_a_later_save_nor_is_replaced_by_it() {
+    for (undone_count, new_count, is_write) in
+        [(1, 1, false), (1, 2, false), (1, 3, false), (3, 1, false), (3, 1, true)]
+    {
+        let mut drive = Drive::start(5);
+        let detector = start_detector(&drive);
+        undo_on_servers(&mut drive, |drive| {
+            (0..undone_count).for_each(|number| assert!(save_file(drive, WRITER, 1, number)))
+        });
+        (0..new_count).for_each(|number| assert!(save_file(&drive, ADMIN, 1, 100 + number)));
+        drive.heal_network();
+        assert!(if is_write { !save_file(&drive, WRITER, 1, 50) } else { read_latest(&drive, WRITER, 1).is_none() });
+        assert!(detector.is_diverged());
+        drive.simulation.run_for(TIMEOUT);
+        let head = read_latest(&drive, ADMIN, 1).unwrap();
+        assert_eq!((head.writer, u128::from(head.slot)), (PeerId(ADMIN), new_count));
+        assert_eq!(drive.get_heads(WRITER).get_head(create_log(1)).unwrap().writer, PeerId(WRITER));
+    }
+}
+
+#[test]
+fn undone_head_that_was_replaced_before_the_restart_was_noticed_is_detected() {
+    for new_count in [2, 3] {
+        let mut drive = Drive::start(5);
+        let detector = start_detector(&drive);
+        undo_on_servers(&mut drive, |drive| assert!(save_file(drive, WRITER, 1, 1)));
+        (0..new_count).for_each(|number| assert!(save_file(&drive, ADMIN, 1, 100 + number)));
+        drive.get_heads(WRITER).add_verified_record(read_latest(&drive, ADMIN, 1).unwrap());
+        drive.heal_network();
+        drive.simulation.run_for(TIMEOUT * 3);
+        drive.simulation.block_on(detector.check_now());
+        assert!(detector.is_diverged());
+    }
+}
+
+#[test]
+fn ordinary_restart_and_skipped_slots_are_no_divergence() {
+    let mut drive = Drive::start(5);
+    let detector = start_detector(&drive);
+    assert!(save_file(&drive, WRITER, 1, 1));
+    for round in 1..=2 {
+        SERVERS.for_each(|id| drive.start_peer(id));
+        drive.simulation.run_for(TIMEOUT);
+        (0..3).for_each(|number| assert!(save_file(&drive, ADMIN, 1, round * 100 + number)));
+        let start_time = drive.simulation.get_time();
+        assert!(read_latest(&drive, WRITER, 1).is_some());
+        drive.simulation.block_on(detector.check_now());
+        assert!(drive.simulation.get_time() - start_time < Duration::from_secs(1));
+    }
+    assert!(!detector.is_diverged());
+}
