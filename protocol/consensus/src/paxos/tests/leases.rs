@@ -1,7 +1,9 @@
 //! Explicit leases: exclusion, renewal, expiry and fencing.
 
+use std::ops::Bound::Unbounded;
 use std::time::Duration;
 
+use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{LeaseEpoch, PeerId};
 use meshdrive_simenv::{Message, Verdict};
 
@@ -81,6 +83,29 @@ fn lease_survives_a_restart_of_all_acceptors() {
     cluster.start_all_peers();
     assert_lease_held(&cluster, cluster.laptops[1], cluster.laptops[0]);
     cluster.run_for(LEASE_TTL);
+    assert_eq!(cluster.append_version(cluster.laptops[1], 1), 1);
+}
+
+#[test]
+fn expiry_of_a_lease_from_format_2_is_recorded() {
+    let mut cluster = Cluster::launch(5, 2);
+    let epoch = cluster.acquire_lease(cluster.laptops[0], 100);
+    cluster.run_for(LEASE_TTL / 2);
+    for &server in &cluster.servers {
+        // Format 2 has no index of the leased logs.
+        let database = cluster.start_peer(server).database;
+        for table in [Table(37), Table(39)] {
+            database
+                .scan(table, Unbounded, Unbounded, usize::MAX)
+                .into_iter()
+                .for_each(|(key, _)| database.delete_value(table, key));
+        }
+        cluster.block_on(database.sync()).unwrap();
+    }
+    cluster.start_all_peers();
+    cluster.run_for(LEASE_TTL * 2);
+    cluster.start_all_peers();
+    assert_eq!(renew_lease(&cluster, cluster.laptops[0], epoch), Err(ConsensusError::StaleLease(epoch)));
     assert_eq!(cluster.append_version(cluster.laptops[1], 1), 1);
 }
 
