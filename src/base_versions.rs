@@ -99,6 +99,12 @@ impl BaseVersionStore {
         Ok(self.connection.lock().prepare_cached(sql)?.execute(keys).map(drop)?)
     }
 
+    /// Returns whether `local_path` has a base for any path of any drive.
+    pub fn has_base(&self, local_path: &Path) -> Result<bool> {
+        let sql = "SELECT 1 FROM base_versions_v1 WHERE local_key = ?1";
+        Ok(self.connection.lock().prepare_cached(sql)?.exists([hash_local_path(local_path)])?)
+    }
+
     /// Forgets that the file at `local_path` is a copy of any path of any drive, except of versions with `content_hash`.
     pub fn remove_other_contents(&self, local_path: &Path, content_hash: blake3::Hash) -> Result<()> {
         let sql = "DELETE FROM base_versions_v1 WHERE local_key = ?1 AND content_hash != ?2";

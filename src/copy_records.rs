@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::transfer::copy_origin::CopyOrigin;
+use crate::transfer::tree_origin::TreeOrigin;
 
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS records_v1 (key BLOB PRIMARY KEY, json TEXT NOT NULL) WITHOUT ROWID;";
 
@@ -61,9 +62,27 @@ impl CopyRecords {
         self.write_value(self.build_key(remote_path, local_path), &record)
     }
 
-    /// Records `modes`, and that no save is pending.
+    /// Records `modes`, that the copy exists, and that no save is pending.
     pub fn set_modes(&self, remote_path: &DrivePath, local_path: &Path, modes: Modes) -> Result<()> {
+        self.record_presence(local_path)?;
         self.set_record(remote_path, local_path, CopyRecord { modes: Some(modes), pending_save: None })
+    }
+
+    /// Returns when a transfer last recorded that `local_path` exists.
+    pub fn get_presence_time(&self, local_path: &Path) -> Result<Option<i64>> {
+        self.read_value(hash_key("present", local_path))
+    }
+
+    pub fn record_presence(&self, local_path: &Path) -> Result<()> {
+        self.write_value(hash_key("present", local_path), &get_time_ns())
+    }
+
+    pub fn get_tree_origin(&self, directory: &Path) -> Result<Option<TreeOrigin>> {
+        self.read_value(hash_key("tree", directory))
+    }
+
+    pub fn set_tree_origin(&self, directory: &Path, origin: &TreeOrigin) -> Result<()> {
+        self.write_value(hash_key("tree", directory), origin)
     }
 
     /// Returns the modification time that the directory `local_path` had after its last transfer.
@@ -123,7 +142,7 @@ impl CopyRecords {
     pub fn move_records(&self, remote_path: &DrivePath, old_path: &Path, new_path: &Path) -> Result<()> {
         let [old_keys, new_keys] = [old_path, new_path].map(|path| {
             let (record_key, time_key) = (self.build_key(remote_path, path), self.build_time_key(remote_path, path));
-            [record_key, time_key, hash_key("link", path), hash_key("origin", path)]
+            [record_key, time_key, hash_key("link", path), hash_key("origin", path), hash_key("present", path)]
         });
         let connection = self.connection.lock();
         let mut statement = connection.prepare_cached("UPDATE OR REPLACE records_v1 SET key = ?2 WHERE key = ?1")?;
@@ -147,6 +166,10 @@ impl CopyRecords {
         let result = statement.execute(params![key, serde_json::to_string(value)?]);
         result.map(drop).with_context(|| format!("cannot write the database {}", self.database_path.display()))
     }
+}
+
+pub fn get_time_ns() -> i64 {
+    jiff::Timestamp::now().as_nanosecond().try_into().unwrap_or(i64::MAX)
 }
 
 fn hash_key(scope: &str, local_path: &Path) -> [u8; 32] {

@@ -18,15 +18,17 @@ use crate::arguments::{STANDARD_STREAM, VersionSelection, parse_drive_path};
 use crate::failure::{Failures, SilentExit, create_usage_error};
 use crate::session::Session;
 use crate::terminal::format_size;
-use crate::transfer::batch::{BatchOptions, Outcome};
+use crate::transfer::batch::BatchOptions;
 use crate::transfer::canonicalize_parent;
 use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::LocalDirectories;
 use crate::transfer::download::Downloader;
+use crate::transfer::download::units::group_units;
 use crate::transfer::local_tree::DirectoryAttributes;
 use crate::transfer::progress::create_progress_bar;
 use crate::transfer::respelling::Respeller;
 use crate::transfer::resumable_file::discard_all_downloads;
+use crate::transfer::tree_origin::TreeOrigin;
 use crate::tree::{TreeEntry, convert_listing_error};
 
 #[derive(Args)]
@@ -151,17 +153,26 @@ async fn download_tree(
             }
         })
     });
-    let retries = CongestionRetries::new(downloader.session.timeout);
-    let operations = entries.map(async |entry| match entry? {
-        Some((listed, local_path)) => {
-            let download = async || downloader.download_if_changed(&listed, &local_path).await;
-            retries.run_transfer(download).await.context(listed.path)
+    let (mut items, mut errors) = (Vec::new(), Vec::new());
+    for entry in entries.collect::<Vec<_>>().await {
+        match entry {
+            Ok(item) => items.extend(item),
+            Err(error) => errors.push(Err(error)),
         }
-        None => Ok(Outcome::Directory),
+    }
+    let Downloader { bases, records, options, .. } = downloader;
+    let origin =
+        TreeOrigin::start_download(bases, records, records.hash_source(root), local_root, options.at.is_some())?;
+    let retries = CongestionRetries::new(downloader.session.timeout);
+    let units = errors.into_iter().chain(group_units(items).into_iter().map(Ok));
+    let operations = stream::iter(units).map(async |unit| {
+        let items = unit?;
+        retries.run_transfer(async || downloader.download_unit_if_changed(&items).await).await
     });
     let mut failures = Failures::new(downloader.session.format);
     failures
         .check_result(batch.run_batch(operations, "fetched", downloader.session.format, &downloader.progress).await);
+    failures.check_result(origin.finish_download(records, local_root));
     directories.finish_directories().for_each(|result| _ = failures.check_result(result));
     failures.into_result()
 }

@@ -7,11 +7,11 @@ use std::{fs, io};
 
 use meshdrive_client::lock_files::LockName;
 use meshdrive_client::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
-use meshdrive_client::sync::{Kind, LocalEntry, Stamp, Tree};
+use meshdrive_client::sync::{Identity, Kind, LocalEntry, Stamp, Tree};
 use meshdrive_platform::{LocalKind, escape_name, get_path_status, unescape_name};
 
 use super::exclusions::Exclusions;
-use super::local_entries::{inspect_path, is_missing};
+use super::local_entries::{inspect_path, is_missing, read_stamp};
 use super::roots::{Roots, get_name};
 use crate::transfer::local_tree::list_drive_mount_points;
 use crate::transfer::partial_files::{is_partial_name, remove_abandoned_files};
@@ -34,6 +34,8 @@ pub struct Scanner {
     partial_directories: BTreeSet<PathBuf>,
     /// The entries that cannot be saved, with the reason.
     pub problems: BTreeMap<Key, String>,
+    /// For those of `problems` that are due to a name, the entries that have no node.
+    skipped_paths: BTreeMap<Key, Vec<PathBuf>>,
     /// The keys whose local entries have changed. The caller drains them.
     pub changed_keys: Vec<Key>,
 }
@@ -44,8 +46,18 @@ fn is_local_directory(tree: &Tree, key: &str) -> bool {
 
 impl Scanner {
     pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>, exclusions: Exclusions) -> Self {
-        let (mount_points, lock_keys, partial_directories, problems, changed_keys) = Default::default();
-        Self { roots, secrets, exclusions, mount_points, lock_keys, partial_directories, problems, changed_keys }
+        let (mount_points, lock_keys, partial_directories, problems, skipped_paths, changed_keys) = Default::default();
+        Self {
+            roots,
+            secrets,
+            exclusions,
+            mount_points,
+            lock_keys,
+            partial_directories,
+            problems,
+            skipped_paths,
+            changed_keys,
+        }
     }
 
     /// Reads every directory. It fails only if the root is unreadable.
@@ -138,11 +150,13 @@ impl Scanner {
         let is_child = |key: &Key| split_key(key).0 == directory;
         self.lock_keys.extract_if(get_descendant_range(directory), is_child).for_each(drop);
         self.problems.extract_if(get_descendant_range(directory), |key, _| is_child(key)).for_each(drop);
+        self.skipped_paths.extract_if(get_descendant_range(directory), |key, _| is_child(key)).for_each(drop);
         let mut spellings = BTreeMap::<Key, Vec<String>>::new();
         for local_name in local_names {
             let Some(name) = unescape_name(&local_name) else {
-                self.problems
-                    .insert(join_key(directory, &local_name.to_string_lossy()), "its name is not valid Unicode".into());
+                let key = join_key(directory, &local_name.to_string_lossy());
+                self.skipped_paths.entry(key.clone()).or_default().push(path.join(&local_name));
+                self.problems.insert(key, "its name is not valid Unicode".into());
                 continue;
             };
             let key = join_key(directory, &name);
@@ -163,6 +177,8 @@ impl Scanner {
                 let detail =
                     format!("{other_name:?} is not saved, because the drive takes it for {name:?}; rename one of them");
                 self.problems.insert(key.clone(), detail);
+                self.skipped_paths
+                    .insert(key.clone(), names[1..].iter().map(|name| path.join(escape_name(name))).collect());
             }
             self.observe_entry(tree, key, &names[0], &path.join(escape_name(&names[0])), depth);
         }
@@ -197,9 +213,22 @@ impl Scanner {
         }
         self.lock_keys.extract_if(get_descendant_range(&key), |_| true).for_each(drop);
         self.problems.extract_if(get_descendant_range(&key), |_, _| true).for_each(drop);
+        self.skipped_paths.extract_if(get_descendant_range(&key), |_, _| true).for_each(drop);
         tree.set_local(&key, entry);
         self.changed_keys.push(key);
         true
+    }
+
+    /// Returns the entries that cannot be saved because of their name, or of that of a directory above them.
+    pub fn list_skipped_files(&self) -> Vec<Identity> {
+        let (mut paths, mut identities) = (Vec::from_iter(self.skipped_paths.values().flatten().cloned()), Vec::new());
+        while let Some(path) = paths.pop() {
+            identities.extend(read_stamp(&path).map(|stamp| stamp.identity));
+            if !path.is_symlink() {
+                paths.extend(fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path()));
+            }
+        }
+        identities
     }
 
     /// Returns the files that have a program's lock file beside them.

@@ -33,6 +33,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS exclusions (id INTEGER PRIMARY KEY, identities TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS removed_files (key TEXT PRIMARY KEY, versions TEXT NOT NULL, time INTEGER NOT NULL);
     DELETE FROM removed_files WHERE time < unixepoch('now', '-30 days');
+    CREATE TABLE IF NOT EXISTS removed_records (key TEXT PRIMARY KEY, record TEXT NOT NULL, time INTEGER NOT NULL);
+    DELETE FROM removed_records WHERE time < unixepoch('now', '-30 days');
     CREATE TABLE IF NOT EXISTS root_state (id INTEGER PRIMARY KEY, state TEXT NOT NULL)";
 const ANSWER_FILE_NAME: &str = "answer";
 const TEMPORARY_DIRECTORY_NAME: &str = "temporary";
@@ -144,6 +146,20 @@ impl Store {
 
     pub fn clear_removed_versions(&self, key: &str) -> Result<()> {
         self.connection.lock().prepare_cached("DELETE FROM removed_files WHERE key = ?")?.execute([key])?;
+        Ok(())
+    }
+
+    /// Returns the record of a file that the user was about to delete or rename away from `key`.
+    pub fn load_removed_record(&self, key: &str) -> Result<Option<Record>> {
+        self.load_value("SELECT record FROM removed_records WHERE key = ?", [key])
+    }
+
+    pub fn save_removed_record(&self, key: &str, record: &Record) -> Result<()> {
+        let values = params![key, serde_json::to_string(record)?];
+        self.connection
+            .lock()
+            .prepare_cached("REPLACE INTO removed_records VALUES (?, ?, unixepoch())")?
+            .execute(values)?;
         Ok(())
     }
 

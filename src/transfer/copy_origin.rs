@@ -3,7 +3,7 @@
 //! An editor may replace a file by a new one at each save, so no identifier survives an edit. But every edit of the
 //! fetched copy is written after the fetch, and not in a directory that was elsewhere at that time.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use meshdrive_platform::{FileStatus, get_path_status};
@@ -14,6 +14,22 @@ const SECOND_NS: i64 = 1_000_000_000;
 const COARSE_TIME_NS: i64 = 2 * SECOND_NS;
 /// More than the number of backup disks that take turns at one path.
 const MAX_CONTENT_HASHES: usize = 16;
+/// The most versions that an edit is compared with.
+const MAX_EARLIER_ETAGS: usize = 4;
+/// The most entries of one directory that are searched for a renamed copy.
+const MAX_SEARCHED_ENTRIES: usize = 256;
+
+/// What has become of the copies of earlier versions that were at a path.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum EarlierCopy {
+    /// `get` has replaced each.
+    #[default]
+    Replaced,
+    /// One was deleted or moved away.
+    Missing,
+    /// One is known to exist.
+    Found,
+}
 
 /// The file that the last `get` of a new version wrote at one local path. All times are those of its file system.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +43,13 @@ pub struct CopyOrigin {
     /// The hashes of the last contents that `get` wrote at the path, in hexadecimal and newest first.
     #[serde(default)]
     content_hashes: Vec<String>,
+    /// The bases that the path has had since its last `put`, newest first.
+    #[serde(default)]
+    pub earlier_etags: Vec<String>,
+    #[serde(default)]
+    pub earlier_copy: EarlierCopy,
+    #[serde(default)]
+    file_id: u64,
     created_ns: Option<i64>,
     /// Stands in for `created_ns` on a file system without it.
     #[serde(default)]
@@ -38,13 +61,17 @@ pub struct CopyOrigin {
 impl CopyOrigin {
     /// Describes the download at `temporary_path`, which is about to be renamed within its directory.
     pub fn describe_download(temporary_path: &Path, source_hash: [u8; 32], etag: String) -> io::Result<Self> {
-        let (FileStatus { created_ns, changed_ns, modified_ns, .. }, directory) = read_statuses(temporary_path)?;
+        let (FileStatus { file_id, created_ns, changed_ns, modified_ns, .. }, directory) =
+            read_statuses(temporary_path)?;
         let (destination_hashes, content_hashes, directory_created_ns) = (Vec::new(), Vec::new(), directory.created_ns);
         Ok(Self {
             source_hash,
             etag,
             destination_hashes,
             content_hashes,
+            earlier_etags: Vec::new(),
+            earlier_copy: EarlierCopy::Replaced,
+            file_id,
             created_ns,
             changed_ns,
             modified_ns,
@@ -57,6 +84,41 @@ impl CopyOrigin {
         let earlier_hashes = earlier.into_iter().flat_map(|earlier| earlier.content_hashes.iter().cloned());
         let hashes = std::iter::once(content_hash.to_string()).chain(earlier_hashes);
         Self { content_hashes: hashes.take(MAX_CONTENT_HASHES).collect(), ..self }
+    }
+
+    /// Records what has become of the copy of `base_etag` at `path`, before the download takes that path.
+    pub fn with_earlier_copy(mut self, path: &Path, base_etag: Option<&String>, earlier: Option<&Self>) -> Self {
+        if let Some(earlier) = earlier.filter(|earlier| Some(&earlier.etag) == base_etag) {
+            (self.earlier_etags, self.earlier_copy) = (earlier.earlier_etags.clone(), earlier.earlier_copy);
+        }
+        if let Some(base_etag) = base_etag.filter(|etag| **etag != self.etag) {
+            self.earlier_etags.insert(0, base_etag.clone());
+            self.earlier_etags.truncate(MAX_EARLIER_ETAGS);
+            if path.symlink_metadata().is_err() {
+                let is_found = earlier.is_some_and(|earlier| earlier.is_renamed_from(path));
+                self.earlier_copy =
+                    self.earlier_copy.max(if is_found { EarlierCopy::Found } else { EarlierCopy::Missing });
+            }
+        }
+        self
+    }
+
+    /// Returns whether `path` is the very file that was fetched.
+    pub fn describes_file(&self, path: &Path) -> bool {
+        let status = fs::canonicalize(path).and_then(|path| get_path_status(&path));
+        status.is_ok_and(|status| (status.file_id, status.created_ns) == (self.file_id, self.created_ns))
+    }
+
+    /// Returns whether the fetched file exists at `path` with one name changed: its own, or that of a directory that has
+    /// been created again since.
+    fn is_renamed_from(&self, path: &Path) -> bool {
+        let is_new = |path: &&Path| get_path_status(path).ok().is_none_or(|status| status.created_ns > self.created_ns);
+        path.ancestors().take_while(is_new).any(|renamed_path| {
+            let remainder = path.strip_prefix(renamed_path).unwrap_or(path);
+            let entries = renamed_path.parent().and_then(|parent| fs::read_dir(parent).ok()).into_iter().flatten();
+            let mut paths = entries.flatten().take(MAX_SEARCHED_ENTRIES).map(|entry| entry.path());
+            paths.any(|other_path| self.describes_file(&PathBuf::from_iter(other_path.iter().chain(remainder))))
+        })
     }
 
     pub fn without_content_hashes(self) -> Self {

@@ -1,5 +1,7 @@
 //! Fetching a file into a local copy. The copy appears whole or not at all, and unsaved edits are never overwritten.
 
+pub mod units;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -106,7 +108,9 @@ impl Downloader<'_> {
         self.records.set_modes(remote_path, local_path, modes)?;
         let origin =
             CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?
-                .with_content_hashes(content_hash, old_origin.as_ref());
+                .with_content_hashes(content_hash, old_origin.as_ref())
+                .with_earlier_copy(target_path, base.as_ref().map(|base| &base.etag), old_origin.as_ref());
+        self.remove_outdated_indexes(remote_path, target_path, content_hash).await?;
         // The content of an unrelated path rests on no version that was transferred to or from `local_path`.
         if !old_origin.as_ref().map_or(base.is_some(), |old| old.is_copy_of(origin.source_hash)) {
             self.bases.remove_other_contents(local_path, content_hash)?;
@@ -203,7 +207,7 @@ impl Downloader<'_> {
     }
 
     /// Fetches the `listed` version of a file of a tree, unless the copy came from that version, even if it was edited.
-    pub async fn download_if_changed(&self, listed: &TreeEntry, local_path: &Path) -> Result<Outcome> {
+    async fn download_if_changed(&self, listed: &TreeEntry, local_path: &Path) -> Result<Outcome> {
         let TreeEntry { path: remote_path, entry } = listed;
         let is_current = match self.bases.get_base(remote_path, local_path)? {
             Some(base) if Some(&base.etag) != entry.etag.as_ref() => false,
@@ -301,14 +305,15 @@ async fn hash_existing_copy(local_path: &Path) -> Result<Option<blake3::Hash>> {
     Ok(Some(LocalContent::open(local_path, metadata.is_symlink()).await?.compute_hash().await?))
 }
 
-/// Returns the first free name of the form `plan.local-1.dwg`. The extension stays last, so that programs open it.
-fn find_backup_path(local_path: &Path) -> PathBuf {
+/// Returns a name of the form `plan.local-1.dwg`. The extension stays last, so that programs open it.
+fn create_backup_path(local_path: &Path, number: u64) -> PathBuf {
     let stem = local_path.file_stem().unwrap_or_default().to_string_lossy();
     let extension = local_path.extension().map(|extension| format!(".{}", extension.display())).unwrap_or_default();
-    let extension = &extension[..extension.floor_char_boundary(MAX_NAME_BYTES / 2)];
-    let mut candidates = (1u64..).map(|number| {
-        let suffix = format!(".local-{number}{extension}");
-        local_path.with_file_name(stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix)
-    });
+    let suffix = format!(".local-{number}{}", &extension[..extension.floor_char_boundary(MAX_NAME_BYTES / 2)]);
+    local_path.with_file_name(stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix)
+}
+
+fn find_backup_path(local_path: &Path) -> PathBuf {
+    let mut candidates = (1..).map(|number| create_backup_path(local_path, number));
     candidates.find(|path| path.symlink_metadata().is_err()).expect("the candidates are endless")
 }

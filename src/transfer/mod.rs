@@ -15,6 +15,7 @@ pub mod respelling;
 pub mod resumable_file;
 pub mod secrets;
 mod sidecars;
+pub mod tree_origin;
 pub mod upload;
 
 use std::path::{Path, PathBuf};

@@ -1,9 +1,10 @@
-//! The journal and the log beside a local SQLite database.
+//! The journal and the log beside a local SQLite database, and the spatial indexes beside a shapefile.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use meshdrive_client::shapefile::{FIRST_INDEX_PART, MAIN_PART, PART_COUNT, PartName};
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar};
 use meshdrive_core::path::DrivePath;
 
@@ -47,4 +48,17 @@ fn read_prefix(path: &Path, length: usize) -> Vec<u8> {
         File::open(path).and_then(|file| file.take(length as u64).read_to_end(&mut prefix)).ok();
     }
     prefix
+}
+
+/// Returns the paths of the spatial indexes on both sides, if `remote_path` is the `.shp` of a shapefile.
+pub fn list_spatial_indexes(remote_path: &DrivePath, local_path: &Path) -> Vec<(DrivePath, PathBuf)> {
+    let Some(name) = PartName::parse(remote_path).filter(|name| name.index == MAIN_PART) else { return Vec::new() };
+    let create_paths = |index| {
+        let remote_path = name.create_path(index);
+        let extension = remote_path.as_str().rsplit('.').next().unwrap_or_default();
+        let uppercase_path = Some(local_path.with_extension(extension.to_uppercase())).filter(|path| path.exists());
+        let local_path = uppercase_path.unwrap_or_else(|| local_path.with_extension(extension));
+        (remote_path, local_path)
+    };
+    (FIRST_INDEX_PART..PART_COUNT).map(create_paths).collect()
 }

@@ -1,6 +1,7 @@
 //! Saving local files on the version that each was fetched as.
 
 pub mod lost_files;
+mod older_copies;
 pub mod units;
 
 use std::path::Path;
@@ -307,7 +308,15 @@ impl Uploader<'_> {
             (item, copy);
         let hash = content.compute_hash().await?.into();
         let digest = ContentDigest { size: content.get_size(), hash, is_symlink: *is_symlink };
-        let base = recorded_base.clone().filter(|base| !is_older_copy || base.content_hash == hash);
+        let mut base = recorded_base.clone().filter(|base| !is_older_copy || base.content_hash == hash);
+        if is_older_copy && base.is_none() {
+            self.record_older_copy(local_path)?;
+        } else if let Some(edited_base) = base.as_ref().filter(|base| base.content_hash != hash)
+            && matches!(self.policy, BasePolicy::Remembered)
+            && self.rests_on_earlier_copy(item, &content, edited_base).await?
+        {
+            base = None;
+        }
         let modes = self.records.get_record(remote_path, local_path)?.modes.filter(|_| !content.is_pipe);
         let base_etag = match self.policy {
             BasePolicy::Remembered => base.as_ref().map(|base| base.etag.clone()),

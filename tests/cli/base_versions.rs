@@ -122,13 +122,52 @@ async fn lookup_before_a_save_waits_for_a_peer_that_is_catching_up() -> Result<(
 }
 
 #[tokio::test]
+async fn older_copy_that_an_editor_has_replaced_is_refused() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    for (index, (put_aside, bring_back, edit)) in [
+        ("mv job/plan job/old", "mv job/old job/plan", "$a edit"),
+        ("mv job old", "mv old/plan job", "$a edit"),
+        ("mv job/plan away", "mv away job/plan", "1i edit"),
+        ("cp job/plan away", "mv away job/plan; meshdrive put job/plan job/plan || true", "$a edit"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let script = format!(
+            "mkdir {index}; cd {index}; seq 3 | meshdrive put --force - job/plan; meshdrive get -r job; sleep 0.1; {put_aside}
+            echo 4 | meshdrive append job/plan; sleep 0.1; meshdrive get -r job
+            {bring_back}; sleep 0.1; sed -i '{edit}' job/plan"
+        );
+        ana.run_script(&script).await?;
+        ana.run_failing_script(&format!("meshdrive put {index}/job/plan job/plan"), 3).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn edit_of_a_copy_that_was_fetched_again_is_saved() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("(seq 20; echo count 0) | meshdrive put - plan; meshdrive get plan").await?;
+    for (put_aside, edit) in
+        [("rm plan", "s/count .*/count 1/"), ("mv plan old", "1i edit"), ("true", "s/count .*/count 2/")]
+    {
+        let script = format!(
+            "{put_aside}; meshdrive cat plan | sed \"s/count .*/count $$/\" | meshdrive put --force - plan
+            meshdrive get plan; sleep 0.1; sed -i '{edit}' plan; meshdrive put plan"
+        );
+        ana.run_script(&script).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 #[should_panic(expected = "the older copy was saved")]
-async fn older_copy_that_an_editor_has_replaced_is_refused() {
+async fn older_content_that_is_copied_over_the_fetched_file_is_refused() {
     let (_fleet, ana, _) = launch_drive().await.unwrap();
     let script = "
-        echo 1 | meshdrive put - plan; meshdrive get plan; mv plan old
+        echo 1 | meshdrive put - plan; meshdrive get plan; cp plan old
         echo 2 | meshdrive append plan; meshdrive get plan
-        mv old plan; sleep 0.1; sed -i '$a edit' plan";
+        cp old plan; echo edit >> plan";
     ana.run_script(script).await.unwrap();
     ana.run_failing_script("meshdrive put plan", 3).await.expect("the older copy was saved");
 }

@@ -304,16 +304,33 @@ async fn has_access_times(user: &User) -> Result<bool> {
     Ok(user.run_script("echo 1 > probe; touch -a -d @1 probe; grep -q 1 probe; stat -c %X probe").await? != "1\n")
 }
 
-/// Expected failure: the stale save should leave a conflict copy, but compressed contents cannot be compared.
-#[tokio::test]
-async fn known_issue_stale_save_of_a_gzip_file_leaves_no_copy() -> Result<()> {
-    let (_fleet, ana, ben) = launch_drive().await?;
-    edit_and_sync(&ana, "seq 2000 | gzip > points.gz").await?;
+/// Returns whether a stale save of `line_count` lines, which `compress` encodes, leaves a copy after a read of the newest.
+async fn has_copy_after_stale_save(ana: &User, ben: &User, compress: &str, line_count: u32) -> Result<bool> {
+    let name = format!("points-{line_count}");
+    edit_and_sync(ana, &format!("seq {line_count} | {compress} > {name}")).await?;
     ben.run_script(SYNC).await?;
-    edit_and_sync(&ben, "(echo by ben; seq 2000) | gzip > points.gz").await?;
-    ana.run_script(&format!("{SYNC}; cksum work/points.gz; sleep 0.1")).await?;
-    let script = format!("(seq 2000; echo by ana) | gzip > work/points.gz; {SYNC} > log || test $? = 3; ls work");
-    let has_copy = ana.run_script(&script).await?.contains("(version 2 by user-1)");
+    edit_and_sync(ben, &format!("(echo by ben; seq {line_count}) | {compress} > {name}")).await?;
+    ana.run_script(&format!("{SYNC}; cksum work/{name}; sleep 0.1")).await?;
+    let script =
+        format!("(seq {line_count}; echo by ana) | {compress} > work/{name}; {SYNC} > log || test $? = 3; ls work");
+    Ok(ana.run_script(&script).await?.contains(&format!("{name} (version 2 by user-1)")))
+}
+
+#[tokio::test]
+async fn gzip_file_leaves_a_copy_only_after_a_stale_save() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    for line_count in [2000, 400_000] {
+        assert!(has_copy_after_stale_save(&ana, &ben, "gzip", line_count).await?, "{line_count} lines");
+    }
+    ben.run_script(SYNC).await?;
+    edit_and_sync(&ben, "(zcat < points-2000; echo checked) | gzip > new; mv new points-2000").await.map(drop)
+}
+
+/// Expected failure: the stale save should leave a conflict copy, but contents in an unknown encoding cannot be compared.
+#[tokio::test]
+async fn known_issue_stale_save_in_an_unknown_encoding_leaves_no_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let has_copy = has_copy_after_stale_save(&ana, &ben, "gzip | tail -c +2", 2000).await?;
     assert!(!has_copy || !has_access_times(&ana).await?, "the known issue is fixed; expect the copy here");
     Ok(())
 }

@@ -100,3 +100,41 @@ async fn excluded_path_that_is_created_after_a_rename_above_it_stays_private() -
     assert_eq!(list_drive_files(&ben).await?, "done/levels\npay\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn files_that_move_to_a_name_which_cannot_be_saved_stay_on_the_drive() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("mkdir -p work/draft work/final; echo 1 | tee work/draft/a work/b work/c; {SYNC}")).await?;
+    let script = format!(r"mv work/draft work/Final; mv work/b work/$(printf '\377'); rm work/c; {SYNC}");
+    assert_contains(&ana.run_failing_script(&script, 1).await?, &["rename one of them", "not valid Unicode"]);
+    assert_eq!(list_drive_files(&ben).await?, "b\ndraft/a\n");
+    ana.run_script(&format!(r"mv work/Final work/reviewed; rm work/$(printf '\377'); {SYNC}")).await?;
+    assert_eq!(list_drive_files(&ben).await?, "reviewed/a\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn stale_creation_after_a_saved_removal_leaves_a_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let names = "deleted renamed restored rotated";
+    ana.run_script(&format!("mkdir work; seq 20 | (cd work; tee other {names}); {SYNC}")).await?;
+    ben.run_script(&format!("for name in {names}; do echo by ben | meshdrive append north/$name; done")).await?;
+    let script = "mv work/restored .; rm work/deleted; mv work/renamed work/a.bak; mv work/rotated work/monday";
+    ana.run_script(&format!("{SYNC}; {script}; {SYNC}")).await?;
+    let script = "cp restored work; echo tuesday > work/rotated; (echo by ana; seq 20) | tee work/deleted work/renamed";
+    ana.run_failing_script(&format!("{script}; {SYNC}"), 3).await?;
+    let copies = ana.run_script("cd work; grep -l 'by ben' *'(version'*").await?;
+    assert_eq!(copies, "deleted (version 2 by user-1)\nrenamed (version 2 by user-1)\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn overwrites_that_keep_size_and_time_pause_but_new_permissions_do_not() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let write_files = |text: &str| format!("echo {text} | tee $(seq -f work/%g 30); touch -d 2026-01-01 work/*");
+    ana.run_script(&format!("mkdir work; {}; {SYNC}; chmod 600 work/*; {SYNC}", write_files("plain"))).await?;
+    let errors = ana.run_failing_script(&format!("{}; {SYNC} --jobs 2", write_files("crypt")), 3).await?;
+    assert_contains(&errors, &["overwrite 30 files"]);
+    assert_eq!(ana.run_script(&format!("{SYNC} --confirm >&2; meshdrive cat north/7")).await?, "crypt\n");
+    Ok(())
+}

@@ -203,9 +203,19 @@ async fn put_with_delete_keeps_the_old_name_of_a_file_that_is_not_saved() -> Res
 
 #[tokio::test]
 async fn put_saves_a_database_with_its_journal_and_a_shapefile_as_one() -> Result<()> {
+    for write_header in ["head -c 8 /dev/zero", r"printf '\331\325\005\371\040\241\143\327'"] {
+        check_saves_of_units(write_header).await?;
+    }
+    Ok(())
+}
+
+/// `write_header` prints the first bytes of the journal.
+async fn check_saves_of_units(write_header: &str) -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
-    let write_parts = "printf 'SQLite format 3\\0%s' $text > job/db; echo $text | tee job/roads.shp job/roads.dbf
-        { printf '\\331\\325\\005\\371\\040\\241\\143\\327'; echo $text; } > job/db-journal";
+    let write_parts = format!(
+        "printf 'SQLite format 3\\0%s' $text > job/db; echo $text | tee job/roads.shp job/roads.dbf
+        {{ {write_header}; echo $text; }} > job/db-journal"
+    );
     ana.run_script(&format!("mkdir job; text=1; {write_parts}; meshdrive put -r job")).await?;
     ben.run_script("for name in db-journal roads.shp; do echo ben | meshdrive append job/$name; done").await?;
     ana.run_failing_script(&format!("text=2; {write_parts}; meshdrive put -r job"), 3).await?;
@@ -286,4 +296,61 @@ async fn current_edits_are_neither_displaced_nor_refused() -> Result<()> {
         ana.run_script(script).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn get_keeps_an_edited_unit_apart_from_a_colleagues_parts() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let script = r"mkdir job; echo base | tee job/roads.shp job/roads.shx job/roads.dbf job/own.shp job/own.dbf
+        printf 'SQLite format 3\0' > job/db; printf '\067\177\006\202log' > job/db-wal; meshdrive put -r job";
+    ana.run_script(script).await?;
+    let script = "meshdrive get -r --consistency latest job; echo ben | tee -a job/roads.dbf job/db-wal
+        chmod 600 job/own.dbf; meshdrive put -r job";
+    ben.run_script(script).await?;
+    let script = "echo ana | tee -a job/roads.shp job/roads.shx job/own.shp job/db
+        meshdrive get -r --consistency latest job";
+    ana.run_script(script).await?;
+    let edited_names = ana.run_script("cd job; grep -l ana * | LC_ALL=C sort").await?;
+    assert_eq!(edited_names, "db.local-1\nown.shp\nroads.local-1.shp\nroads.local-1.shx\n");
+    let contents = ana.run_script("cd job; test -e db.local-1-wal; cat roads.local-1.dbf roads.sh? roads.dbf").await?;
+    assert_eq!(contents, "base\nbase\nbase\nbase\nben\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn put_deletes_no_file_that_the_tree_has_lacked_since_its_last_get() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    for (tree, replacement) in [
+        ("past", "meshdrive get -r --at $time past past"),
+        ("moved", "mv old moved"),
+        ("other", "meshdrive get -r empty other"),
+    ] {
+        let script = format!(
+            "echo 1 | meshdrive put - {tree}/own/plan; meshdrive mkdir empty; sleep 0.1; time=$(date -u +%FT%T.%NZ)
+            rm -rf old; meshdrive get -r {tree} {tree}; mv {tree} old; sleep 0.1
+            echo 1 | meshdrive put - {tree}/job/levels; meshdrive get -r {tree} {tree}; rm -r {tree}; {replacement}"
+        );
+        ana.run_script(&script).await?;
+        ana.run_failing_script(&format!("meshdrive put -r --delete {tree} {tree}"), 3).await?;
+        ana.run_script(&format!("meshdrive cat {tree}/job/levels")).await?;
+        // What the tree has had since is deleted, also if its directory is created again.
+        let script = format!("meshdrive get -r {tree} {tree}; rm -r {tree}");
+        ana.run_script(&format!("{script}; mkdir {tree}; meshdrive put -r --delete {tree} {tree}")).await?;
+        ana.run_script(&format!("test -z \"$(meshdrive ls {tree})\"")).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn spatial_index_stays_beside_no_other_geometry() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; echo 1 | tee job/roads.shp job/roads.dbf job/roads.qix; meshdrive put -r job").await?;
+    let get_tree = "meshdrive get -r --consistency latest job >&2; LC_ALL=C ls job";
+    ben.run_script(get_tree).await?;
+    ana.run_script("rm job/roads.qix; echo 2 > job/roads.dbf; meshdrive put -r job; meshdrive cat job/roads.qix")
+        .await?;
+    assert_eq!(ben.run_script(get_tree).await?, "roads.dbf\nroads.qix\nroads.shp\n");
+    ana.run_script("echo 2 > job/roads.shp; meshdrive put -r job").await?;
+    assert_eq!(ben.run_script(get_tree).await?, "roads.dbf\nroads.shp\n");
+    ben.run_script("echo 3 > job/roads.dbf; meshdrive put -r job").await.map(drop)
 }

@@ -20,6 +20,7 @@
 mod administration;
 mod bases;
 mod call;
+pub mod compression;
 mod drive;
 mod endpoint;
 mod lease;

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{FutureExt, StreamExt, stream};
@@ -18,6 +19,7 @@ use crate::transfer::batch::{BatchOptions, Outcome};
 use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::upload_directory;
 use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
+use crate::transfer::tree_origin::TreeOrigin;
 use crate::transfer::upload::units::group_units;
 use crate::transfer::upload::{BasePolicy, Uploader};
 
@@ -38,7 +40,10 @@ impl TreeUpload<'_> {
         let mut failures = Failures::new(self.uploader.session.format);
         let Differences { extra_entries, respellings, renamed_copies } =
             Differences::collect(self.uploader, &roots, self.deletes_extra_entries, &mut failures).await?;
-        renamed_copies.iter().try_for_each(|(item, old_path)| self.uploader.inherit_records(item, old_path))?;
+        for (item, old_path) in &renamed_copies {
+            self.uploader.inherit_records(item, old_path)?;
+            self.uploader.records.record_presence(&item.local_path)?;
+        }
         for respelling in &respellings {
             failures.check_result(self.respell_entry(respelling).await.context(respelling.from.clone()));
         }
@@ -219,12 +224,12 @@ impl TreeUpload<'_> {
 
     /// Returns whether the local tree had the content of `current` at its last transfer.
     async fn had_local_copy(&self, entry: &ExtraEntry, current: &VersionInfo) -> Result<bool> {
-        let Uploader { session, bases, .. } = self.uploader;
-        let bases: Vec<_> = entry
-            .recorded_paths
-            .iter()
-            .map(|local_path| bases.get_base(&entry.path, local_path))
-            .collect::<Result<_>>()?;
+        let Uploader { session, bases, records, .. } = self.uploader;
+        let find_base = |local_path: &PathBuf| match TreeOrigin::has_lacked_file(records, local_path)? {
+            true => Ok(None),
+            false => bases.get_base(&entry.path, local_path),
+        };
+        let bases: Vec<_> = entry.recorded_paths.iter().map(find_base).collect::<Result<_>>()?;
         let mut etag = bases.into_iter().flatten().map(|base| base.etag).max_by_key(|etag| parse_etag_version(etag));
         let refusal = DriveError::StaleVersion(Some(Box::new(current.clone())));
         Ok(etag.as_ref() == Some(&current.etag)

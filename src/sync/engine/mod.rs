@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Schedule, Tree, Update, plan_actions};
+use meshdrive_client::sync::{Schedule, Tree, Update, plan_actions, postpone_moved_deletions};
 use meshdrive_core::interface::{Administration, DriveError, Status, SyncStatus};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
@@ -263,6 +263,9 @@ impl Engine {
             let is_delayed = |key: &str| self.delays.is_delayed(key, now);
             let mut plan =
                 plan_actions(&self.tree, &Schedule { busy_keys: &self.jobs.busy_keys, is_delayed: &is_delayed });
+            if !self.scanner.problems.is_empty() {
+                postpone_moved_deletions(&self.tree, &mut plan.actions, || self.scanner.list_skipped_files());
+            }
             self.apply_pauses(&mut plan)?;
             self.queue_jobs(plan.actions);
         }

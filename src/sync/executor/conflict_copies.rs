@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
+use meshdrive_client::compression::GZIP_MAGIC;
 use meshdrive_client::shapefile::PART_COUNT;
-use meshdrive_client::sync::{Kind, ReplacedVersion, VersionUsage, add_replaced_version};
+use meshdrive_client::sync::{Kind, Record, ReplacedVersion, VersionUsage, add_replaced_version};
 use meshdrive_client::{ConflictCopy, Verdict, insert_label, parse_etag_version};
 use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use tokio::io::AsyncWriteExt;
@@ -19,6 +20,7 @@ use super::Executor;
 use super::databases::{find_recalculated_columns, has_outdated_counter, is_written_without_journal};
 use super::push::Snapshot;
 use super::reversion::{RowFormat, measure_reversion};
+use super::units::convert_hash;
 use crate::session::allow_missing;
 use crate::sync::Part;
 use crate::sync::local_entries::is_database;
@@ -50,7 +52,10 @@ fn is_reverted(format: RowFormat, paths: &[PathBuf; 3], has_same_shapes: bool) -
 impl Executor {
     /// Returns the older versions that have been at the path of `part`, except those with the content of its base.
     pub(super) fn list_replaced_versions(&self, part: &Part) -> Result<Vec<ReplacedVersion>> {
-        let Some(record) = &part.node.record else { return Ok(Vec::new()) };
+        part.node.record.as_ref().map_or(Ok(Vec::new()), |record| self.list_older_versions(part, record))
+    }
+
+    fn list_older_versions(&self, part: &Part, record: &Record) -> Result<Vec<ReplacedVersion>> {
         let mut versions = self.store.load_removed_versions(&part.key)?;
         record.replaced_versions.iter().for_each(|version| add_replaced_version(&mut versions, version.clone()));
         versions.retain(|version| version.hash != record.hash);
@@ -77,9 +82,12 @@ impl Executor {
     /// All copies get one label, so that they are a unit too.
     async fn plan_unit_copy(&self, parts: &[Part]) -> Result<Vec<ConflictCopy>> {
         let mut versions = Vec::new();
-        for part in parts.iter().filter(|part| part.node.match_kind(Kind::File)[2]) {
-            let version = self.confirm_version(part, Consistency::Local).await?.unwrap_or_default();
-            versions.push((part, version));
+        for part in parts {
+            let version = match part.node.match_kind(Kind::File)[2] {
+                true => self.confirm_version(part, Consistency::Local).await?,
+                false => self.find_removed_file(part).await?.map(|(_, version)| version),
+            };
+            versions.extend(version.map(|version| (part, version)));
         }
         let Some((_, VersionInfo { version, member, .. })) = versions.first() else { return Ok(Vec::new()) };
         let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
@@ -101,12 +109,13 @@ impl Executor {
 
     async fn is_edit_stale(&self, snapshot: &Snapshot<'_>, is_shapefile: bool, has_same_shapes: bool) -> Result<bool> {
         let part = snapshot.part;
-        let (Some(record), Some(content), Some(local)) = (&part.node.record, &snapshot.content, part.get_local_file())
-        else {
-            return Ok(false);
-        };
-        let versions = self.list_replaced_versions(part)?;
-        if versions.is_empty() || !snapshot.has_new_content() {
+        let (Some(content), Some(local)) = (&snapshot.content, part.get_local_file()) else { return Ok(false) };
+        let (removed_record, removed_version) = self.find_removed_file(part).await?.unzip();
+        let Some(record) = part.node.record.as_ref().or(removed_record.as_ref()) else { return Ok(false) };
+        let versions = self.list_older_versions(part, record)?;
+        let is_restored = removed_record.is_some()
+            && convert_hash(content.compute_hash().await?, local.stamp.is_symlink) == record.hash;
+        if versions.is_empty() || !snapshot.has_new_content() || is_restored {
             return Ok(false);
         }
         let is_same_file = local.stamp.identity == record.stamp.identity;
@@ -128,6 +137,7 @@ impl Executor {
             && !is_base_unread
             && snapshot.accessed_ns <= Some(local.stamp.modified_ns);
         let size = local.stamp.size.max(record.remote.size);
+        let may_exceed_verdict = size > MAX_VERDICT_BYTES || content.starts_with(GZIP_MAGIC);
         let (mut possible_etags, mut unlikely_etags, mut row_candidates) = (Vec::new(), Vec::new(), Vec::new());
         for version in &versions {
             let (is_possible, is_used) = match version.usage {
@@ -142,11 +152,14 @@ impl Executor {
             if has_verdict {
                 if is_possible { &mut possible_etags } else { &mut unlikely_etags }.push(version.etag.clone());
             }
-            if is_used && (!has_verdict || !is_possible && size > MAX_VERDICT_BYTES) {
+            if is_used && (!has_verdict || !is_possible && may_exceed_verdict) {
                 row_candidates.push((version, is_possible));
             }
         }
-        let base = self.confirm_version(part, Consistency::Local).await?.unwrap_or_default();
+        let base = match removed_version {
+            Some(version) => version,
+            None => self.confirm_version(part, Consistency::Local).await?.unwrap_or_default(),
+        };
         let verdict = Verdict::new(base.clone(), possible_etags, unlikely_etags);
         let mut body = content.create_body(&ProgressBar::hidden());
         if verdict.plan_conflict_copy(&self.drive, &part.remote_path, &mut body, self.timeout).await?.is_some() {

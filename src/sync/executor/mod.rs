@@ -6,6 +6,7 @@ mod destinations;
 mod entries;
 mod pull;
 mod push;
+mod removals;
 mod replacement;
 mod reversion;
 mod stored_logs;
@@ -70,9 +71,15 @@ impl Executor {
     /// Performs `action`, which has one of `parts` for each of its keys.
     pub async fn perform_action(&self, action: &Action, parts: &[Part]) -> Result<Effects> {
         match action {
-            Action::Push(_) => self.push_unit(parts).await,
+            Action::Push(_) => {
+                self.store_removed_records(parts, false)?;
+                self.push_unit(parts).await
+            }
             Action::Pull(_) => self.pull_unit(parts).await,
-            Action::MoveRemote(_) => self.move_remote_entry(&parts[0], &parts[1]).await,
+            Action::MoveRemote(_) => {
+                self.store_removed_records(&parts[..1], true)?;
+                self.move_remote_entry(&parts[0], &parts[1]).await
+            }
             Action::MoveLocal(_) => self.move_local_entry(&parts[0], &parts[1]).await,
             Action::MoveRecords(_) => self.record_move(&parts[0], &parts[1]).await,
             Action::RenameConflict(_) => self.rename_conflict(&parts[0]),

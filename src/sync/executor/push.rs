@@ -59,6 +59,14 @@ impl<'a> Snapshot<'a> {
         self.hash != self.part.node.record.as_ref().map(|record| record.hash)
     }
 
+    /// Returns the update with which the next plan counts an overwrite that has kept the size and the time.
+    fn record_hidden_overwrite(&self) -> Option<Update> {
+        let (record, stamp) = (self.part.node.record.as_ref()?, self.part.get_local_file()?.stamp);
+        (self.has_new_content() && !self.part.node.is_overwritten()).then(|| {
+            Update::Record(self.part.key.clone(), Some(Record { overwritten_stamp: Some(stamp), ..record.clone() }))
+        })
+    }
+
     /// Of an existing file only the execute permission is saved: the umask and leases change the other bits.
     fn get_new_mode(&self) -> Option<u32> {
         let Some(record) = &self.part.node.record else { return self.content.as_ref()?.attributes.mode };
@@ -103,7 +111,15 @@ impl<'a> Snapshot<'a> {
             None => self.part.node.record.clone()?,
         };
         let is_dirty = self.detect_hidden_write(&stamp).await;
-        Some(Record { stamp, hash, is_dirty, unread_accessed_ns: None, replaced_versions, ..record })
+        Some(Record {
+            stamp,
+            hash,
+            is_dirty,
+            overwritten_stamp: None,
+            unread_accessed_ns: None,
+            replaced_versions,
+            ..record
+        })
     }
 
     async fn detect_hidden_write(&self, stamp: &Stamp) -> bool {
@@ -138,6 +154,10 @@ impl Executor {
         let snapshots = futures::future::try_join_all(parts.iter().map(Snapshot::read)).await?;
         // The hashes are now known to be of one state without a writer, and each body fails unless it has its hash.
         check_local_parts(parts, Sharing::Readers)?;
+        let updates = Vec::from_iter(snapshots.iter().filter_map(Snapshot::record_hidden_overwrite));
+        if !updates.is_empty() {
+            return Ok(Effects { updates, ..Effects::default() });
+        }
         let is_changed = |snapshot: &&Snapshot| snapshot.has_new_content() || snapshot.get_new_mode().is_some();
         let mut changed = Vec::from_iter(snapshots.iter().filter(is_changed));
         // The version and the lease of the main file stand for all parts.

@@ -7,6 +7,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use meshdrive_client::compression::read_decompressed;
 use meshdrive_client::shapefile::HEADER_BYTES;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
@@ -22,7 +23,7 @@ const MIN_UNDONE_RATIO: u64 = 8;
 /// What a row of a file is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RowFormat {
-    /// The bytes up to a line feed, also in binary content.
+    /// The bytes up to a line feed, also in binary content, and after decompression.
     Lines,
     /// A row of a table of SQLite.
     Database,
@@ -106,11 +107,16 @@ fn hash_rows(
     match format {
         RowFormat::Database => hash_database_rows(path, ignored_columns, add_hash)?,
         RowFormat::Lines => {
-            let (mut reader, mut line) = (open_file()?, Vec::new());
-            while (&mut reader).take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
-                add_hash(hash_value(line.trim_ascii_end()));
-                line.clear();
-            }
+            let mut hash_lines = |reader: &mut dyn BufRead| {
+                let mut line = Vec::new();
+                while reader.take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
+                    add_hash(hash_value(line.trim_ascii_end()));
+                    line.clear();
+                }
+                Ok(())
+            };
+            // An archive may be damaged, or use another method of compression.
+            read_decompressed(File::open(path)?, &mut hash_lines).or_else(|_| hash_lines(&mut open_file()?))?;
         }
         RowFormat::Shapes => {
             let mut reader = open_file()?;

@@ -16,9 +16,10 @@ use crate::session::allow_missing;
 use crate::transfer::batch::{Outcome, acquire_transfer_slot};
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
-use crate::transfer::sidecars::{SidecarPaths, list_sidecars, read_sidecar_prefix};
+use crate::transfer::sidecars::{SidecarPaths, list_sidecars, list_spatial_indexes, read_sidecar_prefix};
 
 /// A journal or log on the drive that the local database no longer has. SQLite would apply it to the new content.
+/// A spatial index of a shapefile is obsolete in the same way.
 pub(super) struct ObsoleteSidecar {
     pub path: DrivePath,
     pub base_etag: Option<String>,
@@ -108,16 +109,19 @@ impl Uploader<'_> {
         for upload in uploads {
             self.check_sidecar_base(upload, uploads).await?;
         }
-        let mut sidecars = Vec::new();
+        let mut sidecars = self.find_outdated_indexes(uploads).await?;
         for SidecarPaths { remote_path: path, local_path, .. } in uploads.iter().flat_map(list_upload_sidecars) {
             if uploads.iter().all(|upload| upload.item.remote_path.fold() != path.fold())
                 && has_sidecar_prefix(&read_sidecar_prefix(&local_path))
                 && let Some(stored) =
                     allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
                 && stored.kind == FileKind::File
-                && !self.is_inactive_sidecar(&stored).await
             {
                 let base = self.bases.get_base(&path, &local_path)?;
+                let is_consumed = base.is_some() && !local_path.exists();
+                if !is_consumed && self.is_inactive_sidecar(&stored).await {
+                    continue;
+                }
                 if let Some(base) = base.as_ref().filter(|base| base.etag == stored.etag && local_path.is_file())
                     && LocalContent::open(&local_path, false).await?.compute_hash().await? == base.content_hash
                 {
@@ -132,6 +136,28 @@ impl Uploader<'_> {
             }
         }
         Ok(sidecars)
+    }
+
+    /// Returns the stored spatial indexes that the changed shapefiles in `uploads` lack. Programs rebuild them.
+    async fn find_outdated_indexes(&self, uploads: &[Upload<'_>]) -> Result<Vec<ObsoleteSidecar>> {
+        let is_changed = |upload: &&Upload<'_>| {
+            !upload.content.is_pipe && upload.base.as_ref().is_none_or(|base| base.content_hash != upload.digest.hash)
+        };
+        let mut indexes = Vec::new();
+        for Upload { item, .. } in uploads.iter().filter(is_changed).filter(|upload| upload.options.base_etag.is_some())
+        {
+            for (path, local_path) in list_spatial_indexes(&item.remote_path, &item.local_path) {
+                if !local_path.exists()
+                    && uploads.iter().all(|upload| upload.item.remote_path.fold() != path.fold())
+                    && let Some(stored) =
+                        allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
+                    && stored.kind == FileKind::File
+                {
+                    indexes.push(ObsoleteSidecar { path, base_etag: Some(stored.etag) });
+                }
+            }
+        }
+        Ok(indexes)
     }
 
     /// SQLite ignores a sidecar that is empty or begins with a zero, as a persistent journal does between transactions.

@@ -3,8 +3,11 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{Cursor, Read};
 
+use flate2::bufread::MultiGzDecoder;
 use roxmltree::{Document, ParsingOptions};
 use zip::ZipArchive;
+
+use crate::compression::GZIP_MAGIC;
 
 /// The bound on the sum of an archive's decompressed members.
 const MAX_EXTRACTED_BYTES: u64 = 16 << 20;
@@ -20,6 +23,11 @@ const VOLATILE_MEMBER_PREFIXES: [&str; 5] = ["meta.xml", "settings.xml", "layout
 pub(super) fn split_tokens(content: &[u8]) -> Option<Vec<u64>> {
     let mut tokens = Tokens(Vec::new());
     match ZipArchive::new(Cursor::new(content)) {
+        _ if content.starts_with(GZIP_MAGIC) => {
+            let mut extracted = Vec::new();
+            MultiGzDecoder::new(content).take(MAX_EXTRACTED_BYTES + 1).read_to_end(&mut extracted).ok()?;
+            (extracted.len() as u64 <= MAX_EXTRACTED_BYTES).then(|| tokens.add_file(&extracted, false))??;
+        }
         Ok(archive) => tokens.add_archive(archive)?,
         Err(_) => tokens.add_file(content, false)?,
     }

@@ -181,6 +181,9 @@ pub struct Record {
     pub stamp: Stamp,
     /// Whether a file with `stamp` may differ from the base version.
     pub is_dirty: bool,
+    /// The metadata of a file that was found to have new content, although its size and time are those of `stamp`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overwritten_stamp: Option<Stamp>,
     /// The content of the base version.
     pub hash: ContentHash,
     /// The access time of a fetched file before any program could read it, if reads change that time.
@@ -241,6 +244,14 @@ impl Node {
             }
             (local, record) => local.is_some() || record.is_some(),
         }
+    }
+
+    /// Returns whether the local file is known to replace the recorded one, by its size, its time or an earlier read.
+    pub fn is_overwritten(&self) -> bool {
+        self.local.as_ref().zip(self.record.as_ref()).is_some_and(|(LocalEntry { stamp, .. }, record)| {
+            (stamp.size, stamp.modified_ns) != (record.stamp.size, record.stamp.modified_ns)
+                || record.overwritten_stamp == Some(*stamp)
+        })
     }
 
     /// Returns whether the drive has another version than the recorded one, or had one whose pull did not finish.

@@ -15,7 +15,7 @@ mod tree;
 
 pub use self::entries::*;
 pub use self::guard::{MassChangeGuard, RecentChanges};
-pub use self::planner::{Action, Plan, Schedule, plan_actions};
+pub use self::planner::{Action, Plan, Schedule, plan_actions, postpone_moved_deletions};
 pub use self::replaced_versions::{add_replaced_version, supersede_versions};
 pub use self::resolution::{PartContents, Resolution, resolve_pull};
 pub use self::tree::{Tree, Update};

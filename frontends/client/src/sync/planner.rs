@@ -4,7 +4,8 @@ mod moves;
 
 use std::collections::{BTreeSet, HashSet};
 
-use self::moves::{detect_moves, detect_unrecorded_moves, postpone_moved_deletions, remove_moved_parts};
+pub use self::moves::postpone_moved_deletions;
+use self::moves::{detect_moves, detect_unrecorded_moves, remove_moved_parts};
 use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, split_key};
 use crate::sync::names::{list_unit_keys, parse_shapefile_part};
 use crate::sync::{Kind, Node, Tree};
@@ -117,7 +118,8 @@ pub fn plan_actions(tree: &Tree, schedule: &Schedule) -> Plan {
             planner.add_action(action);
         }
     }
-    postpone_moved_deletions(tree, &mut planner.plan.actions);
+    planner.postpone_hidden_overwrites();
+    postpone_moved_deletions(tree, &mut planner.plan.actions, Vec::new);
     remove_moved_parts(tree, &mut planner.plan.deleted_keys);
     planner.plan
 }
@@ -177,13 +179,28 @@ impl<'a> Planner<'a> {
         if !is_recorded_file || node.has_remote_change() {
             return;
         }
-        match node.local.as_ref().filter(|_| is_local_file).zip(node.record.as_ref()) {
-            None => self.plan.deleted_keys.push(key.clone()),
-            Some((local, record)) => {
-                if (local.stamp.size, local.stamp.modified_ns) != (record.stamp.size, record.stamp.modified_ns) {
-                    self.plan.overwritten_keys.push(key.clone());
-                }
-            }
+        if !is_local_file {
+            self.plan.deleted_keys.push(key.clone());
+        } else if node.is_overwritten() {
+            self.plan.overwritten_keys.push(key.clone());
+        }
+    }
+
+    /// Holds back the overwrites that only a read has shown while other files are being read, so that all count together.
+    fn postpone_hidden_overwrites(&mut self) {
+        let is_hidden = |key: &Key| {
+            let Node { local, record, .. } = self.tree.get_node(key);
+            local.is_some()
+                && local.as_ref().map(|local| local.stamp)
+                    == record.as_ref().and_then(|record| record.overwritten_stamp)
+        };
+        let is_unread = |key: &Key| {
+            let node = self.tree.get_node(key);
+            node.match_kind(Kind::File) == [true; 3] && node.has_local_change() && !node.is_overwritten()
+        };
+        let is_hidden_push = |action: &Action| matches!(action, Action::Push(keys) if keys.iter().any(is_hidden) && !keys.iter().any(is_unread));
+        if self.planned_keys.iter().chain(self.schedule.busy_keys).any(is_unread) {
+            self.plan.actions.retain(|action| !is_hidden_push(action));
         }
     }
 

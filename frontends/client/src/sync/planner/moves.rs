@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use super::has_only_record;
 use crate::sync::keys::{Key, iterate_ancestors, split_key};
 use crate::sync::names::{list_unit_keys, parse_shapefile_part};
-use crate::sync::{Action, Destination, Kind, Node, Record, RemoteEntry, Stamp, Tree};
+use crate::sync::{Action, Destination, Identity, Kind, Node, Record, RemoteEntry, Stamp, Tree};
 
 /// Another local entry at the old path may be unrelated to the renamed one, and must not replace it.
 fn has_recorded_identity(node: &Node) -> bool {
@@ -48,7 +48,13 @@ pub(crate) fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
 
 /// Removes the deletions of files that have another local path, and are not saved there yet. So the drive has the content
 /// under at least one name throughout a rename that takes a save and a deletion.
-pub(crate) fn postpone_moved_deletions(tree: &Tree, actions: &mut Vec<Action>) {
+///
+/// `list_skipped_files` returns the local files that have no node, such as those with a colliding name.
+pub fn postpone_moved_deletions(
+    tree: &Tree,
+    actions: &mut Vec<Action>,
+    list_skipped_files: impl FnOnce() -> Vec<Identity>,
+) {
     let is_deletion = |action: &Action| matches!(action, Action::Push(keys) if keys.iter().all(|key| tree.get_node(key).local.is_none()));
     if !actions.iter().any(is_deletion) {
         return;
@@ -62,6 +68,7 @@ pub(crate) fn postpone_moved_deletions(tree: &Tree, actions: &mut Vec<Action>) {
         .filter(|(_, node)| node.match_kind(Kind::File)[0] && node.has_local_change())
         .filter(|(key, _)| !iterate_ancestors(key).chain([key.as_str()]).any(is_replacing))
         .filter_map(|(_, node)| Some(node.local.as_ref()?.stamp.identity))
+        .chain(list_skipped_files())
         .collect();
     let is_moved = |key: &Key| {
         tree.get_node(key).record.as_ref().is_some_and(|record| unsaved_identities.contains(&record.stamp.identity))

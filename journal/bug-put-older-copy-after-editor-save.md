@@ -1,0 +1,13 @@
+# An older copy that was moved back and edited replaced a colleague's save
+
+**Found by** model-run independent testing.
+
+**How it showed.** `mv job old; get -r job; mv old/plan job; sed -i ...; put` exited with 0.
+
+**Cause.** An older copy is recognized by its times, and a save by rename gives it new ones.
+
+**Fix.** `get` records the earlier bases, and whether their copy had left the path. If so, and the file is no longer the fetched one, `put` compares contents. It refuses an edit that undoes the colleague's changes. If the old copy was found under a new name, or by a refused `put`, it also refuses one that has other content in their place. Doing that for every file would refuse ordinary turns. Content that is copied over the fetched file remains open for the same reason.
+
+**Cost.** Such a `put` reads the older and the newest version, up to 8 MiB each. A current edit can be refused once, and then needs `--base`.
+
+**Test.** `older_copy_that_an_editor_has_replaced_is_refused`, `edit_of_a_copy_that_was_fetched_again_is_saved`, and the expected failure `older_content_that_is_copied_over_the_fetched_file_is_refused`, in `tests/cli/base_versions.rs`.

@@ -1,0 +1,152 @@
+//! Fetching the files that only make sense together: a SQLite database with its sidecars, and the parts of a shapefile.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use meshdrive_client::advance_base;
+use meshdrive_client::shapefile::PartName;
+use meshdrive_client::sqlite_files::Sidecar;
+use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_platform::{remove_file, rename_no_replace};
+
+use super::{Downloader, create_backup_path, hash_existing_copy};
+use crate::session::allow_missing;
+use crate::transfer::batch::Outcome;
+use crate::transfer::sidecars::{add_suffix, is_database, list_sidecars, list_spatial_indexes};
+use crate::tree::TreeEntry;
+
+/// A listed file, and the path of its local copy.
+pub type DownloadItem = (TreeEntry, PathBuf);
+
+/// Groups `items` into units. The main file is the first of each group.
+pub fn group_units(items: Vec<DownloadItem>) -> Vec<Vec<DownloadItem>> {
+    let indexes: HashMap<_, _> =
+        items.iter().enumerate().map(|(index, (listed, _))| (listed.path.fold(), index)).collect();
+    let find_main_index = |TreeEntry { path, .. }: &TreeEntry| match Sidecar::parse_path(path) {
+        Some((_, Sidecar::LogIndex)) => None,
+        Some((database_path, _)) => indexes.get(&database_path.fold()).filter(|index| is_database(&items[**index].1)),
+        None => indexes.get(&PartName::parse(path)?.key),
+    };
+    let main_indexes = Vec::from_iter(items.iter().map(|(listed, _)| find_main_index(listed).copied()));
+    let mut units = Vec::from_iter(items.iter().map(|_| Vec::new()));
+    for ((index, item), main_index) in items.into_iter().enumerate().zip(main_indexes) {
+        match main_index.filter(|main_index| *main_index != index) {
+            Some(main_index) => units[main_index].push(item),
+            None => units[index].insert(0, item),
+        }
+    }
+    units.retain(|unit| !unit.is_empty());
+    units
+}
+
+impl Downloader<'_> {
+    /// Fetches the changed files of a unit. An edited file never stays beside a part of a colleague's later state.
+    pub async fn download_unit_if_changed(&self, items: &[DownloadItem]) -> Result<Outcome> {
+        if items.len() > 1 && !self.discard_edits {
+            self.displace_stale_unit(items).await.context(items[0].0.path.clone())?;
+        }
+        let mut outcomes = Vec::new();
+        for (listed, local_path) in items {
+            outcomes.push(self.download_if_changed(listed, local_path).await.context(listed.path.clone()));
+        }
+        Ok(Outcome::Unit(outcomes.into_iter().collect::<Result<_>>()?))
+    }
+
+    /// Renames all local files of the unit, if one of them is edited and the drive has new content for any.
+    async fn displace_stale_unit(&self, items: &[DownloadItem]) -> Result<()> {
+        let bases: Vec<_> = items
+            .iter()
+            .map(|(listed, local_path)| self.bases.get_base(&listed.path, local_path))
+            .collect::<Result<_>>()?;
+        let etags = bases.iter().map(|base| base.as_ref().map(|base| &base.etag));
+        if etags.eq(items.iter().map(|(listed, _)| listed.entry.etag.as_ref())) {
+            return Ok(());
+        }
+        let (mut has_new_content, mut edited_paths) = (false, Vec::new());
+        for ((listed, local_path), base) in items.iter().zip(bases) {
+            let (reader, hash) =
+                (self.open_listed_version(listed, local_path).await?, hash_existing_copy(local_path).await?);
+            let is_edited = hash.is_some() && hash != base.as_ref().map(|base| base.content_hash);
+            if let Some(hash) = hash.filter(|_| is_edited)
+                && local_path.symlink_metadata()?.len() == reader.get_info().size
+                && self.hash_version(&*reader).await? == hash
+            {
+                continue;
+            }
+            let (mut etag, info) = (base.map(|base| base.etag), reader.get_info());
+            let refusal = DriveError::StaleVersion(Some(Box::new(info.clone())));
+            has_new_content = has_new_content
+                || etag.as_ref() != Some(&info.etag)
+                    && !advance_base(&self.session.drive, &mut etag, &refusal, self.options.timeout).await;
+            if is_edited && !self.is_replaced(&listed.path, local_path)? {
+                edited_paths.push(local_path);
+            }
+        }
+        if has_new_content && !edited_paths.is_empty() {
+            self.rename_to_backup_paths(items, &edited_paths)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the spatial indexes that the drive lacks, before the `.shp` at `target_path` gets other content.
+    pub(super) async fn remove_outdated_indexes(
+        &self,
+        remote_path: &DrivePath,
+        target_path: &Path,
+        content_hash: blake3::Hash,
+    ) -> Result<()> {
+        let options = ReadOptions { version: None, min_version: 0, ..self.options };
+        for (index_path, local_path) in list_spatial_indexes(remote_path, target_path) {
+            if local_path != target_path
+                && local_path.is_file()
+                && allow_missing(self.session.drive.get_info(&index_path, options).await)?.is_none()
+                && hash_existing_copy(target_path).await? != Some(content_hash)
+            {
+                remove_file(&local_path)
+                    .with_context(|| format!("cannot remove the outdated {}", local_path.display()))?;
+                self.bases.remove_base(&index_path, &local_path)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn hash_version(&self, reader: &dyn FileReader) -> Result<blake3::Hash> {
+        let mut blocks = reader.stream_range(0..reader.get_info().size, self.options.timeout).await?;
+        let mut hasher = blake3::Hasher::new();
+        while let Some(block) = blocks.try_next().await? {
+            hasher.update(&block);
+        }
+        Ok(hasher.finalize())
+    }
+
+    /// The backups get one number, so that they are a unit too.
+    fn rename_to_backup_paths(&self, items: &[DownloadItem], edited_paths: &[&PathBuf]) -> Result<()> {
+        let (main, main_path) = &items[0];
+        let list_renames = |number| -> Vec<_> {
+            let rename_part =
+                |(listed, path): &DownloadItem| (listed.path.clone(), path.clone(), create_backup_path(path, number));
+            if PartName::parse(&main.path).is_some() {
+                return items.iter().map(rename_part).collect();
+            }
+            let backup_path = create_backup_path(main_path, number);
+            let sidecars = (list_sidecars(&main.path, main_path).into_iter())
+                .map(|sidecar| (sidecar.remote_path, sidecar.local_path, add_suffix(&backup_path, sidecar.kind)));
+            [rename_part(&items[0])].into_iter().chain(sidecars).collect()
+        };
+        let exists = |path: &Path| path.symlink_metadata().is_ok();
+        let mut renames = ((1_u64..).map(list_renames))
+            .find(|renames| !renames.iter().any(|(.., backup_path)| exists(backup_path)))
+            .expect("the numbers are endless");
+        // After a kill, the next `get` replaces the remaining files.
+        renames.sort_by_key(|(_, path, _)| !edited_paths.contains(&path));
+        for (remote_path, path, backup_path) in renames.iter().filter(|(_, path, _)| exists(path)) {
+            rename_no_replace(path, backup_path).with_context(|| format!("cannot rename {}", path.display()))?;
+            self.bases.remove_base(remote_path, path)?;
+            self.print_backup_notice(path, backup_path);
+        }
+        Ok(())
+    }
+}

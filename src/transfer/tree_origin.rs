@@ -1,0 +1,89 @@
+//! Tells a file that the user has deleted from one that the local tree has lacked since its last `get`.
+//!
+//! The base of a file outlives it. It describes the present tree only while each `get -r` continues the previous one.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use meshdrive_platform::get_path_status;
+use serde::{Deserialize, Serialize};
+
+use super::local_tree::list_drive_mount_points;
+use crate::base_versions::BaseVersionStore;
+use crate::copy_records::{CopyRecords, get_time_ns};
+
+/// The last `get -r` to one local directory.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TreeOrigin {
+    /// Identifies the drive and the path on it.
+    source_hash: [u8; 32],
+    directory_created_ns: Option<i64>,
+    /// When a `get -r` last fetched a past state or another source, or found an older directory.
+    restarted_ns: i64,
+    finished_ns: i64,
+}
+
+fn read_created_ns(directory: &Path) -> Option<i64> {
+    get_path_status(directory).ok()?.created_ns
+}
+
+impl TreeOrigin {
+    /// Returns whether `directory` existed elsewhere during the `get`.
+    fn is_newer_than(&self, directory: &Path) -> bool {
+        let created_ns = read_created_ns(directory);
+        created_ns != self.directory_created_ns && created_ns.is_some_and(|created_ns| created_ns < self.finished_ns)
+    }
+
+    /// Records the start of a `get -r` of the tree with `source_hash` to `directory`.
+    pub fn start_download(
+        bases: &BaseVersionStore,
+        records: &CopyRecords,
+        source_hash: [u8; 32],
+        directory: &Path,
+        is_past_state: bool,
+    ) -> Result<Self> {
+        let is_continued =
+            |origin: &Self| !is_past_state && origin.source_hash == source_hash && !origin.is_newer_than(directory);
+        let now_ns = get_time_ns();
+        let restarted_ns = match records.get_tree_origin(directory)?.filter(is_continued) {
+            Some(origin) => origin.restarted_ns,
+            None => record_present_copies(bases, records, directory).map(|()| now_ns)?,
+        };
+        let origin =
+            Self { source_hash, directory_created_ns: read_created_ns(directory), restarted_ns, finished_ns: now_ns };
+        records.set_tree_origin(directory, &origin).map(|()| origin)
+    }
+
+    pub fn finish_download(self, records: &CopyRecords, directory: &Path) -> Result<()> {
+        records.set_tree_origin(directory, &Self { finished_ns: get_time_ns(), ..self })
+    }
+
+    /// Returns whether the tree above the missing `local_path` is one that has not had that file.
+    pub fn has_lacked_file(records: &CopyRecords, local_path: &Path) -> Result<bool> {
+        let present_ns = records.get_presence_time(local_path)?.unwrap_or_default();
+        for directory in local_path.ancestors().skip(1) {
+            if let Some(origin) = records.get_tree_origin(directory)?
+                && present_ns < if origin.is_newer_than(directory) { origin.finished_ns } else { origin.restarted_ns }
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn record_present_copies(bases: &BaseVersionStore, records: &CopyRecords, root: &Path) -> Result<()> {
+    let (mut directories, mount_points) = (vec![root.to_owned()], list_drive_mount_points());
+    while let Some(directory) = directories.pop() {
+        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+            let path = entry.path();
+            if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+                directories.extend(Some(path).filter(|path| !mount_points.contains(path)));
+            } else if bases.has_base(&path)? {
+                records.record_presence(&path)?;
+            }
+        }
+    }
+    Ok(())
+}
