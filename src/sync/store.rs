@@ -255,6 +255,15 @@ impl Store {
         Ok(self.connection.lock().prepare_cached(statement)?.execute(values)? > 0)
     }
 
+    /// Moves the intents of the saves below the directory `from` to `to`, so that their versions are recognized there.
+    pub fn move_sent_intents(&self, from: &str, to: &str) -> Result<()> {
+        // `0` is the character after `/`.
+        let statement = "UPDATE OR REPLACE intents SET key = ?2 || substr(key, length(?1) + 1)
+            WHERE key >= ?1 || '/' AND key < ?1 || '0' AND kind = ?3";
+        self.connection.lock().prepare_cached(statement)?.execute(params![from, to, IntentKind::Sent as u8])?;
+        Ok(())
+    }
+
     /// Copies the intents of the pulls of `key` that did not finish into its record, so that they move with it.
     pub fn record_unfinished_pull(&self, tree: &mut Tree, key: &str) -> Result<()> {
         let node = tree.get_node(key);

@@ -138,3 +138,28 @@ async fn overwrites_that_keep_size_and_time_pause_but_new_permissions_do_not() -
     assert_eq!(ana.run_script(&format!("{SYNC} --confirm >&2; meshdrive cat north/7")).await?, "crypt\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn unrecorded_save_is_recognized_after_a_rename_of_its_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("mkdir -p work/job; echo 1 | tee work/job/edited work/job/deleted work/job/same; {SYNC}"))
+        .await?;
+    // The restored records and the intents are what a kill between a save and its record leaves.
+    let state_path = ana.run_script("find . -name state.sqlite -path '*/sync/*'").await?;
+    let state = rusqlite::Connection::open(ana.get_path(state_path.trim()))?;
+    state.execute_batch(
+        "CREATE TABLE old_records AS SELECT * FROM records; CREATE TABLE old_intents AS SELECT * FROM intents;
+        CREATE TRIGGER keep_intent AFTER INSERT ON intents BEGIN
+            INSERT INTO old_intents VALUES (new.key, new.base_etag, new.kind, new.content);
+        END",
+    )?;
+    ana.run_script(&format!("echo 2 | tee work/job/edited work/job/deleted work/job/new; {SYNC}")).await?;
+    state.execute_batch(
+        "DROP TRIGGER keep_intent; DELETE FROM records; INSERT INTO records SELECT * FROM old_records;
+        REPLACE INTO intents SELECT * FROM old_intents",
+    )?;
+    let script = "mv work/job work/done; rm work/done/deleted; echo 3 | tee work/done/edited work/done/new";
+    ana.run_script(&format!("{script}; {SYNC}")).await?;
+    assert_eq!(list_drive_files(&ben).await?, "done/edited\ndone/new\ndone/same\n");
+    Ok(())
+}

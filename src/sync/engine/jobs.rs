@@ -168,6 +168,8 @@ impl Engine {
                             self.root_entry_id.get_or_insert_with(|| record.remote.file_id.clone());
                         }
                         self.move_hints.add_record(record);
+                    } else if let Update::MovedRecords(from, to) = &update {
+                        self.executor.store.move_sent_intents(from, to)?;
                     }
                     self.tree.apply_update(update);
                 }

@@ -179,10 +179,9 @@ impl Executor {
             self.confirm_ancestor(&parts[0]).await?;
         }
         let copies = self.plan_conflict_copies(parts, &changed).await?;
-        let (versions, sync_result) =
-            tokio::join!(self.save_snapshots(&changed, &copies), run_blocking(parts, sync_parts));
-        let versions = versions?;
-        sync_result?;
+        // It fails after a rename, which must not leave a save without its record.
+        run_blocking(parts, sync_parts).await?;
+        let versions = self.save_snapshots(&changed, &copies).await?;
         let mut effects = Effects::default();
         for copy in &versions[changed.len()..] {
             let key = join_key(split_key(&parts[0].key).0, copy.path.iterate_names().next_back().unwrap_or_default());
