@@ -184,3 +184,19 @@ async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn second_handle_does_not_save_the_overwrite_of_a_killed_program() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for code in [
+        r#"open G, ">>", "drive/log"; open F, "+>>", "drive/log"; truncate F, 0; syswrite F, "partial""#,
+        r#"open F, ">", "drive/log"; syswrite F, "partial"; system "touch drive/log" and die"#,
+    ] {
+        ana.retry_script("printf complete > drive/log").await?;
+        ana.run_failing_script(&format!("perl -e '{code}; kill 9, $$'; exit"), 137).await?;
+        ben.run_script("meshdrive lock --wait log -- true").await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, "complete", "{code}");
+    }
+    Ok(())
+}

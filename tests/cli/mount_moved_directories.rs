@@ -188,3 +188,25 @@ async fn kernel_learns_the_new_path_of_an_idle_working_directory() -> Result<()>
     let process_id = shell.child.id().unwrap_or_default();
     ana.retry_script(&format!("readlink /proc/{process_id}/cwd | grep 'drive/final/day$'")).await.map(drop)
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and GDAL"]
+async fn gdal_cannot_delete_a_database_just_after_the_rename_of_its_working_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script(
+        "mkdir -p drive/north/job; cd drive/north/job; sqlite3 sites.gpkg 'CREATE TABLE sites(id)'; : > notes",
+    )
+    .await?;
+    // These are the calls of `ogr2ogr -append` if SQLite gets the old path from `getcwd`.
+    let mut program = ana.spawn_command(
+        r#"/usr/bin/python3 -uc 'import os, sys; from osgeo import ogr
+os.chdir("drive/north/job"); path = os.getcwd(); print("ready"); sys.stdin.read()
+while os.path.exists(path + "/sites.gpkg"): pass
+os.unlink("notes"); os.unlink("sites.gpkg")'"#,
+    )?;
+    program.read_until("ready").await?;
+    ben.retry_script("meshdrive mv north south").await?;
+    assert_eq!(program.wait_for_exit_code().await?, Some(1));
+    assert_eq!(list_names(&ben, "south/job").await?, "sites.gpkg\n");
+    Ok(())
+}

@@ -226,3 +226,47 @@ async fn outage_after_the_first_open_hides_no_part_from_a_reader_and_fails_an_ed
     assert_eq!([programs[0].wait_for_exit_code().await?, programs[1].wait_for_exit_code().await?], [Some(0), Some(1)]);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE, GDAL and rsync"]
+async fn stale_copy_is_refused_or_leaves_a_conflict_copy_as_a_whole() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    write_points(&ben)?;
+    let print_sites = |pattern: &str| {
+        format!(r#"for path in {pattern}; do ogr2ogr -f CSV -lco GEOMETRY=AS_XY /vsistdout/ "$path" | xargs; done"#)
+    };
+    let saves = [
+        ("cp $job/* drive/$job", false),
+        ("for path in $job/*; do cp $path drive/$job || :; done", false),
+        ("rsync -rI $job drive", false),
+        ("rm drive/$job/*; cp $job/* drive/$job", true),
+        ("ogr2ogr -overwrite drive/$job/sites.shp $job/sites.shp", true),
+    ];
+    // Each changes the bytes of one part.
+    let edits = ["sed -i s/site-2/mast-2/ sites.dbf", r"printf '\100' | dd of=sites.shp bs=1 seek=119 conv=notrunc"];
+    for (index, (edit, (save, is_saved))) in edits.iter().flat_map(|edit| saves.map(|save| (edit, save))).enumerate() {
+        let prefix = format!("job=job-{index}; meshdrive ls -r --consistency latest > listing");
+        ben.run_script(&format!("{prefix}; mkdir drive/$job; ogr2ogr -select name drive/$job/sites.shp 3.csv")).await?;
+        let deletion = r#"ogrinfo $job/sites.shp -dialect sqlite -sql "DELETE FROM sites WHERE name = 'site-1'""#;
+        ana.run_script(&format!("{prefix}; cp -r drive/$job .; {deletion}")).await?;
+        let expected = ben.run_script(&format!("{prefix}; cd drive/$job; {edit}; {}", print_sites("*.shp"))).await?;
+        ana.run_script(&format!("{prefix}; {save} || :; meshdrive lock --wait $job/sites.shp -- true")).await?;
+        let actual = ben.run_script(&format!("{prefix}; {}", print_sites("drive/$job/*.shp"))).await?;
+        assert!(actual.contains(&expected), "{edit}; {save}: {actual}");
+        assert_eq!(actual.lines().count(), 1 + usize::from(is_saved), "{edit}; {save}: {actual}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and GDAL"]
+async fn current_table_is_replaced_by_a_user_who_has_read_only_older_geometry() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    write_points(&ben)?;
+    ben.run_script(CREATE_SHAPEFILE).await?;
+    get_versions(&ana).await?;
+    ana.run_script(COUNT_FEATURES).await?;
+    ben.run_script("ogr2ogr -append drive/sites.shp 5.csv").await?;
+    get_versions(&ana).await?;
+    ana.run_script("sed s/site-4/mast-4/ drive/sites.dbf > table; cp table drive/sites.dbf").await.map(drop)
+}

@@ -345,3 +345,95 @@ async fn own_change_after_the_replacement_of_a_directory_leaves_the_user_stale()
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn base_follows_a_rename_and_the_replacement_of_a_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let (append, replacement) =
+        ("echo ben >> $job/plan", r"mv $job $job-old; mkdir $job; printf 'old\nben\n' > $job/plan");
+    // What Ana does after her read, what Ben does, and how Ana saves.
+    let cases = [
+        (":", replacement, "cp -f ~/plan $job/plan"),
+        (":", replacement, "tar -cC ~ plan | tar -xC $job"),
+        (":", replacement, "cat $job/plan; cp ~/plan $job/plan"),
+        ("mv $job other; mv other $job", replacement, "cp ~/plan $job/plan"),
+        (":", append, "mv $job/plan $job/final; cp ~/plan $job/final"),
+        (":", append, "mv $job/plan $job/draft; mv $job/draft $job/plan; cp ~/plan $job/plan"),
+        (":", append, "cat $job/plan; mv $job/plan $job/final; cp ~/plan $job/final"),
+        (":", "mv $job/plan $job/final; echo ben >> $job/final", "cp ~/plan $job/final"),
+        (":", "echo ben >> $job/plan; mv $job/plan $job/final", "cp ~/plan $job/new; mv $job/new $job/final"),
+    ];
+    for (index, (own_step, colleagues_step, save)) in cases.into_iter().enumerate() {
+        for is_current in [false, true] {
+            let job = format!("job-{index}-{is_current}");
+            let run_step = async |user: &MountedUser, step: &str| {
+                user.run_script(&format!("job={job}; meshdrive ls --consistency latest $job; cd drive; {step}")).await
+            };
+            save_for_reader(&ben, &ana, &format!("{job}/plan"), "old\n").await?;
+            run_step(&ana, &format!("cat $job/plan > ~/plan; {own_step}")).await?;
+            run_step(&ben, colleagues_step).await?;
+            ana.retry_script(&format!("meshdrive ls --consistency latest {job}; test drive/{job}/* -nt plan")).await?;
+            let fetch = if is_current { "cat $job/* > ~/plan" } else { ":" };
+            let output =
+                run_step(&ana, &format!("{fetch}; echo ana >> ~/plan; if {save}; then echo saved; fi")).await?;
+            let contents = run_step(&ben, "cat $job/*").await?;
+            assert!(contents.contains("\nben\n"), "{job}: {contents}");
+            assert!(!is_current || output.contains("saved") && !contents.contains("(version"), "{job}: {contents}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn new_process_updates_an_emptied_file_and_a_rewrite_in_append_mode_is_compared() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (name, new_text) in [("queue", ""), ("plan", "old\nben\n")] {
+        save_for_reader(&ben, &ana, name, "old\n").await?;
+        ana.run_script(&format!("cat drive/{name}")).await?;
+        save_for_reader(&ben, &ana, name, new_text).await?;
+    }
+    ana.run_script(
+        r#"perl -e 'open F, "+<", "drive/queue"; syswrite F, "job" and close F or die $!'
+        perl -e 'open F, "+>>", "drive/plan"; sysseek F, 0, 0; sysread F, $text, 1; truncate F, 0; print F "old\nana\n"'"#,
+    )
+    .await?;
+    assert_eq!(list_conflict_copies(&ben).await?, ["plan (version 2 by user-1)"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn rewrite_after_a_saved_truncation_is_compared_with_the_colleagues_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (name, text) in [("stale", r"old\nana\n"), ("current", r"old\nben\nana\n")] {
+        save_for_reader(&ben, &ana, name, "old\n").await?;
+        ana.run_script(&format!("cat drive/{name}")).await?;
+        save_for_reader(&ben, &ana, name, "old\nben\n").await?;
+        ana.run_script(&format!(
+            r#"perl -e 'open F, "+<", "drive/{name}"; <F>; truncate F, 0; close F; open F, "+<", "drive/{name}";
+                print F "{text}"; close F or die $!'"#
+        ))
+        .await?;
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, ["stale (version 2 by user-1)"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stale_copy_of_a_database_leaves_a_conflict_copy_after_the_users_own_commit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let insert_row = |path: &str| format!("sqlite3 {path} 'INSERT INTO points VALUES (randomblob(99))'");
+    ben.run_script("sqlite3 drive/points.db 'CREATE TABLE points(data)'").await?;
+    ana.run_script(&format!("meshdrive ls --consistency latest; cp drive/points.db .; {}", insert_row("points.db")))
+        .await?;
+    ben.run_script(&insert_row("drive/points.db")).await?;
+    let copy_back = "cp points.db drive";
+    ana.run_script(&format!("meshdrive ls --consistency latest; {}; {copy_back}", insert_row("drive/points.db")))
+        .await?;
+    ana.run_script(&format!("{}; {copy_back}", insert_row("points.db"))).await?;
+    assert_eq!(list_conflict_copies(&ben).await?, ["points (version 3 by user-0).db"]);
+    Ok(())
+}

@@ -5,7 +5,7 @@ mod origins;
 
 use meshdrive_core::path::DrivePath;
 
-pub use self::mismatches::{DATABASE_HEADER_BYTES, is_mismatched_sidecar};
+pub use self::mismatches::{DATABASE_HEADER_BYTES, is_mismatched_sidecar, is_other_lineage};
 pub use self::origins::{SidecarOrigin, find_sidecar_origin};
 
 /// The first bytes of a database.

@@ -119,25 +119,47 @@ impl FileBases {
         self.user.own_changes = Some((first_etag, saved_etag.to_owned()));
     }
 
-    /// Gives each reader that does not know the file the bases that it has for `earlier`, the file that had the same path
-    /// before a directory above it was replaced. That does not apply if the user alone has written `current_etag`.
-    pub fn inherit_bases(&mut self, earlier: Self, current_etag: &str) {
-        let is_own_file = |(first_etag, last_etag): &(String, String)| {
-            parse_etag_version(first_etag) == Some(1) && last_etag == current_etag
+    /// Returns these bases of the file with `file_id` for use with another file. Each etag then begins with that ID.
+    pub fn qualify_etags(&self, file_id: &str) -> Self {
+        let qualify_etag = |etag: &String| {
+            let Some(version) = parse_etag_version(etag) else { return etag.clone() };
+            let is_changed = |(first_etag, last_etag): &&(String, String)| {
+                (parse_etag_version(first_etag)..=parse_etag_version(last_etag)).contains(&Some(version))
+            };
+            let own_changes = self.user.own_changes.as_ref().filter(is_changed);
+            format!("{file_id}{}", own_changes.map_or(etag, |(_, last_etag)| last_etag))
         };
-        // A change of a colleague's first version has the same `own_changes`, but sets no `held_etag`.
-        if self.user.held_etag.is_some() && self.user.own_changes.as_ref().is_some_and(is_own_file) {
-            return;
-        }
-        if self.user.get_last_etag().is_none() && earlier.user.get_last_etag().is_some() {
-            self.user.own_changes = None;
-        }
+        let [user, program] = [&self.user, &self.program].map(|bases| Bases {
+            read_etags: bases.read_etags.iter().map(qualify_etag).collect(),
+            held_etag: bases.held_etag.as_ref().map(qualify_etag),
+            has_read: bases.has_read,
+            ..Bases::default()
+        });
+        Self { user, program }
+    }
+
+    /// Gives each reader that does not know the file with `file_id` the bases that it has for `earlier`, a file which that
+    /// one succeeds. They come from [`Self::qualify_etags`].
+    pub fn inherit_bases(&mut self, earlier: Self, file_id: &str) {
         for (bases, earlier_bases) in [(&mut self.user, earlier.user), (&mut self.program, earlier.program)] {
-            if *bases == Bases::default() {
+            let is_other_file = earlier_bases.get_last_etag().is_some_and(|etag| !etag.starts_with(file_id));
+            if is_other_file && !bases.has_read && bases.get_last_etag().is_none() {
                 let Bases { read_etags, held_etag, has_read, .. } = earlier_bases;
-                *bases = Bases { read_etags, held_etag, has_read, ..Bases::default() };
+                *bases = Bases { read_etags, held_etag, has_read, ..bases.clone() };
             }
         }
+    }
+
+    /// Records that the program renamed a file to this one, as `saved_etag`, although the user may lack a colleague's
+    /// changes of it. The user's bases of that `source`, from [`Self::qualify_etags`], then go on to apply.
+    pub fn record_stale_move(&mut self, source: Self, saved_etag: &str) {
+        *self = Self { user: source.user, program: Bases::default() };
+        self.record_own_change(saved_etag, saved_etag);
+    }
+
+    /// Returns whether the user has read the version with `etag` since their last save, or has saved it.
+    pub fn is_known_to_user(&self, etag: &str) -> bool {
+        self.user.iterate_etags().any(|known_etag| known_etag == etag)
     }
 
     /// Makes the saves of the user's other programs count as a colleague's, if the program has a base of its own.

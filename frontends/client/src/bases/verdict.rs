@@ -12,6 +12,7 @@ use super::comparison::{Ancestry, infer_ancestry};
 use super::versions::VersionSource;
 use super::{ConflictCopy, FileBases, parse_etag_version};
 use crate::lock_files::is_lock_file;
+use crate::sqlite_files::is_other_lineage;
 
 /// The largest content that is compared with the versions on which it may rest.
 const MAX_COMPARED_BYTES: u64 = 8 << 20;
@@ -119,6 +120,13 @@ impl FileBases {
             Some(_) => self.check_replacement(drive, current, timeout).await,
             None => Ok(()),
         }
+    }
+
+    /// Returns whether an edit by the user may rest on older content than that of `current`.
+    pub async fn has_older_base(&self, drive: &dyn Drive, current: &VersionInfo, timeout: Duration) -> bool {
+        let older_etags = self.list_older_etags(VersionSource { drive, path: &current.path, timeout }, current).await;
+        self.is_stale(|etag| !older_etags.contains(etag))
+            || older_etags.iter().any(|etag| self.user.has_read_version(etag))
     }
 
     fn iterate_etags(&self) -> impl Iterator<Item = &String> {
@@ -260,7 +268,11 @@ async fn compare_with_version(
 ) -> Option<Ancestry> {
     let (newest, edited) = contents?;
     let older = read_content(source, older_etag).await?;
-    tokio::task::spawn_blocking(move || infer_ancestry(&older, &newest, &edited)).await.ok()?
+    let compare_contents = move || {
+        let is_older_database = || is_other_lineage(&older, &newest, &edited).then_some(Ancestry::Older);
+        infer_ancestry(&older, &newest, &edited).or_else(is_older_database)
+    };
+    tokio::task::spawn_blocking(compare_contents).await.ok()?
 }
 
 async fn read_content(source: VersionSource<'_>, etag: &str) -> Option<Bytes> {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_core::interface::{
     Consistency, Drive, DriveError, DriveResult, DriveStream, FileKind, ReadOptions, VersionInfo, WriteOptions,
+    parse_file_id,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -91,10 +92,12 @@ impl VersionSource<'_> {
         ReadOptions { consistency, version: Some(version), timeout, ..ReadOptions::default() }
     }
 
-    /// Returns `None` unless the history still has a file with `etag`.
+    /// Returns `None` unless the history still has a file with `etag`. An etag of another file begins with that file's ID.
     pub async fn find_version(self, etag: &str) -> DriveResult<Option<VersionInfo>> {
+        let (file_id, etag) = etag.split_at(etag.find('"').unwrap_or(0));
         let Some(version) = parse_etag_version(etag) else { return Ok(None) };
-        match self.drive.get_info(self.path, self.select_version(version)).await {
+        let options = ReadOptions { file_key: parse_file_id(file_id).ok(), ..self.select_version(version) };
+        match self.drive.get_info(self.path, options).await {
             Err(DriveError::NotFound { .. }) => Ok(None),
             result => Ok(Some(result?).filter(|info| info.etag == etag && info.kind == FileKind::File)),
         }
@@ -132,7 +135,9 @@ impl VersionSource<'_> {
     }
 
     pub async fn open_stream(self, version: &VersionInfo, offset: u64, length: u64) -> DriveResult<DriveStream<Bytes>> {
-        let reader = self.drive.open_file(self.path, self.select_version(version.version)).await?;
+        let options =
+            ReadOptions { file_key: parse_file_id(&version.file_id).ok(), ..self.select_version(version.version) };
+        let reader = self.drive.open_file(self.path, options).await?;
         if reader.get_info().etag != version.etag {
             return Err(DriveError::StaleVersion(None));
         }

@@ -1,4 +1,4 @@
-//! Proves from the bytes alone that a journal or log belongs to another state of its database.
+//! Proves from the bytes alone that a journal, a log or an edited copy belongs to another state of its database.
 //!
 //! The converse is impossible: a crash just before the deletion of a journal leaves the same two files as a complete
 //! commit beside a copy of that journal. The formats are those of <https://sqlite.org/fileformat2.html>.
@@ -46,6 +46,18 @@ impl DatabaseHeader {
     fn count_changes_since(&self, counter: u32) -> i32 {
         self.change_counter.wrapping_sub(counter).cast_signed()
     }
+}
+
+/// Returns whether the database `edited` was not derived from `newest`, which follows `older`: its change counter is
+/// not higher, or it has the `older` content of a page that `newest` has changed.
+pub fn is_other_lineage(older: &[u8], newest: &[u8], edited: &[u8]) -> bool {
+    let Some((current, new)) = DatabaseHeader::parse(newest).zip(DatabaseHeader::parse(edited)) else { return false };
+    let page_size = current.page_size.max(1) as usize;
+    let mut pages = older.chunks(page_size).zip(newest.chunks(page_size)).zip(edited.chunks(page_size));
+    // With a log, only some commits raise the counter.
+    edited != newest
+        && (new.count_changes_since(current.change_counter) < i32::from(!new.has_log)
+            || pages.any(|((older, newest), edited)| older != newest && edited == older))
 }
 
 fn is_valid_page_size(page_size: u32) -> bool {

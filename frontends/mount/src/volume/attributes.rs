@@ -1,6 +1,7 @@
 //! `truncate`, `chmod` and `utimes`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -143,6 +144,7 @@ impl Volume {
             if let Some(size) = changes.size {
                 self.check_resize(caller, inode, writer).await?;
                 self.edit_content(inode, writer, size, |draft| draft.set_size(size))?;
+                file.inspect(|file| file.has_overwritten.store(true, Ordering::Relaxed));
             }
             changes.apply_mode_and_time(inode);
             writer.mark_changed();
@@ -158,6 +160,7 @@ impl Volume {
 
     async fn check_resize(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
         if self.has_read_under_lease(caller, inode) {
+            writer.updating_caller = Some(caller);
             Ok(())
         } else {
             self.begin_replacement(caller, inode, writer).await

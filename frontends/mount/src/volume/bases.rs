@@ -7,8 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::{Bases, ConflictCopy, FileBases};
-use meshdrive_core::codec::truncate_hash;
+use meshdrive_client::{ConflictCopy, FileBases};
 use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
@@ -31,49 +30,9 @@ impl Volume {
         }
     }
 
-    /// Returns the key of a second copy of a file's bases. It outlasts the replacement of a directory above `path`, which
-    /// gives the path another file ID. The user's own rename of a directory to an ancestor of `path` changes the key.
-    fn create_path_key(&self, path: &DrivePath) -> String {
-        let mut key = self.hash_path("path", path);
-        let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent);
-        for directory in std::iter::successors(get_parent(path), get_parent) {
-            let bases = self.bases.get_user_bases(&self.hash_path("directory", &directory));
-            key.extend(bases.get_last_etag().map(String::as_str));
-        }
-        key
-    }
-
-    fn hash_path(&self, prefix: &str, path: &DrivePath) -> String {
-        let digest = self.unsaved.key.derive_key("base path", &path.fold());
-        format!("{prefix}-{:032x}", u128::from_be_bytes(truncate_hash(*digest.as_bytes())))
-    }
-
-    /// Records that the user renamed a directory to `path`, where it has `etag`. Earlier reads below `path` no longer apply.
-    pub(super) fn record_directory_move(&self, path: &DrivePath, etag: &str) {
-        self.bases.update_user_bases(&self.hash_path("directory", path), |bases| {
-            bases.user = Bases::default();
-            bases.user.record_read(etag);
-        });
-    }
-
-    fn update_file_bases(&self, caller: Caller, version: &VersionInfo, update: impl FnOnce(&mut FileBases)) {
-        let mut updated_bases = FileBases::default();
-        self.bases.update_bases(caller.process, &version.file_id, |bases| {
-            update(bases);
-            updated_bases.clone_from(bases);
-        });
-        // An append to unread content gives no base, and must not erase those of the path's earlier file.
-        if updated_bases.user.get_last_etag().is_some() {
-            self.bases
-                .update_bases(caller.process, &self.create_path_key(&version.path), |bases| *bases = updated_bases);
-        }
-    }
-
     /// Returns the bases by which a replacement or a removal of `current` by `caller` is judged.
     pub(super) fn get_judged_bases(&self, caller: Caller, current: &VersionInfo) -> FileBases {
-        let mut bases = self.bases.get_bases(caller.process, &current.file_id);
-        bases.inherit_bases(self.bases.get_bases(caller.process, &self.create_path_key(&current.path)), &current.etag);
-        bases
+        self.get_inherited_bases(caller, &current.path, &current.file_id)
     }
 
     /// Returns whether `file` may be read from the kernel's cache, which hides its reads from the mount.
@@ -87,10 +46,19 @@ impl Volume {
                 && (file.flags.contains(OFlags::WRONLY) || file.inode.get_saved_version().is_none_or(is_recorded))
     }
 
+    /// Returns whether the process of `caller` itself knows the file, and only in older content.
+    pub(super) async fn has_read_only_older_content(&self, caller: Caller, inode: &Inode) -> bool {
+        let Some(current) = inode.get_saved_version() else { return false };
+        self.get_judged_bases(caller, &current).check_removal(&self.drive, &current, self.timeout).await.is_err()
+    }
+
     /// Refuses to let `caller` overwrite the file if its edit rests on older content.
     pub(super) async fn check_opened_version(&self, caller: Caller, inode: &Inode) -> MountResult<()> {
         let Some(current) = inode.get_saved_version() else { return Ok(()) };
-        Ok(self.check_replacement(caller, &current).await?)
+        // Offline, a write still reaches its draft, and the save repeats the search.
+        self.inherit_renamed_bases(caller, &current).await.ok();
+        self.check_replacement(caller, &current).await?;
+        Ok(self.check_other_parts(caller, &current).await?)
     }
 
     /// Refuses to let `caller` replace `current` if its edit rests on older content.
@@ -141,6 +109,7 @@ impl Volume {
                 .map(|_| None);
         }
         self.check_sidecar_base(caller, path, content).await?;
+        OptionFuture::from(current.map(|current| self.inherit_renamed_bases(caller, current))).await.transpose()?;
         let removed_file_id = || self.removed_files.lock().get(&path.fold()).map(|removal| removal.file_id.clone());
         let file_id = match current.map(|current| current.file_id.clone()).or_else(removed_file_id) {
             Some(file_id) => file_id,
@@ -154,15 +123,16 @@ impl Volume {
                 result => result?.file_id,
             },
         };
-        let bases = match current {
-            Some(current) => self.get_judged_bases(caller, current),
-            None => self.bases.get_bases(caller.process, &file_id),
-        };
+        let bases = self.get_inherited_bases(caller, path, &file_id);
         let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
         if let Some(etag) = self.get_loaded_etag(caller, &file_id).filter(|etag| bases.is_known_to_program(etag)) {
             verdict.record_load(&etag);
         }
-        verdict.plan_conflict_copy(&self.drive, path, &mut self.create_whole_body(content.clone()), self.timeout).await
+        let body = &mut self.create_whole_body(content.clone());
+        match verdict.plan_conflict_copy(&self.drive, path, body, self.timeout).await? {
+            Some(_) if current.is_none() && self.copy_removed_shapefile(path).await? => Ok(None),
+            copy => Ok(copy),
+        }
     }
 
     /// As [`Self::judge_save`], for changes through a handle that has read `current` under its lease.
@@ -175,6 +145,29 @@ impl Volume {
         let verdict = self.bases.get_bases(caller.process, &current.file_id).judge_update(current);
         let body = &mut self.create_whole_body(content.clone());
         verdict.plan_conflict_copy(&self.drive, &current.path, body, self.timeout).await
+    }
+
+    /// Judges a rewrite that is saved in two steps, of which the first only empties the file. That shows nothing of the
+    /// edit's base, so the second is compared with the version before both.
+    pub(super) async fn judge_rewrite(
+        &self,
+        caller: Caller,
+        current: &VersionInfo,
+        draft: &Draft,
+        content: &NewContent,
+    ) -> DriveResult<Option<ConflictCopy>> {
+        let key = (caller.process, current.file_id.clone());
+        if current.size > 0 {
+            let mut verdicts = self.truncation_verdicts.lock();
+            verdicts.remove(&key);
+            if draft.get_size() == 0 {
+                verdicts.insert(key, self.get_judged_bases(caller, current).judge_update(current));
+            }
+            return Ok(None);
+        }
+        let verdict = self.truncation_verdicts.lock().get(&key).filter(|_| draft.get_size() > 0).cloned();
+        let body = &mut self.create_whole_body(content.clone());
+        verdict.unwrap_or_default().plan_conflict_copy(&self.drive, &current.path, body, self.timeout).await
     }
 
     /// Returns the base with which a failed replacement of `current` is kept. If it may rest on an older version, a retry
@@ -213,7 +206,7 @@ impl Volume {
     }
 
     /// Records that `caller` renamed `moved` over `replaced`, where it became `version`.
-    pub(super) fn record_move(
+    pub(super) async fn record_move(
         &self,
         caller: Caller,
         moved: &VersionInfo,
@@ -225,10 +218,12 @@ impl Volume {
                 .bases
                 .update_user_bases(&moved.file_id, |bases| bases.record_own_change(&moved.etag, &version.etag));
         }
-        let source_bases = self.bases.get_bases(caller.process, &moved.file_id);
+        let source_bases = self.get_judged_bases(caller, moved);
+        let has_older_base = source_bases.has_older_base(&self.drive, moved, self.timeout).await;
         self.record_removal(caller, moved);
-        self.update_file_bases(caller, version, |bases| {
-            bases.record_move(&source_bases, replaced.map(|replaced| replaced.etag.as_str()), &version.etag);
+        self.update_file_bases(caller, version, |bases| match has_older_base {
+            true => bases.record_stale_move(source_bases.qualify_etags(&moved.file_id), &version.etag),
+            false => bases.record_move(&source_bases, replaced.map(|replaced| replaced.etag.as_str()), &version.etag),
         });
     }
 
@@ -273,7 +268,7 @@ impl Volume {
 
 /// Returns whether git changes one of its own files. It reads them under its lock files and keeps no copy between runs,
 /// so only the process's reads count. It would take a conflict copy for a broken reference.
-fn is_repository_change(caller: Caller, path: &DrivePath) -> bool {
+pub(super) fn is_repository_change(caller: Caller, path: &DrivePath) -> bool {
     caller.is_git && path.iterate_names().any(|name| name.ends_with(".git") || ["refs", "packed-refs"].contains(&name))
 }
 

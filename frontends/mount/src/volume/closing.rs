@@ -1,5 +1,6 @@
 //! `close` and `fsync`: which of them save a file, and which end its lease.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, LockOwner};
@@ -30,13 +31,12 @@ impl OpenFile {
 
     /// Returns false for a handle that only appends. Each prefix of a log is a valid version.
     fn is_replacing(&self) -> bool {
-        self.flags.contains(OFlags::TRUNC) || !self.flags.contains(OFlags::APPEND)
+        self.may_have_overwritten() || !self.flags.contains(OFlags::APPEND)
     }
 
     /// Returns whether this handle may have overwritten or removed saved bytes.
     fn may_have_overwritten(&self) -> bool {
-        self.flags.contains(OFlags::TRUNC)
-            || !self.flags.contains(OFlags::APPEND) && self.has_been_written.load(Ordering::Relaxed)
+        self.has_overwritten.load(Ordering::Relaxed)
     }
 }
 
@@ -85,6 +85,9 @@ impl Volume {
         if is_only_handle && is_open_in_closer && !file.is_layer {
             return Ok(());
         }
+        if !is_only_handle && self.is_other_overwrite(file, writer) {
+            return Ok(());
+        }
         if is_pending_overwrite(file, writer) && is_killed(thread_id).await {
             // The overwrite belongs to another process, whose `close` decides whether it is complete.
             if is_open_in_opener && file.has_opener_written() || !is_only_handle && !file.may_have_overwritten() {
@@ -108,6 +111,20 @@ impl Volume {
         } else {
             self.save_or_keep(file.opener, &file.inode, writer).await
         }
+    }
+
+    /// Returns whether nothing was written through `file`, while the overwrite of another handle is incomplete.
+    fn is_other_overwrite(&self, file: &OpenFile, writer: &Writer) -> bool {
+        // The kernel writes the pages of a memory mapping through any handle that has one.
+        let is_overwriting = |other: &Arc<OpenFile>| {
+            other.inode.number == file.inode.number
+                && other.may_have_overwritten()
+                && (file.flags.contains(OFlags::WRONLY) || other.flags.intersects(OFlags::WRONLY | OFlags::TRUNC))
+        };
+        !file.has_been_written.load(Ordering::Relaxed)
+            && !file.may_have_overwritten()
+            && (writer.is_interrupted()
+                || is_pending_overwrite(file, writer) && self.open_files.lock().values().any(is_overwriting))
     }
 
     fn create_descriptor_target(&self, file: &OpenFile) -> DescriptorTarget {

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -103,6 +104,7 @@ impl Volume {
         } else if !file.is_append(offset, &writer.draft) {
             writer.updating_caller = Some(file.opener);
         }
+        file.has_overwritten.fetch_or(!file.is_append(offset, &writer.draft), Ordering::Relaxed);
         self.edit_content(&file.inode, writer, change.get_end_offset(), |draft| change.apply_to(draft))?;
         edit_result
     }

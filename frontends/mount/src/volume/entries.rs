@@ -13,6 +13,7 @@ use super::{Volume, get_current_time};
 use crate::error::MountResult;
 use crate::inodes::Inode;
 use crate::processes::{Caller, has_loaded_library, identify_caller};
+use crate::sqlite::DATABASE_MAGIC;
 
 /// Each of the calls between a failed read and a deletion may wait for one timeout.
 const READ_FAILURE_DURATION_IN_TIMEOUTS: u32 = 3;
@@ -54,14 +55,26 @@ impl Volume {
     }
 
     /// GDAL takes a dataset that it cannot open for a missing one. `ogr2ogr -append` then deletes it and creates another,
-    /// which would succeed if the drive has become reachable in between.
+    /// which would succeed if the drive has become reachable in between. SQLite also fails to open a relative path just after
+    /// the move of a directory above it, while `getcwd` has the old path.
     async fn check_read_failures(&self, caller: Caller, path: &DrivePath) -> MountResult<()> {
         let failure_time = self.read_failure_times.lock().get(&caller.process).copied();
-        if failure_time.is_some_and(|time| time.elapsed() < self.timeout * READ_FAILURE_DURATION_IN_TIMEOUTS)
+        let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent);
+        let has_moved = std::iter::successors(get_parent(path), get_parent).any(|directory| {
+            self.directory_move_times.lock().peek(&directory.fold()).is_some_and(|time| time.elapsed() < self.timeout)
+        });
+        let is_database = async || {
+            let Some(inode) = self.inodes.lock().find_inode(path) else { return true };
+            !self.read_content(&inode, 0..DATABASE_MAGIC.len() as u64).await.is_ok_and(|bytes| bytes != DATABASE_MAGIC)
+        };
+        let has_failed =
+            failure_time.is_some_and(|time| time.elapsed() < self.timeout * READ_FAILURE_DURATION_IN_TIMEOUTS);
+        if (has_failed || has_moved)
             && !self.is_editing_shapefile(caller.process, path).await
             && has_loaded_library(caller.process, "libgdal").await
+            && (has_failed || is_database().await)
         {
-            tracing::warn!("{:?} is not deleted, because GDAL has just failed to read from the drive", path.as_str());
+            tracing::warn!("{:?} is not deleted, because GDAL may just have failed to open it", path.as_str());
             return Err(Errno::EIO.into());
         }
         Ok(())

@@ -7,6 +7,7 @@ mod content;
 mod creating;
 mod databases;
 mod entries;
+mod inherited_bases;
 mod leases;
 mod listing;
 mod moved_directories;
@@ -29,7 +30,7 @@ use std::time::{Duration, Instant};
 use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use hashlink::LruCache;
 use meshdrive_client::shapefile::PartName;
-use meshdrive_client::{FileBases, HttpDrive};
+use meshdrive_client::{FileBases, HttpDrive, Verdict};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -42,7 +43,7 @@ use self::creating::Creations;
 pub use self::listing::select_file_type;
 use self::open_directories::OpenDirectories;
 use self::opening::Reopening;
-use self::shapefiles::{ShapefileEdits, Snapshot};
+use self::shapefiles::{RemovedShapefile, ShapefileEdits, Snapshot};
 pub use self::watching::MIN_CACHED_NAME_COUNT;
 use self::watching::Watch;
 use crate::UnsavedStore;
@@ -85,6 +86,8 @@ pub struct OpenFile {
     writing_processes: Mutex<HashSet<i32>>,
     last_writing_thread: AtomicU32,
     has_been_written: AtomicBool,
+    /// Whether a change through this handle, or its `O_TRUNC`, was no append.
+    has_overwritten: AtomicBool,
     is_closed_by_opener: AtomicBool,
 }
 
@@ -102,6 +105,7 @@ impl OpenFile {
             writing_processes: Mutex::default(),
             last_writing_thread: AtomicU32::default(),
             has_been_written: false.into(),
+            has_overwritten: flags.contains(OFlags::TRUNC).into(),
             is_closed_by_opener: false.into(),
         }
     }
@@ -158,6 +162,12 @@ pub struct Volume {
     bases: Arc<BaseStore>,
     /// The last removal by this mount, by folded path.
     removed_files: Mutex<LruCache<String, Removal>>,
+    /// The versions whose history has been searched for a rename.
+    traced_etags: Mutex<LruCache<String, ()>>,
+    /// When each directory was found to have left or reached a folded path by a colleague's rename.
+    directory_move_times: Mutex<LruCache<String, Instant>>,
+    /// For the next save of a file that a process has emptied, by file ID.
+    truncation_verdicts: Mutex<LruCache<(ProcessKey, String), Verdict>>,
     pub listed_versions: Mutex<ListedVersions>,
     /// It is locked after `inodes`.
     pub metadata_cache: Mutex<MetadataCache>,
@@ -182,6 +192,8 @@ pub struct Volume {
     /// The etag of the project or layer that a QGIS process has in memory, by file ID.
     loaded_documents: Mutex<LruCache<(ProcessKey, String), String>>,
     shapefile_edits: ShapefileEdits,
+    /// By [`PartName::key`].
+    removed_shapefiles: Mutex<LruCache<String, RemovedShapefile>>,
     /// By reading process and [`PartName::key`].
     shapefile_snapshots: Mutex<LruCache<(ProcessKey, String), Snapshot>>,
 }
@@ -202,6 +214,7 @@ impl Volume {
             database_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             loaded_documents: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             shapefile_edits: ShapefileEdits::default(),
+            removed_shapefiles: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
             shapefile_snapshots: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             peer_view: PeerView::new(drive.clone(), bases.clone(), timeout),
             locks: LockTable::default(),
@@ -214,6 +227,9 @@ impl Volume {
             bases,
             lease_records,
             removed_files: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
+            traced_etags: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            directory_move_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            truncation_verdicts: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             listed_versions: Mutex::new(ListedVersions::new()),
             open_files: Mutex::default(),
             open_directories: Mutex::new(OpenDirectories::new()),
@@ -315,6 +331,9 @@ impl Volume {
         }
         let mut inodes = self.inodes.lock();
         if let Err(DriveError::NotFound { version, .. }) = &result {
+            if inodes.find_inode(path).is_some_and(|inode| inode.is_directory()) {
+                self.directory_move_times.lock().insert(path.fold(), Instant::now());
+            }
             inodes.record_absence(path, *version);
         }
         Ok(inodes.resolve_version(path.clone(), result?))

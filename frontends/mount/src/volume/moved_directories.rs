@@ -130,6 +130,7 @@ impl Volume {
         let mut inodes = self.inodes.lock();
         if directory.get_path() == *old_path && path.fold() != old_path.fold() {
             inodes.move_tree(directory, &path);
+            self.directory_move_times.lock().insert(path.fold(), std::time::Instant::now());
             self.trigger_lookup(&path);
         }
         Ok(())

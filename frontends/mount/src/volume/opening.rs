@@ -98,7 +98,7 @@ impl Volume {
         }
         // The kernel answers each cached read of an empty file itself. A stale writer must be seen to read it.
         if !flags.intersects(OFlags::WRONLY | OFlags::TRUNC) && inode.state.lock().metadata.size == 0 {
-            file.is_direct = file.is_writer && self.check_opened_version(opener, &inode).await.is_err();
+            file.is_direct = file.is_writer && self.has_read_only_older_content(opener, &inode).await;
             if !file.is_direct {
                 self.record_read(&file).await;
             }

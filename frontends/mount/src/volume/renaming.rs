@@ -170,7 +170,7 @@ impl Volume {
             }
             (result, _) => result?,
         };
-        self.record_move(caller, &moved, replaced.as_deref(), &version);
+        self.record_move(caller, &moved, replaced.as_deref(), &version).await;
         self.peer_view.record_version(&version);
         source.set_saved_version(version);
         self.inodes.lock().move_inode(source, to);
@@ -192,6 +192,9 @@ impl Volume {
         request: &MoveRequest,
         replaced: Option<&VersionInfo>,
     ) -> Result<VersionInfo, DriveError> {
+        if let Some(replaced) = replaced {
+            self.check_other_parts(caller, replaced).await?;
+        }
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
         match self.judge_save(caller, &request.to, replaced, &content).await? {
             Some(copy) => copy.save_with_move(&self.drive, request, moved, self.timeout).await,
@@ -213,7 +216,7 @@ impl Volume {
         }
         let request = MoveRequest { from, to, from_etag: Some(etag), ..MoveRequest::default() };
         let result = self.commit_move(&request).await.map(|version| {
-            self.record_directory_move(&request.to, &version.etag);
+            self.record_directory_move(&request.from, &request.to, &version.etag);
             source.set_saved_version(version);
             let mut inodes = self.inodes.lock();
             inodes.move_tree(source, &request.to);

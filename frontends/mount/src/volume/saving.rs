@@ -260,11 +260,16 @@ impl Volume {
 
     async fn save_draft(&self, state: &InodeState, writer: &Writer) -> DriveResult<VersionInfo> {
         let content = NewContent { draft: Some(writer.draft.clone()), saved: state.saved.clone() };
-        let conflict_copy = match (writer.replacing_caller, writer.updating_caller, state.saved.as_deref()) {
+        let mut conflict_copy = match (writer.replacing_caller, writer.updating_caller, state.saved.as_deref()) {
             (Some(caller), _, current) => self.judge_save(caller, &state.path, current, &content).await?,
             (None, Some(caller), Some(current)) => self.judge_update(caller, current, &content).await?,
             _ => None,
         };
+        if let Some((caller, current)) = writer.replacing_caller.or(writer.updating_caller).zip(state.saved.as_deref())
+            && conflict_copy.is_none()
+        {
+            conflict_copy = self.judge_rewrite(caller, current, &writer.draft, &content).await?;
+        }
         let options = WriteOptions {
             lease_epoch: writer.get_last_lease_epoch(),
             releases_lease: writer.is_closing && writer.lease.is_some(),

@@ -4,6 +4,7 @@
 //! other programs go on reading the saved state. `publishing` saves it in one transaction when its last part is
 //! closed, and `snapshots` gives a reader all parts from one state.
 
+mod bases;
 mod publishing;
 mod snapshots;
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::sync::OwnedMutexGuard;
 
+pub use self::bases::RemovedShapefile;
 pub use self::snapshots::Snapshot;
 use super::leases::is_lease_on_version;
 use super::saving::NewContent;
@@ -101,6 +103,13 @@ impl ShapefileEdit {
     fn record_replacement(&mut self, index: usize) {
         if index < RECORD_PART_COUNT && !self.replaced_parts.insert(index) {
             self.replaced_parts = HashSet::from([index]);
+        }
+    }
+
+    /// Records that the replacement of a part was refused. Those that were replaced before it must not be saved alone.
+    fn record_refusal(&mut self, error: &DriveError) {
+        if self.has_replaced_part() {
+            self.failure.get_or_insert_with(|| error.clone());
         }
     }
 
@@ -239,6 +248,9 @@ impl Volume {
         if file.flags.contains(OFlags::TRUNC) {
             if let Err(error) = self.begin_replacement(file.opener, &inode, writer).await {
                 drop(writer_slot);
+                if let MountError::Drive(error) = &error {
+                    edit.record_refusal(error);
+                }
                 self.finish_edit_if_closed(&mut guard).await?;
                 return Err(error);
             }
@@ -310,6 +322,7 @@ impl Volume {
             None => Ok(()),
         };
         if result.is_ok() {
+            self.record_part_removal(edit);
             self.replace_part(edit, name.index, None).await;
         }
         self.finish_edit_if_closed(&mut guard).await.map_err(MountError::forbid_repetition)?;
@@ -339,9 +352,14 @@ impl Volume {
         // GDAL repacks what it has read under the edit's lease.
         let is_derived = edit.has_been_read;
         let copy = async {
-            if let Some(base) = &edit.bases[name.index]
-                && let Err(error) = self.check_replacement(caller, base).await
+            let check_base = async |base| {
+                self.check_replacement(caller, base).await?;
+                if is_derived { Ok(()) } else { self.check_other_parts(caller, base).await }
+            };
+            if let Some(base) = &edit.bases[name.index].clone()
+                && let Err(error) = check_base(base).await
             {
+                edit.record_refusal(&error);
                 self.keep_temporary_file(caller, source_inode, base, &error)?;
                 return Err(error.into());
             }
