@@ -4,7 +4,9 @@ use std::ops::Bound::Unbounded;
 use std::time::Duration;
 
 use meshdrive_core::environment::Table;
-use meshdrive_core::ids::{LeaseEpoch, PeerId};
+use meshdrive_core::ids::{LeaseEpoch, MemberId, PeerId};
+use meshdrive_core::roster::Role;
+use meshdrive_roster::RosterChange;
 use meshdrive_simenv::{Message, Verdict};
 
 use super::cluster::{Cluster, ROUND_TRIP, TIMEOUT, is_accept};
@@ -88,9 +90,12 @@ fn lease_survives_a_restart_of_all_acceptors() {
 
 #[test]
 fn expiry_of_a_lease_from_format_2_is_recorded() {
-    let mut cluster = Cluster::launch(5, 2);
+    let mut cluster = Cluster::launch(5, 3);
     let epoch = cluster.acquire_lease(cluster.laptops[0], 100);
-    cluster.run_for(LEASE_TTL / 2);
+    cluster.run_for(LEASE_TTL / 4);
+    // The votes for another log make the head durable. A head that is learned again would be indexed.
+    cluster.change_roster(&RosterChange::SetRole(MemberId(cluster.laptops[2].0), Role::Admin, None));
+    cluster.run_for(LEASE_TTL / 4);
     for &server in &cluster.servers {
         // Format 2 has no index of the leased logs.
         let database = cluster.start_peer(server).database;
