@@ -10,9 +10,7 @@
 | A file never fit after another was renamed and deleted. | The renamed file was retained until every new file was local. | It does not wait for a file that is blocked on space. |
 | A pin with a whole file set reported `pin_no_space`. | One part's download recorded both, and the other still waited for space. | A blocked file whose version is recorded is retried without space. |
 
-Exempting reads with `version` from the redirection would have left the wrong answers. A correct fallback needs a snapshot of the previous tree's names and versions, which the pin does not store.
-
-**Cost.** After a swap of a pinned directory, each new file is unavailable offline until it is downloaded. `replaced_directory_is_readable_offline_until_the_new_one_is_local` is an expected failure.
+Exempting reads with `version` from the redirection would have left the wrong answers. A correct fallback needs a snapshot of the previous tree's names and versions, which the pin [now stores](bug-k94-pin-unreadable-after-move.md).
 
 **Tests.** `reads_of_a_replaced_directory_never_return_the_archived_one` in `tests/drive/pinned_versions.rs`. The two `pin_releases_` tests and
 `pin_completes_a_file_set_that_fits_only_once` in `tests/cluster/bad_environment/pin_space.rs`.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
-    Consistency, Drive, FileSetPart, MoveRequest, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Consistency, Drive, FileSetPart, MoveRequest, PartChange, ReadOptions, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
@@ -236,20 +236,125 @@ async fn launch_replaced_pin() -> Result<(Fleet, Vec<HttpDrive>)> {
     Ok((fleet, drives))
 }
 
-#[tokio::test]
-#[should_panic(expected = "the previous tree is unreadable offline")]
-async fn replaced_directory_is_readable_offline_until_the_new_one_is_local() {
-    let (fleet, drives) = launch_replaced_pin().await.unwrap();
-    let laptop = &drives[4];
-
-    restart_laptop_offline(&fleet, laptop).await.unwrap();
+/// Checks that the offline `laptop` lists and reads the tree of [`launch_slow_pin`] at `directory`.
+async fn assert_first_tree(laptop: &HttpDrive, directory: &str) -> Result<()> {
     let offline = build_read_options(Consistency::Offline);
-    for path in ["maps/b", "maps/a"] {
-        assert_eq!(read_file(laptop, path, offline).await.expect("the previous tree is unreadable offline"), b"first");
-        let info = laptop.get_info(&parse_path(path), offline).await.unwrap();
-        assert_eq!((info.path.as_str(), info.size), (path, 5));
+    for path in ["b", "a"].map(|name| format!("{directory}/{name}")) {
+        assert_eq!(read_file(laptop, &path, offline).await?, b"first");
+        let info = laptop.get_info(&parse_path(&path), offline).await?;
+        assert_eq!((info.path.as_str(), info.size), (path.as_str(), 5));
     }
-    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await.unwrap(), ["a 1", "b 1"]);
+    assert_eq!(list_pinned_versions(laptop, directory, Consistency::Offline).await?, ["a 1", "b 1"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn replaced_directory_is_readable_offline_until_the_new_one_is_local() -> Result<()> {
+    let (fleet, drives) = launch_replaced_pin().await?;
+    let laptop = &drives[4];
+    // Changes to the moved directory do not belong to the pinned path.
+    let latest = build_read_options(Consistency::Latest);
+    let (edited, deleted) = (parse_path("archive/a"), parse_path("archive/b"));
+    save_file(laptop, edited.as_str(), Some(&laptop.get_info(&edited, latest).await?), b"archived").await?;
+    let base_etag = Some(laptop.get_info(&deleted, latest).await?.etag);
+    laptop.delete_file(&deleted, WriteOptions { base_etag, ..WriteOptions::default() }).await?;
+
+    for _ in 0..2 {
+        restart_laptop_offline(&fleet, laptop).await?;
+        assert_first_tree(laptop, "maps").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn previous_tree_ends_when_a_client_reads_or_saves_in_the_new_one() -> Result<()> {
+    for is_save in [false, true] {
+        let (fleet, drives) = launch_replaced_pin().await?;
+        let (laptop, offline) = (&drives[4], build_read_options(Consistency::Offline));
+        match is_save {
+            true => drop(laptop.create_directory(&parse_path("maps/own"), WriteOptions::default()).await?),
+            false => assert_eq!(read_file(laptop, "maps/a", build_read_options(Consistency::Latest)).await?, b"second"),
+        }
+        restart_laptop_offline(&fleet, laptop).await?;
+        assert!(read_file(laptop, "maps/b", offline).await.is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn replaced_directory_within_a_pin_is_readable_offline_until_the_new_one_is_local() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    for path in ["maps/tiles/a", "maps/tiles/b"] {
+        save_file(writer, path, None, b"first").await?;
+    }
+    wait_for_pinned_bytes(laptop, 20).await?;
+    let content = build_content(1, 10 * DOWNLOAD_RATE);
+    save_file(writer, "staging/c", None, &content).await?;
+    move_path(writer, "maps/tiles", "archive").await?;
+    move_path(writer, "staging", "maps/tiles").await?;
+    wait_for_download(laptop).await?;
+    restart_laptop_offline(&fleet, laptop).await?;
+    let offline = build_read_options(Consistency::Offline);
+    // A slow test may have let the download finish.
+    if read_file(laptop, "maps/tiles/c", offline).await.is_err() {
+        assert_first_tree(laptop, "maps/tiles").await?;
+    }
+
+    fleet.kill_all()?;
+    fleet.start_all().await?;
+    wait_for_pinned_bytes(laptop, 10 + content.len() as u64).await?;
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_eq!(list_pinned_versions(laptop, "maps/tiles", Consistency::Offline).await?, ["c 1"]);
+    assert!(read_file(laptop, "maps/tiles/c", offline).await? == content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_that_is_renamed_and_saved_again_keeps_its_old_name_offline() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    fleet.peers[4].kill()?;
+    move_path(writer, "maps/a", "maps/draft").await?;
+    move_path(writer, "maps/draft", "maps/final").await?;
+    let moved = writer.get_info(&parse_path("maps/final"), build_read_options(Consistency::Latest)).await?;
+    save_file(writer, "maps/final", Some(&moved), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    fleet.peers[4].start()?;
+    wait_for_download(laptop).await?;
+    assert_eq!(list_names(laptop, "maps").await?, ["b", "final"]);
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_first_tree(laptop, "maps").await
+}
+
+#[tokio::test]
+async fn file_that_is_deleted_and_saved_again_keeps_its_pinned_version_offline() -> Result<()> {
+    let (fleet, drives, [base, _]) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    writer.delete_file(&base.path, WriteOptions { base_etag: Some(base.etag), ..WriteOptions::default() }).await?;
+    wait_for_pinned_bytes(laptop, 5).await?;
+    save_file(writer, "maps/a", None, &build_content(1, 30 * DOWNLOAD_RATE)).await?;
+    wait_for_download(laptop).await?;
+    assert_eq!(list_names(laptop, "maps").await?, ["a", "b"]);
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_first_tree(laptop, "maps").await
+}
+
+#[tokio::test]
+async fn listing_shows_a_file_set_with_a_deletion_only_when_it_is_local() -> Result<()> {
+    let (_fleet, drives, [saved, deleted]) = launch_slow_pin().await?;
+    let parts = [(saved, Default::default(), 100 * DOWNLOAD_RATE), (deleted, PartChange::Delete, 0)];
+    let parts = parts.map(|(base, change, length)| {
+        let (path, base_etag, body) = (base.path, Some(base.etag), Bytes::from(build_content(1, length)).into());
+        Ok(FileSetPart { path, base_etag, lease_epoch: None, attributes: Default::default(), change, body })
+    });
+    drives[0].write_file_set(Box::pin(futures::stream::iter(parts)), WriteOptions::default()).await?;
+    wait_for_download(&drives[4]).await?;
+    for _ in 0..2 {
+        assert_eq!(list_pinned_versions(&drives[4], "maps", Consistency::Local).await?, ["a 1", "b 1"]);
+    }
+    Ok(())
 }
 
 #[tokio::test]

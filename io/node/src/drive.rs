@@ -30,11 +30,22 @@ impl Node {
     async fn finish_write<T>(&self, result: DriveResult<T>) -> DriveResult<T> {
         self.finish_reply(result, WRITE_OUTCOME).await
     }
+
+    /// Finishes a write of one version, after which no read shows a tree that its directory has replaced.
+    async fn finish_save(&self, result: DriveResult<VersionInfo>) -> DriveResult<VersionInfo> {
+        if let Ok(saved) = &result {
+            self.pins.record_write(&saved.path).await;
+        }
+        self.finish_write(result).await
+    }
 }
 
 #[async_trait]
 impl Drive for Node {
     async fn get_info(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
+        if let Some(result) = self.describe_previous_version(path, options) {
+            return self.finish_read(result).await;
+        }
         self.finish_read(
             self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await,
         )
@@ -42,7 +53,7 @@ impl Drive for Node {
     }
 
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
-        let reader = self.explain_result(self.services.open_file(path, options).await, READ_OUTCOME)?;
+        let reader = self.explain_result(self.open_pinned_file(path, options).await, READ_OUTCOME)?;
         Ok(self.explain_read_errors(reader))
     }
 
@@ -54,7 +65,7 @@ impl Drive for Node {
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         let (length, save) = (body.length, pin!(self.saver.save_file(path, mode, body, options)));
-        self.finish_write(self.save_metrics.time_save(length, save).await).await
+        self.finish_save(self.save_metrics.time_save(length, save).await).await
     }
 
     async fn write_file_set(
@@ -63,7 +74,11 @@ impl Drive for Node {
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
         let save = pin!(self.saver.save_file_set(parts, options));
-        self.finish_write(self.save_metrics.time_save(None, save).await).await
+        let result = self.save_metrics.time_save(None, save).await;
+        for saved in result.iter().flatten() {
+            self.pins.record_write(&saved.path).await;
+        }
+        self.finish_write(result).await
     }
 
     async fn copy_version(
@@ -73,29 +88,34 @@ impl Drive for Node {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_write(self.namespace.save_copy(path, source, version, options).await).await
+        self.finish_save(self.namespace.save_copy(path, source, version, options).await).await
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
         let write = self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await;
-        self.finish_write(self.explain_result(write, WRITE_OUTCOME)?.commit_attributes().await).await
+        self.finish_save(self.explain_result(write, WRITE_OUTCOME)?.commit_attributes().await).await
     }
 
     async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
         let write = self.namespace.begin_write(path, BaseRule::Required, options).await;
-        self.finish_write(self.explain_result(write, WRITE_OUTCOME)?.commit_deletion().await).await
+        self.finish_save(self.explain_result(write, WRITE_OUTCOME)?.commit_deletion().await).await
     }
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_write(self.namespace.move_entry(request, options).await).await
+        let source = request.from.clone();
+        let result = self.namespace.move_entry(request, options).await;
+        if result.is_ok() {
+            self.pins.record_write(&source).await;
+        }
+        self.finish_save(result).await
     }
 
     async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_write(self.namespace.create_directory(path, options).await).await
+        self.finish_save(self.namespace.create_directory(path, options).await).await
     }
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_write(self.namespace.remove_directory(path, options).await).await
+        self.finish_save(self.namespace.remove_directory(path, options).await).await
     }
 
     async fn list_directory(
@@ -104,6 +124,9 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<DirectoryPage> {
+        if let Some(result) = self.list_previous_directory(path, &page, options).await {
+            return self.finish_read(result).await;
+        }
         self.finish_read(
             self.namespace.list_selection(path, &page, options.into(), self.build_read_policy(path, options)).await,
         )

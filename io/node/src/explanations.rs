@@ -44,6 +44,8 @@ impl ErrorExplainer {
         let roster = self.roster.get_roster();
         let is_laptop = roster.get_peer(self.peer_id).is_some_and(|peer| peer.kind == PeerKind::Laptop);
         let is_offline = is_laptop && !roster.iterate_servers().any(|server| self.liveness.is_live(server.id));
+        let shortage = describe_shortage(cause).map_or(String::new(), |shortage| format!(": {shortage}"));
+        let timeout_cause = format!("too few servers answered in time{shortage}. Try again, or see `meshdrive status`");
         let explanation = if self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged()) {
             DIVERGENCE_CAUSE
         } else if is_offline {
@@ -53,11 +55,25 @@ impl ErrorExplainer {
         } else if is_catching_up {
             "this peer is still catching up. Try again in a moment"
         } else {
-            "too few servers answered in time. Try again, or see `meshdrive status`"
+            timeout_cause.as_str()
         };
         *cause = outcome.map_or_else(|| explanation.to_owned(), |outcome| format!("{outcome}: {explanation}"));
         error
     }
+}
+
+/// Returns the part of `cause` that says how many servers are missing, without its protocol terms.
+fn describe_shortage(cause: &str) -> Option<String> {
+    let parse_count = |text: &str| text.split(' ').next()?.parse::<usize>().ok();
+    if let Some((_, rest)) = cause.split_once(" needs answers from ") {
+        let (quorum_size, server_count) = (parse_count(rest)?, parse_count(rest.split_once(" of its ")?.1)?);
+        let silent_count = rest.matches("; peer ").count();
+        return Some(format!(
+            "the request needs answers from {quorum_size} of {server_count} servers, and {silent_count} of them gave none"
+        ));
+    }
+    let count = parse_count(cause.split_once(" more server")?.0.rsplit(' ').next()?)?;
+    Some(if count == 1 { "1 more server is needed".to_owned() } else { format!("{count} more servers are needed") })
 }
 
 /// Returns whether `cause` has a protocol term or a peer's number, outside the paths that it quotes.
@@ -118,7 +134,18 @@ impl FileReader for ExplainingReader {
 
 #[cfg(test)]
 mod tests {
-    use super::is_protocol_cause;
+    use super::{describe_shortage, is_protocol_cause};
+
+    #[test]
+    fn shortage_keeps_its_counts() {
+        let cause =
+            "shard 7 needs answers from 3 of its 5 acceptors; peer 0: no reply; peer 1: no reply; peer 4: no reply";
+        let expected = "the request needs answers from 3 of 5 servers, and 3 of them gave none";
+        assert_eq!(describe_shortage(cause).unwrap(), expected);
+        let cause = "cannot store the content: 2 more servers are needed; last failure: peer 0 is unreachable";
+        assert_eq!(describe_shortage(cause).unwrap(), "2 more servers are needed");
+        assert_eq!(describe_shortage("no acceptor returned version 2"), None);
+    }
 
     #[test]
     fn only_terms_outside_quoted_paths_make_a_protocol_cause() {

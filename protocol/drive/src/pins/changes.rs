@@ -93,6 +93,7 @@ impl Pins {
         if let Some(removed) = self.change_active_pins(|active| active.remove(&pin)) {
             removed.follower.cancel().await;
         }
+        self.remove_directories(pin);
         self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
         self.trees.remove_pin(pin);
         for table in [VERIFIED_PINS, PINS] {

@@ -163,6 +163,7 @@ impl Pins {
     /// Holds the lock of the active pins, so that a removed pin gets no new row, and a read watermark changes together
     /// with its row.
     fn record_files(&self, files: DownloadedFiles, lost_count: u64) -> bool {
+        self.preserve_trees();
         let active = self.active.lock();
         let is_complete = |(&(pin, file_key), file): (&(PathHash, FileKey), &DownloadedFile)| {
             let is_base_or_newer =

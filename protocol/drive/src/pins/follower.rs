@@ -18,9 +18,10 @@ use meshdrive_core::record::LogId;
 use meshdrive_metadata::gossip::Visibility;
 use meshdrive_metadata::namespace::{DeepestAncestor, FileVersion};
 
+use crate::pins::directories::PinDirectories;
 use crate::pins::downloads::UpdateError;
-use crate::pins::progress::{PendingFile, PinProgress};
-use crate::pins::{PEEK, Pins};
+use crate::pins::progress::{PendingFile, PinProgress, RetiredFile};
+use crate::pins::{NAME_REUSE_PERIOD, PEEK, Pins};
 use crate::task::Task;
 
 /// Enough to fill a link with small files; a large file fills it alone.
@@ -50,6 +51,7 @@ pub(super) struct PinFollower {
     listed_ancestors: BTreeSet<DirectoryId>,
     /// The existing directories below the pin whose files are tracked.
     tracked_directories: BTreeSet<DirectoryId>,
+    directories: PinDirectories,
     /// The files of which a download was abandoned since their last complete one.
     abandoned: BTreeSet<FileKey>,
 }
@@ -68,6 +70,7 @@ impl PinFollower {
             running,
             listed_ancestors,
             tracked_directories,
+            directories: PinDirectories::default(),
             abandoned,
         }
     }
@@ -99,16 +102,24 @@ impl PinFollower {
         }
         let mut changes = namespace.watch_tree(ancestor.directory, Visibility::Peek).await?;
         self.list_ancestors().await?;
+        if self.track_path(ancestor).await?.is_break() {
+            return Ok(());
+        }
         self.list_files(ancestor).await?;
         let mut recheck = self.pins.environment.sleep(Duration::ZERO);
         loop {
-            self.release_retired_files();
             self.start_downloads();
+            if self.progress.lock().pending.is_empty() {
+                self.record_directories().await;
+            }
             tokio::select! {
                 biased;
                 () = &mut recheck => {
+                    self.record_directories().await;
+                    self.directories.release_previous_trees(&self.pins, self.pin, &self.progress);
                     self.queue_retries();
                     self.recheck_unannounced_files().await?;
+                    self.release_retired_files();
                     if self.recheck_outdated_files().await.is_break()
                         || namespace.find_deepest_ancestor(&self.path, PEEK).await? != ancestor
                     {
@@ -128,6 +139,38 @@ impl PinFollower {
                 }
             }
         }
+    }
+
+    /// Begins a listing with the directories on the pinned path. Breaks if they no longer lead to `ancestor`.
+    async fn track_path(&mut self, ancestor: DeepestAncestor) -> DriveResult<ControlFlow<()>> {
+        self.directories.begin_listing();
+        let (namespace, path, mut directory) = (self.pins.namespace.clone(), self.path.clone(), DirectoryId::ROOT);
+        let mut names = path.iterate_names();
+        while directory != ancestor.directory {
+            let Some(name) = names.next() else { return Ok(ControlFlow::Break(())) };
+            let version = namespace.read_version(namespace.resolve_child(directory, name)?, PEEK).await?;
+            let Some((child, version)) = version.and_then(|version| Some((version.get_directory_id()?, version)))
+            else {
+                return Ok(ControlFlow::Break(()));
+            };
+            self.track_link(&version);
+            directory = child;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn track_link(&mut self, version: &FileVersion) {
+        self.directories.track_version(&self.pins, self.pin, version);
+        self.progress.lock().has_unrecorded_directories |= self.directories.has_unrecorded_links();
+    }
+
+    async fn record_directories(&mut self) {
+        if self.directories.record_directories(&self.pins, self.pin, &self.progress)
+            && let Err(error) = self.pins.environment.database.sync().await
+        {
+            tracing::debug!(pin = %self.pin, %error, "cannot sync the directories of a pin");
+        }
+        self.progress.lock().has_unrecorded_directories = self.directories.has_unrecorded_links();
     }
 
     /// Returns whether the last listing found something at the pinned path.
@@ -202,6 +245,7 @@ impl PinFollower {
         tracked.extend(self.progress.lock().outdated.keys());
         tracked.extend(self.pins.trees.iterate_files(self.pin).map(|file| file.file_key));
         tracked.difference(&listed).for_each(|&file_key| self.retire_file(file_key));
+        self.directories.finish_listing(&self.pins, self.pin);
         self.progress.lock().is_listed = true;
         Ok(())
     }
@@ -270,6 +314,7 @@ impl PinFollower {
 
     fn track_version(&mut self, version: &FileVersion) {
         let file_key = version.file_key;
+        self.track_link(version);
         self.reset_undone_version(version);
         if !version.is_file() && version.entry.version > self.get_tracked_version(file_key) {
             self.retire_file(file_key);
@@ -330,49 +375,64 @@ impl PinFollower {
         }
     }
 
-    /// Stops following `file_key`. Keeps its content if it has moved within the pin.
+    /// Stops following `file_key`. Keeps its content if it has moved within the pin, or if its name may be used again.
     fn retire_file(&mut self, file_key: FileKey) {
         self.cancel_download(file_key);
         self.abandoned.remove(&file_key);
         let ancestor = self.progress.lock().ancestor;
+        let is_covered = |file_key| ancestor.is_some_and(|ancestor| self.pins.covers_file(ancestor, file_key));
         let tombstone = self.pins.get_newest_entry(file_key).filter(|entry| entry.kind == EntryKind::Tombstone);
-        let mut successors = Vec::from_iter(
-            tombstone.and_then(|entry| entry.transaction).into_iter().flat_map(|transaction| transaction.other_parts),
-        );
-        successors.retain(|&(key, _)| ancestor.is_some_and(|ancestor| self.pins.covers_file(ancestor, key)));
+        let parts =
+            tombstone.iter().flat_map(|entry| &entry.transaction).flat_map(|transaction| &transaction.other_parts);
+        let successors = Vec::from_iter(parts.map(|&(key, _)| key).filter(|&key| is_covered(key)));
+        let is_kept = !successors.is_empty() || tombstone.is_some() && is_covered(file_key);
         let mut progress = self.progress.lock();
         progress.pending.remove(&file_key);
         progress.outdated.remove(&file_key);
         progress.damaged.remove(&file_key);
         progress.blocked.remove(&file_key);
-        let Some(file) = self.pins.trees.get_file(self.pin, file_key) else { return };
-        if !successors.is_empty() {
-            progress.retired.insert(file_key, file.size);
-            // Their events may follow that of the tombstone.
-            progress.unannounced.extend(successors.into_iter().map(|(key, _)| key));
-        } else {
-            drop(progress);
-            self.remove_file(file_key);
+        match self.pins.trees.get_file(self.pin, file_key) {
+            Some(file) if is_kept => {
+                let release_time = self.pins.environment.get_time() + NAME_REUSE_PERIOD;
+                let retired = RetiredFile { size: file.size, release_time, has_successors: !successors.is_empty() };
+                progress.retired.entry(file_key).or_insert(retired);
+            }
+            Some(_) => {
+                drop(progress);
+                return self.remove_file(file_key);
+            }
+            // It may be the successor of a retired file, and have moved again.
+            None if !progress.retired.is_empty() => {}
+            None => return,
         }
+        // Their events may follow that of the tombstone.
+        progress.unannounced.extend(successors);
     }
 
-    /// Gives up the retired files, once the pin has every file that may succeed them.
+    /// Gives up the retired files whose time is over, once the pin has every file that may succeed them.
     ///
-    /// It does not wait for a blocked file, which may need their space. A file that was only moved needs no space.
+    /// It waits neither for a blocked file nor for the time while there is one, which may need their space. A file that was
+    /// only moved needs no space.
     fn release_retired_files(&mut self) {
-        let progress = self.progress.lock();
+        let (progress, now) = (self.progress.lock(), self.pins.environment.get_time());
+        if progress.retired.is_empty() {
+            return;
+        }
         let is_awaited = |(file_key, file): (&FileKey, &PendingFile)| {
             file.may_be_successor && !progress.blocked.contains_key(file_key)
         };
-        if progress.retired.is_empty() || !progress.unannounced.is_empty() || progress.pending.iter().any(is_awaited) {
-            return;
-        }
-        let file_keys = Vec::from_iter(progress.retired.keys().copied());
+        let lacks_successors = !progress.unannounced.is_empty() || progress.pending.iter().any(is_awaited);
+        let is_released = |file: &RetiredFile| {
+            (now >= file.release_time || !progress.blocked.is_empty()) && !(file.has_successors && lacks_successors)
+        };
+        let file_keys =
+            Vec::from_iter(progress.retired.iter().filter(|(_, file)| is_released(file)).map(|(&key, _)| key));
         drop(progress);
         file_keys.into_iter().for_each(|file_key| self.remove_file(file_key));
     }
 
     fn remove_file(&self, file_key: FileKey) {
+        self.pins.preserve_trees();
         let mut progress = self.progress.lock();
         progress.retired.remove(&file_key);
         progress.damaged.remove(&file_key);

@@ -2,10 +2,13 @@
 
 mod changes;
 mod coverage;
+mod directories;
 mod downloads;
 mod follower;
 mod own_saves;
 mod pinned_trees;
+mod previous_reads;
+mod previous_trees;
 mod progress;
 mod relocation;
 mod space;
@@ -31,6 +34,7 @@ use meshdrive_store::ChunkStore;
 
 use crate::pins::follower::PinFollower;
 use crate::pins::pinned_trees::PinnedTrees;
+use crate::pins::previous_trees::PreviousTrees;
 use crate::pins::progress::PinProgress;
 use crate::pins::space::PinSpace;
 use crate::task::Task;
@@ -39,6 +43,8 @@ use crate::task::Task;
 const PINS: Table = Table(100);
 /// How often a stored pin asks for the drive key that seals its path.
 const KEY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A program may replace a file or directory by deleting or moving it first. A pin keeps it this long without a successor.
+const NAME_REUSE_PERIOD: Duration = Duration::from_secs(20);
 /// A pin sees new versions without raising the read watermark, so the last complete version stays readable offline.
 const PEEK: ReadPolicy = ReadPolicy {
     consistency: Consistency::Local,
@@ -58,6 +64,7 @@ pub struct Pins {
     store: Arc<ChunkStore>,
     space: PinSpace,
     trees: Arc<PinnedTrees>,
+    previous_trees: PreviousTrees,
     /// The store's count of lost pinned objects when the last finished verification began.
     verified_lost_count: AtomicU64,
     active: DiskMutex<BTreeMap<PathHash, ActivePin>>,
@@ -98,10 +105,15 @@ impl Pins {
             store,
             space,
             trees,
+            previous_trees: PreviousTrees::default(),
             verified_lost_count,
             active: DiskMutex::default(),
             change_lock: tokio::sync::Mutex::default(),
         });
+        let observer = Arc::downgrade(&pins);
+        pins.heads.add_change_observer(Box::new(move |change| {
+            observer.upgrade().inspect(|pins| pins.observe_head(change.head, change.previous_head.map(|head| &**head)));
+        }));
         let database = &pins.environment.database;
         for (_, (pin, sealed)) in database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, usize::MAX) {
             if pins.find_seal_key(&sealed).is_some() {
@@ -167,6 +179,7 @@ impl Pins {
     }
 
     fn activate_pin(self: &Arc<Self>, pin: PathHash, path: DrivePath) -> PinStatus {
+        self.observe_links(pin);
         self.change_active_pins(|active| {
             let active_pin = active.entry(pin).or_insert_with(|| {
                 let progress = Arc::new(DiskMutex::new(PinProgress::new(self.trees.sum_sizes(pin))));

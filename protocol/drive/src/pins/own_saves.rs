@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use meshdrive_core::ids::PathHash;
 use meshdrive_core::interface::DriveResult;
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::{FileVersion, VersionRetainer};
@@ -18,7 +17,7 @@ impl VersionRetainer for Pins {
     async fn retain_version(&self, path: &DrivePath, saved: &FileVersion, timeout: Duration) -> DriveResult<()> {
         let (file_key, version) = (saved.file_key, saved.entry.version);
         let root = saved.entry.content.as_ref().map(|content| content.root);
-        for pin in self.list_covering_pins(path) {
+        for pin in self.list_pins_where(|pinned| path.starts_with(pinned)) {
             if self.list_outdated_pins(file_key, version).contains(&pin) {
                 match self.update_file(pin, file_key, version, timeout).await {
                     // The save must not fail for as long as the disk is full. The pin reports its problem.
@@ -31,11 +30,5 @@ impl VersionRetainer for Pins {
             }
         }
         Ok(())
-    }
-}
-
-impl Pins {
-    fn list_covering_pins(&self, path: &DrivePath) -> Vec<PathHash> {
-        self.active.lock().iter().filter(|(_, active)| path.starts_with(&active.path)).map(|(&pin, _)| pin).collect()
     }
 }

@@ -9,10 +9,12 @@ use meshdrive_core::content::TreeRoot;
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Database, Environment, Table};
-use meshdrive_core::ids::{FileKey, ObjectId, PathHash, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, ObjectId, PathHash, Version};
 use meshdrive_store::{ChunkStore, Retention};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+
+use crate::pins::previous_trees::iterate_previous_roots;
 
 /// Maps a pin's path hash and a file key to a [`PinnedFile`].
 const PINNED_FILES: Table = Table(101);
@@ -70,6 +72,10 @@ impl PinnedTrees {
 
     pub fn iterate_files(&self, pin: PathHash) -> impl Iterator<Item = PinnedFile> {
         self.iterate_rows(pin.0.to_vec())
+    }
+
+    pub fn iterate_directory_files(&self, pin: PathHash, directory: DirectoryId) -> impl Iterator<Item = PinnedFile> {
+        self.iterate_rows([pin.0, directory.0].concat())
     }
 
     pub fn sum_sizes(&self, pin: PathHash) -> u64 {
@@ -155,7 +161,7 @@ impl PinnedTrees {
             .collect())
     }
 
-    fn request_sweep(&self) {
+    pub fn request_sweep(&self) {
         let mut has_new_request = self.has_new_request.lock();
         if !std::mem::replace(&mut *has_new_request, true) {
             self.database.delete_value(SWEPT_MARKER, []);
@@ -195,6 +201,11 @@ impl PinnedTrees {
         for file in self.iterate_rows(Vec::new()) {
             tokio::task::consume_budget().await;
             marked.extend(self.list_objects(file.root, None).await?);
+        }
+        // A file is copied to a previous tree before its row changes, so those are read second. None is ever repaired.
+        for root in iterate_previous_roots(&self.database) {
+            tokio::task::consume_budget().await;
+            marked.extend(self.list_objects(Some(root), None).await.unwrap_or_default());
         }
         let mut marked_guard_count = 0;
         for mut page in self.store.iterate_retained_pages(Retention::Pin, None) {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
+use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{PinStatus, Problem};
 use meshdrive_core::path::DrivePath;
@@ -21,6 +22,15 @@ pub(super) struct PendingFile {
     pub part_version: Version,
 }
 
+/// A file that has left its path, and that the pin still keeps.
+pub(super) struct RetiredFile {
+    pub size: u64,
+    /// Until then, a new file under its name takes it as its previous version.
+    pub release_time: MonotonicTime,
+    /// Whether its move or file set has other parts in the pin. It is then also kept until the pin has those.
+    pub has_successors: bool,
+}
+
 #[derive(Default)]
 pub(super) struct PinProgress {
     /// The size of each file's last complete version, summed.
@@ -31,12 +41,13 @@ pub(super) struct PinProgress {
     /// The older version that was read of each log whose newest version did not pass the visibility filter. That one
     /// gets no event if it preceded the subscription.
     pub outdated: BTreeMap<FileKey, Version>,
-    /// The size of each file that has left its path, and that the pin keeps until it has the file's successor.
-    pub retired: BTreeMap<FileKey, u64>,
+    pub retired: BTreeMap<FileKey, RetiredFile>,
     /// Where the pinned path led at the last listing.
     pub ancestor: Option<DeepestAncestor>,
     /// Whether `pending` covers the whole pinned tree.
     pub is_listed: bool,
+    /// Whether a directory is not recorded yet, so that it would have no previous tree.
+    pub has_unrecorded_directories: bool,
     /// Whether the rows of an earlier run have been compared with the store.
     pub is_checked: bool,
     /// The size of each file whose last complete version has lost an object.
@@ -68,7 +79,7 @@ impl PinProgress {
     /// `is_verified` says that `damaged` is up to date.
     pub fn describe_pin(&self, path: &DrivePath, is_verified: bool) -> PinStatus {
         let sum_pending = |get_bytes: fn(&PendingFile) -> u64| self.pending.values().map(get_bytes).sum::<u64>();
-        let retired_bytes: u64 = self.retired.values().sum();
+        let retired_bytes: u64 = self.retired.values().map(|file| file.size).sum();
         let current_bytes = self.complete_bytes - retired_bytes - sum_pending(|file| file.replaced_size);
         let damaged = (self.damaged.iter())
             .filter(|(file_key, _)| !self.pending.contains_key(file_key) && !self.retired.contains_key(file_key));
@@ -80,6 +91,7 @@ impl PinProgress {
             local_bytes: intact_bytes + sum_pending(|file| file.local_bytes.min(file.size.saturating_sub(1))),
             complete: is_verified
                 && self.is_listed
+                && !self.has_unrecorded_directories
                 && self.pending.is_empty()
                 && self.outdated.is_empty()
                 && self.damaged.is_empty(),

@@ -39,6 +39,7 @@ impl Pins {
         let end_time = self.environment.get_time() + REPLACEMENT_PERIOD;
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
+            self.preserve_trees();
             let Ok(new_ancestor) = self.namespace.find_deepest_ancestor(path, PEEK).await else { continue };
             if new_ancestor != ancestor || !progress.lock().is_moved {
                 progress.lock().is_moved = false;

@@ -267,6 +267,7 @@ impl MetadataReader {
             {
                 None
             }
+            Verdict::Blocked(entry, _) if self.visibility_filter.has_pinned_former_name(file_key, &entry, read) => None,
             Verdict::Blocked(entry, _) => Some(ListedEntry { file_key, entry, is_available: false, lease }),
             Verdict::Absent => None,
         }

@@ -26,6 +26,7 @@ mod reads;
 mod resolution;
 mod settlement;
 mod shared_calls;
+mod stored_trees;
 mod transactions;
 mod versions;
 mod writes;

@@ -91,7 +91,10 @@ impl Proposer {
         let may_vote = |&&acceptor: &&PeerId| {
             set.get_boot_id(acceptor).is_some() && roster.get_peer(acceptor).is_some_and(|peer| !peer.is_draining)
         };
+        // Without a quorum, a record that was sent has an unknown outcome, whereas a failed Prepare is a refusal.
+        let responsive_count = set.acceptors.iter().filter(|&&acceptor| !(self.is_suspect)(acceptor)).count();
         let is_possible = matches!(log, LogId::File(_))
+            && responsive_count > set.acceptors.len() / 2
             && set.acceptors.iter().filter(may_vote).count() >= FAST_QUORUM_SIZE
             && self.roster_lease.covers_key(roster.key_version);
         is_possible.then(|| set.acceptors.clone())

@@ -63,6 +63,15 @@ fn save_does_not_wait_for_the_votes_of_suspects_and_uses_those_that_arrive() {
 }
 
 #[test]
+fn save_is_refused_without_a_proposal_if_most_acceptors_are_suspects() {
+    let (cluster, suspects) = (launch_fast_cluster(5, 1), [0, 1, 2].map(PeerId));
+    *cluster.suspects.lock() = suspects.to_vec();
+    suspects.into_iter().for_each(|server| cluster.crash_peer(server));
+    let result = cluster.run_append(cluster.laptops[0], create_request(1));
+    assert!(matches!(result, Err(CommitError::Consensus(ConsensusError::Unavailable(_)))), "{:?}", result.err());
+}
+
+#[test]
 fn late_fourth_vote_ends_the_commit_without_the_classic_accept() {
     let cluster = launch_fast_cluster(5, 1);
     cluster.set_message_filter(|message| match message.destination {

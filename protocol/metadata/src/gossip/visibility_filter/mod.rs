@@ -6,6 +6,7 @@
 
 mod ancestors;
 mod earlier_transactions;
+mod moved_pins;
 mod pinned_versions;
 mod transactions;
 mod watermarks;
@@ -211,8 +212,8 @@ impl VisibilityFilter {
         let is_watermark_useful = watermark.version >= read.policy.min_version
             && newest.is_none_or(|entry| entry.version > watermark.version);
         let returned = watermark.entry.as_ref().filter(|_| is_watermark_usable && is_watermark_useful);
-        let are_files =
-            entry.kind == EntryKind::File && returned.is_some_and(|returned| returned.kind == EntryKind::File);
+        let replaces_file = returned.is_some_and(|returned| returned.kind == EntryKind::File)
+            && (entry.kind == EntryKind::File || self.awaits_pinned_part(entry, read));
         let is_moved = entry.kind == EntryKind::Tombstone && entry.transaction.is_some();
         let pinned = pinned.as_ref().filter(|_| is_watermark_usable && (entry.kind == EntryKind::File || is_moved));
         let prefers_returned = || match read.policy.visibility {
@@ -220,7 +221,7 @@ impl VisibilityFilter {
             Visibility::Pinned => self.get_pinned_entry(candidate.file_key).is_some(),
             Visibility::Newest | Visibility::Peek => false,
         };
-        if are_files && prefers_returned() { [returned, newest, pinned] } else { [newest, returned, pinned] }
+        if replaces_file && prefers_returned() { [returned, newest, pinned] } else { [newest, returned, pinned] }
     }
 
     /// Checks whether each of `versions`, which have all taken effect, passes now.
@@ -258,6 +259,9 @@ impl VisibilityFilter {
                 Readiness::Superseding | Readiness::Unavailable => result.and(Err(Blocker::OtherPart)),
                 Readiness::Ready => *result,
             };
+            if result.is_ok() && self.hides_only_readable_version(file_key, entry, read).await {
+                *result = Err(Blocker::OtherPart);
+            }
             self.context.metrics.blocked_versions.inc_by(u64::from(result.is_err()));
         }
         results

@@ -8,10 +8,10 @@ use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{FileKey, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::gossip::Visibility;
 use crate::gossip::messages::PartRange;
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
+use crate::gossip::{MetadataReader, Visibility};
 
 /// Maps a file key to its [`PinnedVersion`].
 const PINNED_VERSIONS: Table = Table(79);
@@ -52,13 +52,17 @@ impl VisibilityFilter {
     pub(super) fn would_hide_pinned_version(&self, file_key: FileKey, entry: &Entry, read: Read) -> bool {
         let is_absent =
             || self.watermarks.get_watermark(file_key).entry.is_none_or(|old| old.kind == EntryKind::Tombstone);
+        self.awaits_pinned_part(entry, read) && is_absent()
+    }
+
+    /// Returns whether `entry` is a tombstone whose transaction replaces a pinned version that `read` prefers.
+    pub(super) fn awaits_pinned_part(&self, entry: &Entry, read: Read) -> bool {
         let is_pending = |(part_key, version)| {
             self.get_watermark_version(part_key) < version && self.find_permitted_pinned_entry(part_key, read).is_some()
         };
         read.policy.visibility == Visibility::Pinned
             && entry.kind == EntryKind::Tombstone
             && iterate_other_parts(entry).any(is_pending)
-            && is_absent()
     }
 
     /// Returns the oldest version of `file_key` that `read` may get.
@@ -116,6 +120,18 @@ impl VisibilityFilter {
                 database.put_value(DELIVERED_PART_VERSIONS, key, &range.last_version);
             }
         }
+        for (source, version) in self.list_former_names(file_key, entry) {
+            self.raise_delivered_version(source, version);
+        }
         self.raise_delivered_version(file_key, entry.version);
+    }
+}
+
+impl MetadataReader {
+    /// Returns the version of `file_key` that a pin keeps, and whether no client has got a newer one.
+    pub fn get_pinned_version(&self, file_key: FileKey) -> Option<(Entry, bool)> {
+        let PinnedVersion { entry, delivered_version } = self.visibility_filter.read_pinned_version(file_key)?;
+        let is_permitted = entry.version >= delivered_version;
+        Some((entry, is_permitted))
     }
 }

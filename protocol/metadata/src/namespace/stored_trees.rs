@@ -1,0 +1,50 @@
+//! Resolves and describes entries that the caller has stored, without the heads and the visibility filter.
+
+use std::time::Duration;
+
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash};
+use meshdrive_core::interface::{DirectoryPage, DriveResult, PageRequest, VersionInfo};
+use meshdrive_core::path::DrivePath;
+
+use crate::gossip::ListedEntry;
+use crate::namespace::damaged_manifests::resolve_name;
+use crate::namespace::errors::build_conflict;
+use crate::namespace::reads::{BoundCursor, parse_page_request};
+use crate::namespace::{FileVersion, Namespace};
+
+impl Namespace {
+    /// Returns the log of `name` in `directory`.
+    pub fn resolve_child(&self, directory: DirectoryId, name: &str) -> DriveResult<FileKey> {
+        Ok(resolve_name(&self.get_naming_key()?, directory, name))
+    }
+
+    /// Opens and describes `entry`, whose directory is at `parent`.
+    pub fn describe_entry(
+        &self,
+        parent: &DrivePath,
+        file_key: FileKey,
+        entry: Entry,
+    ) -> DriveResult<(FileVersion, VersionInfo)> {
+        let version = self.open_version(file_key, entry)?;
+        let info = self.describe_version(parent, &version);
+        Ok((version, info))
+    }
+
+    /// Returns one page of `directory`, which is at `path`. `list_entries` gets its ID, a cursor and the page length.
+    pub async fn describe_stored_page(
+        &self,
+        path: &DrivePath,
+        directory: &FileVersion,
+        page: &PageRequest,
+        list_entries: impl FnOnce(DirectoryId, Option<NameHash>, usize) -> Vec<ListedEntry>,
+        timeout: Duration,
+    ) -> DriveResult<DirectoryPage> {
+        let id = directory.get_directory_id().ok_or_else(|| build_conflict(path, "is a file, not a directory"))?;
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, NameHash>>(page)?;
+        let mut entries = list_entries(id, BoundCursor::get_position(&cursor, id, path)?.copied(), length + 1);
+        let next_cursor = (entries.len() > length).then(|| format!("{id}-{}", entries[length - 1].file_key.name_hash));
+        entries.truncate(length);
+        Ok(DirectoryPage { entries: self.describe_logs(entries, None, false, timeout).await?, next_cursor })
+    }
+}
