@@ -6,7 +6,7 @@
 
 **Cause.** The scan took the files for deleted, and the check before each deletion found them through the link.
 
-**Fix.** That check now fails with an error that names the link. Saving the deletions would have removed colleagues' files that the user had only relocated.
+**Fix.** A link that leads to the files outside the directory is listed as `failed`, and nothing below it changes. With any other link the files count as absent. Saving the deletions would have removed colleagues' files that the user had only relocated.
 
 **Cost.** None.
 

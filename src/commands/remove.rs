@@ -1,15 +1,17 @@
 //! `rm`.
 
-use std::cell::RefCell;
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::trees::StartTime;
 use meshdrive_client::{advance_base, parse_etag_version, retry_write};
-use meshdrive_core::interface::{Drive, DriveError, FileKind, VersionInfo};
+use meshdrive_core::interface::{
+    Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::arguments::{parse_drive_path, parse_version};
@@ -18,6 +20,7 @@ use crate::failure::{EXIT_UNAVAILABLE, Failures, create_usage_error};
 use crate::session::Session;
 use crate::terminal::print_diagnostic;
 use crate::transfer::batch::{BatchOptions, Outcome};
+use crate::transfer::units::group_by_unit;
 use crate::tree::{TreeEntry, list_tree};
 
 #[derive(Args)]
@@ -50,7 +53,7 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
         if planned_paths.contains(&path.fold()) {
             continue;
         }
-        if let Some(mut removal) = failures.check_result(plan_removal(session, &arguments, path, start_time).await) {
+        if let Some(mut removal) = failures.check_result(plan_removal(session, &arguments, path).await) {
             planned_paths.insert(path.fold());
             if let Some(members) = &mut removal.members {
                 members
@@ -59,10 +62,13 @@ pub async fn remove_paths(session: &Session, arguments: RemoveArguments) -> Resu
             removals.push(removal);
         }
     }
-    for removal in removals {
-        if let Some(tombstone) = failures.check_result(remove_path(session, &bases, &arguments, removal).await) {
-            let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
-            session.format.print_result(&tombstone, text)?;
+    let is_sidecar = |database: &Removal, other: &Removal, _| database.is_file() && other.is_file();
+    for unit in group_by_unit(removals, |removal| &removal.path, is_sidecar) {
+        for result in remove_unit(session, &bases, &arguments, unit, start_time).await {
+            for tombstone in failures.check_result(result).unwrap_or_default() {
+                let text = format!("deleted {} in version {}", tombstone.path, tombstone.version);
+                session.format.print_result(&tombstone, text)?;
+            }
         }
     }
     failures.into_result()
@@ -76,44 +82,46 @@ struct Removal {
     members: Option<Vec<Result<TreeEntry>>>,
 }
 
-async fn plan_removal(
-    session: &Session,
-    arguments: &RemoveArguments,
-    path: &DrivePath,
-    start_time: StartTime,
-) -> Result<Removal> {
+impl Removal {
+    fn is_file(&self) -> bool {
+        self.info.kind == FileKind::File
+    }
+}
+
+async fn plan_removal(session: &Session, arguments: &RemoveArguments, path: &DrivePath) -> Result<Removal> {
     let info = match arguments.base {
         Some(version) => session.get_version(path, Some(version)).await,
         None => session.get_replaced_version(path).await,
     };
     let mut removal = Removal { path: path.clone(), info: info.context(path.clone())?, members: None };
     if arguments.recursive && removal.info.kind == FileKind::Directory {
-        let check_time = |listed: TreeEntry| {
-            if start_time.precedes_save(&listed.entry) {
-                let detail = format!("not deleted: {} saved it after this command started", listed.entry.member);
-                return Err(DriveError::PathConflict(detail)).context(listed.path);
-            }
-            Ok(listed)
-        };
         let entries = list_tree(&session.drive, path.clone(), true, session.create_quorum_read_options());
-        removal.members = Some(entries.map(|entry| entry.and_then(check_time)).collect().await);
+        removal.members = Some(entries.collect().await);
     }
     Ok(removal)
 }
 
-async fn remove_path(
+/// Returns one result for the files of `unit`, and one for each directory.
+async fn remove_unit(
     session: &Session,
     bases: &BaseVersionStore,
     arguments: &RemoveArguments,
-    Removal { path, info, members }: Removal,
-) -> Result<VersionInfo> {
-    if info.kind == FileKind::File {
-        return delete_file(session, bases, path, Some(info.etag)).await;
+    unit: Vec<Removal>,
+    start_time: StartTime,
+) -> Vec<Result<Vec<VersionInfo>>> {
+    let (files, directories): (Vec<_>, Vec<_>) = unit.into_iter().partition(Removal::is_file);
+    let files = Vec::from_iter(files.into_iter().map(|Removal { path, info, .. }| (path, Some(info.etag))));
+    let mut results = vec![delete_files(session, bases, &files).await];
+    for Removal { path, info, members } in directories {
+        let remove_tree = async {
+            if let Some(members) = members {
+                empty_directory(session, bases, &arguments.batch, members, start_time).await?;
+            }
+            Ok(vec![remove_directory(session, path, arguments.base.map(|_| info.etag)).await?])
+        };
+        results.push(remove_tree.await);
     }
-    if let Some(members) = members {
-        empty_directory(session, bases, &arguments.batch, members).await?;
-    }
-    remove_directory(session, path, arguments.base.map(|_| info.etag)).await
+    results
 }
 
 /// Forgets the copies of the content that this user has deleted or moved away, so that a `put` of one creates the file
@@ -137,17 +145,43 @@ pub async fn forget_bases(session: &Session, bases: &BaseVersionStore, path: &Dr
     }
 }
 
-async fn delete_file(
+/// Deletes all `files` or none, each on its etag. So the lease and the version of a unit's main file stand for all parts.
+pub async fn delete_files(
     session: &Session,
     bases: &BaseVersionStore,
-    path: DrivePath,
-    etag: Option<String>,
-) -> Result<VersionInfo> {
-    let delete = |options| session.drive.delete_file(&path, options);
-    let tombstone = retry_write(session.create_write_options(&path, etag), delete).await.context(path.clone())?;
-    forget_bases(session, bases, &path, tombstone.version - 1).await;
-    bases.set_min_version(&path, tombstone.version);
-    Ok(tombstone)
+    files: &[(DrivePath, Option<String>)],
+) -> Result<Vec<VersionInfo>> {
+    let tombstones = match files {
+        [] => Vec::new(),
+        [(path, etag)] => {
+            let delete = |options| session.drive.delete_file(path, options);
+            vec![retry_write(session.create_write_options(path, etag.clone()), delete).await.context(path.clone())?]
+        }
+        [(main_path, _), ..] => {
+            let create_part = |(path, etag): &(DrivePath, Option<String>)| {
+                Ok(FileSetPart {
+                    path: path.clone(),
+                    base_etag: etag.clone(),
+                    lease_epoch: session.get_lease_epoch(path),
+                    attributes: Attributes::default(),
+                    change: PartChange::Delete,
+                    body: Bytes::new().into(),
+                })
+            };
+            let delete = |options| {
+                session
+                    .drive
+                    .write_file_set(stream::iter(Vec::from_iter(files.iter().map(create_part))).boxed(), options)
+            };
+            let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+            retry_write(options, delete).await.context(main_path.clone())?
+        }
+    };
+    for ((path, _), tombstone) in files.iter().zip(&tombstones) {
+        forget_bases(session, bases, path, tombstone.version - 1).await;
+        bases.set_min_version(path, tombstone.version);
+    }
+    Ok(tombstones)
 }
 
 async fn remove_directory(session: &Session, path: DrivePath, etag: Option<String>) -> Result<VersionInfo> {
@@ -160,19 +194,34 @@ async fn empty_directory(
     bases: &BaseVersionStore,
     batch: &BatchOptions,
     entries: Vec<Result<TreeEntry>>,
+    start_time: StartTime,
 ) -> Result<()> {
-    let directories = RefCell::new(Vec::new());
-    let operations = stream::iter(entries).map(async |entry| {
-        let TreeEntry { path, entry } = entry?;
-        if entry.kind == FileKind::Directory {
-            directories.borrow_mut().push(path);
-            return Ok(Outcome::Directory);
+    let check_time = |listed: &TreeEntry| {
+        if start_time.precedes_save(&listed.entry) {
+            let detail = format!("not deleted: {} saved it after this command started", listed.entry.member);
+            return Err(DriveError::PathConflict(detail)).context(listed.path.clone());
         }
-        Ok(Outcome::Changed(Box::new(delete_file(session, bases, path, entry.etag).await?)))
+        Ok(())
+    };
+    let (mut errors, mut files, mut directories) = (Vec::new(), Vec::new(), Vec::new());
+    for entry in entries {
+        match entry {
+            Ok(listed) if listed.entry.kind == FileKind::File => files.push(listed),
+            entry => match entry.and_then(|listed| check_time(&listed).map(|()| listed.path)) {
+                Ok(path) => directories.push(path),
+                Err(error) => errors.push(Err(error)),
+            },
+        }
+    }
+    let units = group_by_unit(files, |listed| &listed.path, |_, _, _| true);
+    let operations = stream::iter(errors.into_iter().chain(units.into_iter().map(Ok))).map(async |unit| {
+        let unit = unit?;
+        unit.iter().try_for_each(check_time)?;
+        let files = Vec::from_iter(unit.into_iter().map(|TreeEntry { path, entry }| (path, entry.etag)));
+        Ok(Outcome::from_versions(delete_files(session, bases, &files).await?))
     });
     let mut failures = Failures::new(session.format);
     failures.check_result(batch.run_batch(operations, "deleted", session.format, &ProgressBar::hidden()).await);
-    let mut directories = directories.into_inner();
     // A path sorts after its parent, so the reverse order removes children first.
     directories.sort_unstable();
     for path in directories.into_iter().rev() {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use meshdrive_client::sync::keys::{Key, get_descendant_range, split_key};
 use meshdrive_client::sync::names::list_unit_keys;
 use meshdrive_client::sync::{Kind, Tree};
-use meshdrive_client::{HttpDrive, Lease};
-use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, WriteOptions};
+use meshdrive_client::{HttpDrive, Lease, find_moved_path};
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, LeaseGrant, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{OpenState, get_open_state};
 use parking_lot::Mutex;
@@ -128,7 +128,7 @@ async fn keep_lease(
 ) {
     let mut receiver = base.clone();
     let mut end_of_writing = std::pin::pin!(async move { while receiver.changed().await.is_ok() {} });
-    loop {
+    let last_grant = loop {
         let (base_etag, ancestor) = base.borrow().clone();
         let acquire_lease = async {
             if base_etag.is_none() {
@@ -147,12 +147,13 @@ async fn keep_lease(
         };
         tokio::select! {
             biased;
-            () = &mut end_of_writing => break,
+            () = &mut end_of_writing => break lease.as_ref().map(|lease| lease.grant.clone()),
             () = next_attempt => *epoch.lock() = None,
         }
-    }
-    let last_epoch = *epoch.lock();
-    if let Some(epoch) = last_epoch {
-        drive.release_lease(&path, epoch, timeout).await.ok();
+    };
+    if let Some(LeaseGrant { file_id, lease_epoch, .. }) = last_grant {
+        // The lease has followed a rename of a directory above the file.
+        let path = find_moved_path(&drive, &file_id, &path, timeout).await.unwrap_or(path);
+        drive.release_lease(&path, lease_epoch, timeout).await.ok();
     }
 }

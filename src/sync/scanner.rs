@@ -193,6 +193,11 @@ impl Scanner {
                     "it was excluded as {excluded_key} before a rename; change that --exclude option, or remove it to save this"
                 )));
             }
+            if state.is_some_and(|(_, stamp)| stamp.is_symlink) && self.is_relocated_directory(tree, &key, path) {
+                return Err(io::Error::other(
+                    "it is a symbolic link now, which is not followed; put the directory back, or remove the link to delete its files on the drive",
+                ));
+            }
             let is_changed = self.set_entry(tree, key.clone(), state.map(create_entry));
             if is_local_directory(tree, &key) && (is_changed || depth == Depth::AllDirectories) {
                 self.scan_directory(tree, &key, path, Depth::AllDirectories)?;
@@ -204,6 +209,20 @@ impl Scanner {
             self.problems.extend(entry.is_some().then(|| (key.clone(), error.to_string())));
             self.set_entry(tree, key, entry);
         }
+    }
+
+    /// Returns whether the link at `path` has replaced the recorded directory `key`, and may lead to its entries outside
+    /// the root. The user has then not meant to delete them.
+    fn is_relocated_directory(&self, tree: &Tree, key: &str, path: &Path) -> bool {
+        let may_contain = |child: &Key| match path.canonicalize() {
+            Ok(target) => {
+                !target.starts_with(&self.roots.local)
+                    && target.join(escape_name(get_name(tree, child))).symlink_metadata().is_ok()
+            }
+            Err(_) => true,
+        };
+        tree.get_node(key).match_kind(Kind::Directory)[1]
+            && tree.list_children(key).iter().any(|child| tree.get_node(child).record.is_some() && may_contain(child))
     }
 
     /// Returns whether the entry has changed.

@@ -47,6 +47,13 @@ pub enum Outcome {
     Excluded(PathBuf, &'static str),
 }
 
+impl Outcome {
+    /// Returns the outcome of a transaction that has saved `versions`.
+    pub fn from_versions(versions: Vec<VersionInfo>) -> Self {
+        Self::Unit(versions.into_iter().map(|version| Self::Changed(Box::new(version))).collect())
+    }
+}
+
 #[derive(Args)]
 pub struct BatchOptions {
     /// How many files to process at once

@@ -115,6 +115,9 @@ impl Downloader<'_> {
         if !old_origin.as_ref().map_or(base.is_some(), |old| old.is_copy_of(origin.source_hash)) {
             self.bases.remove_other_contents(local_path, content_hash)?;
         }
+        if target_path != local_path {
+            self.bases.remove_other_contents(target_path, content_hash)?;
+        }
         // Neither a concurrent `put` nor one after a kill may find the new content with the old base.
         self.bases.remove_base(remote_path, local_path)?;
         let backup_path = match self.install_file(&temporary_path, target_path, local_copy) {

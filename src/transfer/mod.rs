@@ -16,6 +16,7 @@ pub mod resumable_file;
 pub mod secrets;
 mod sidecars;
 pub mod tree_origin;
+pub mod units;
 pub mod upload;
 
 use std::path::{Path, PathBuf};

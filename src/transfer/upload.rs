@@ -296,7 +296,8 @@ impl Uploader<'_> {
             if content.is_pipe {
                 return Ok(OpenCopy { content, recorded_base: None, is_older_copy: false });
             }
-            let is_older_copy = self.records.is_older_copy(remote_path, local_path, !is_symlink)?;
+            let is_older_copy =
+                self.records.is_older_copy(remote_path, local_path, !is_symlink)? || self.is_link_outdated(item)?;
             if self.bases.get_base(remote_path, local_path)? == recorded_base {
                 return Ok(OpenCopy { content, recorded_base, is_older_copy });
             }

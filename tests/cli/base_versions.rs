@@ -197,3 +197,17 @@ async fn colleagues_chmod_displaces_no_commit_in_a_local_log() -> Result<()> {
     assert_eq!(ana.run_script(script).await?, "db\ndb-wal\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn get_under_one_name_of_a_file_ends_the_base_of_its_other_name() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("echo 1 | meshdrive put - plan; echo 2 | meshdrive append plan; ln -s target link").await?;
+    for (name, other_name) in [("link", "target"), ("target", "link")] {
+        let script =
+            format!("meshdrive get -f plan {name}; meshdrive get -f --version 1 plan {other_name}; echo ana >> link");
+        ana.run_failing_script(&format!("{script}; meshdrive put {name} plan"), 3).await?;
+    }
+    ana.run_script("meshdrive get -f plan link; for text in 3 4; do echo $text >> link; meshdrive put link plan; done")
+        .await
+        .map(drop)
+}

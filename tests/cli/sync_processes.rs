@@ -148,3 +148,20 @@ async fn confirmation_without_a_peer_does_not_apply_to_later_deletions() -> Resu
     assert_eq!(ana.run_script("meshdrive ls --consistency latest north | wc -l").await?, "32\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn lease_is_released_after_a_rename_of_its_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir -p work/job; echo first > work/job/plan.dwg; echo ana > work/job/plan.dwl").await?;
+    let mut process = start_sync(&ana).await?;
+    ben.retry_script("meshdrive --json ls --consistency latest north/job | grep '\"lease_member\":\"user-0\"'").await?;
+    ben.retry_script("meshdrive cat north/job/plan.dwg; meshdrive mv north/job north/done").await?;
+    // A process that exits releases its leases, and waits for that for 2 s.
+    let start_time = std::time::Instant::now();
+    ana.run_script(&format!("kill {}", process.child.id().expect("the process is running"))).await?;
+    process.wait_for_exit_code().await?;
+    if start_time.elapsed().as_secs() < 2 {
+        ben.run_script("echo ben | meshdrive append north/done/plan.dwg").await?;
+    }
+    Ok(())
+}

@@ -41,10 +41,16 @@ async fn directory_that_a_link_has_replaced_is_reported() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     ana.run_script(&format!("mkdir -p work/job; echo 1 | tee work/a work/job/scan; {SYNC}")).await?;
     let errors = ana.run_failing_script(&format!("mv work/job away; ln -s ../away work/job; {SYNC}"), 1).await?;
-    assert_contains(&errors, &["work/job is a symbolic link now"]);
-    assert_eq!(list_drive_files(&ben).await?, "a\njob/scan\n");
+    assert_contains(&errors, &["work/job", "is a symbolic link now"]);
+    ben.run_script("echo 1 | meshdrive put - north/job/new").await?;
+    ana.run_failing_script(SYNC, 1).await?;
+    assert_eq!(list_drive_files(&ben).await?, "a\njob/new\njob/scan\n");
     ana.run_script(&format!("rm work/job; {SYNC}; test -e away/scan")).await?;
-    assert_eq!(list_drive_files(&ben).await?, "a\n");
+    assert_eq!(list_drive_files(&ben).await?, "a\njob/new\n");
+
+    // Within the directory, it is a rename.
+    let script = format!("mv work/job work/done; sed -i s/1/2/ work/done/new; ln -s done work/job; {SYNC}");
+    assert_contains(&ana.run_script(&script).await?, &["3 files saved, 0 pending"]);
     Ok(())
 }
 

@@ -354,3 +354,23 @@ async fn spatial_index_stays_beside_no_other_geometry() -> Result<()> {
     assert_eq!(ben.run_script(get_tree).await?, "roads.dbf\nroads.shp\n");
     ben.run_script("echo 3 > job/roads.dbf; meshdrive put -r job").await.map(drop)
 }
+
+#[tokio::test]
+async fn deletions_keep_a_unit_whole_that_a_colleague_has_changed_or_leased() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let list_drive = "meshdrive ls --json --consistency latest job";
+    ana.run_script("mkdir job; cd job; echo 1 | tee roads.shp roads.dbf db db-wal notes; meshdrive put -r . job")
+        .await?;
+    ben.run_script("for name in roads.dbf db-wal; do echo ben | meshdrive append job/$name; done").await?;
+    ana.run_failing_script("rm job/*; meshdrive put -r --delete job job", 3).await?;
+    assert_eq!(ana.collect_field(list_drive, "name").await?, ["db", "db-wal", "roads.dbf", "roads.shp"]);
+    let mut lock = ben.spawn_command("meshdrive lock job/roads.shp -- sh -c 'echo acquired; cat'")?;
+    lock.read_until("acquired").await?;
+    for arguments in ["-r job", "job/roads.dbf job/roads.shp"] {
+        ana.run_failing_script(&format!("meshdrive rm {arguments}"), 3).await?;
+        assert_eq!(ana.collect_field(list_drive, "name").await?, ["roads.dbf", "roads.shp"]);
+    }
+    lock.wait_for_exit_code().await?;
+    assert_eq!(ana.run_script("meshdrive rm -r job >&2; meshdrive ls").await?, "");
+    Ok(())
+}

@@ -6,13 +6,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{FutureExt, StreamExt, stream};
-use meshdrive_client::{advance_base, parse_etag_version, retry_write, write_on_same_content};
+use meshdrive_client::{advance_base, parse_etag_version, retry_write};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
 
 use super::differences::{Differences, ExtraEntry, Respelling};
-use crate::commands::remove::forget_bases;
+use crate::commands::remove::delete_files;
 use crate::failure::Failures;
 use crate::session::allow_missing;
 use crate::transfer::batch::{BatchOptions, Outcome};
@@ -20,6 +20,7 @@ use crate::transfer::congestion::CongestionRetries;
 use crate::transfer::directory_modes::upload_directory;
 use crate::transfer::local_tree::{DirectoryAttributes, LocalEntry, LocalTree, UploadItem};
 use crate::transfer::tree_origin::TreeOrigin;
+use crate::transfer::units::group_by_unit;
 use crate::transfer::upload::units::group_units;
 use crate::transfer::upload::{BasePolicy, Uploader};
 
@@ -184,10 +185,10 @@ impl TreeUpload<'_> {
         let (emptied, occupied) = (RefCell::new(HashSet::new()), RefCell::new(HashSet::new()));
         let record_result =
             |entry, is_deleted| if is_deleted { &emptied } else { &occupied }.borrow_mut().extend(get_parent(entry));
-        let files = entries.iter().filter(|entry| entry.kind == FileKind::File);
-        let operations = stream::iter(files).map(async |&entry| {
-            let result = self.delete_file(entry).await.context(entry.path.clone());
-            record_result(entry, result.is_ok());
+        let files = entries.iter().copied().filter(|entry| entry.kind == FileKind::File).collect();
+        let operations = stream::iter(group_by_unit(files, |entry| &entry.path, |_, _, _| true)).map(async |unit| {
+            let result = self.delete_unit(&unit).await;
+            record_result(unit[0], result.is_ok());
             result
         });
         let verb = if self.is_dry_run { "would delete" } else { "deleted" };
@@ -203,23 +204,39 @@ impl TreeUpload<'_> {
         }
     }
 
-    async fn delete_file(&self, entry: &ExtraEntry) -> Result<Outcome> {
-        let (Uploader { session, bases, policy, .. }, path) = (self.uploader, &entry.path);
-        let Some(current) = allow_missing(session.get_version(path, None).await)? else {
-            return Ok(Outcome::Unchanged);
-        };
-        if !matches!(policy, BasePolicy::Newest) && !self.had_local_copy(entry, &current).await? {
-            bail!(build_refusal(&current));
+    /// Deletes all files of `unit`, or none if the local tree never had one of them.
+    async fn delete_unit(&self, unit: &[&ExtraEntry]) -> Result<Outcome> {
+        let (Uploader { session, bases, policy, .. }, mut files) = (self.uploader, Vec::new());
+        for entry @ ExtraEntry { path, .. } in unit {
+            let Some(current) = allow_missing(session.get_version(path, None).await).context(path.clone())? else {
+                continue;
+            };
+            if !matches!(policy, BasePolicy::Newest) && !self.had_local_copy(entry, &current).await? {
+                return Err(build_refusal(&current)).context(path.clone());
+            }
+            files.push((path.clone(), Some(current.etag)));
         }
         if self.is_dry_run {
-            return self.print_planned_change("delete", path, FileKind::File).map(|()| Outcome::Planned(0));
+            let plan_deletion = |(path, _): &(DrivePath, _)| {
+                self.print_planned_change("delete", path, FileKind::File).map(|()| Outcome::Planned(0))
+            };
+            return Ok(Outcome::Unit(files.iter().map(plan_deletion).collect::<Result<_>>()?));
         }
-        let options = session.create_write_options(path, Some(current.etag));
-        let tombstone =
-            write_on_same_content(&session.drive, options, |options| session.drive.delete_file(path, options)).await?;
-        forget_bases(session, bases, path, tombstone.version - 1).await;
-        bases.set_min_version(path, tombstone.version);
-        Ok(Outcome::Changed(Box::new(tombstone)))
+        loop {
+            let error = match delete_files(session, bases, &files).await {
+                Ok(tombstones) => return Ok(Outcome::from_versions(tombstones)),
+                Err(error) => error,
+            };
+            let Some(refusal @ DriveError::StaleVersion(Some(current))) = error.downcast_ref() else {
+                return Err(error);
+            };
+            let Some((_, etag)) = files.iter_mut().find(|(path, _)| path.fold() == current.path.fold()) else {
+                return Err(error);
+            };
+            if !advance_base(&session.drive, etag, refusal, session.timeout).await {
+                return Err(error);
+            }
+        }
     }
 
     /// Returns whether the local tree had the content of `current` at its last transfer.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use meshdrive_client::sync::{ContentHash, Kind, Stamp};
 use meshdrive_platform::{OpenState, get_open_state};
 use rusqlite::{Connection, OpenFlags};
@@ -42,24 +42,17 @@ pub fn check_local_parts(parts: &[Part], sharing: Sharing) -> Result<()> {
     }
     for part in parts {
         let expected = part.node.local.as_ref().map(|local| (local.kind, local.stamp));
-        if inspect_path(&part.local_path)? != expected {
-            check_directories(part)?;
-            bail!(Interruption::LocalChange);
-        }
+        ensure!(
+            inspect_path(&part.local_path)?.filter(|_| !is_below_link(part)) == expected,
+            Interruption::LocalChange
+        );
     }
     check_sidecars(parts)
 }
 
-/// Fails if a symbolic link has replaced a directory above `part`. A scan follows no link, so it takes `part` for deleted.
-fn check_directories(part: &Part) -> Result<()> {
-    let mut directories = part.local_path.ancestors().skip(1).take(part.key.matches('/').count());
-    if let Some(link_path) = directories.find(|path| path.is_symlink()) {
-        bail!(
-            "{} is a symbolic link now, which is not followed; put the directory back, or remove the link to delete its files on the drive",
-            link_path.display()
-        );
-    }
-    Ok(())
+/// Returns whether a symbolic link has replaced a directory above `part`. A scan follows no link.
+fn is_below_link(part: &Part) -> bool {
+    part.local_path.ancestors().skip(1).take(part.key.matches('/').count()).any(Path::is_symlink)
 }
 
 /// Fails if the main file has a journal or log with content that is not among `parts`.

@@ -1,6 +1,5 @@
 //! Fetching the files that only make sense together: a SQLite database with its sidecars, and the parts of a shapefile.
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -16,6 +15,7 @@ use super::{Downloader, create_backup_path, hash_existing_copy};
 use crate::session::allow_missing;
 use crate::transfer::batch::Outcome;
 use crate::transfer::sidecars::{add_suffix, is_database, list_sidecars, list_spatial_indexes};
+use crate::transfer::units::group_by_unit;
 use crate::tree::TreeEntry;
 
 /// A listed file, and the path of its local copy.
@@ -23,23 +23,11 @@ pub type DownloadItem = (TreeEntry, PathBuf);
 
 /// Groups `items` into units. The main file is the first of each group.
 pub fn group_units(items: Vec<DownloadItem>) -> Vec<Vec<DownloadItem>> {
-    let indexes: HashMap<_, _> =
-        items.iter().enumerate().map(|(index, (listed, _))| (listed.path.fold(), index)).collect();
-    let find_main_index = |TreeEntry { path, .. }: &TreeEntry| match Sidecar::parse_path(path) {
-        Some((_, Sidecar::LogIndex)) => None,
-        Some((database_path, _)) => indexes.get(&database_path.fold()).filter(|index| is_database(&items[**index].1)),
-        None => indexes.get(&PartName::parse(path)?.key),
-    };
-    let main_indexes = Vec::from_iter(items.iter().map(|(listed, _)| find_main_index(listed).copied()));
-    let mut units = Vec::from_iter(items.iter().map(|_| Vec::new()));
-    for ((index, item), main_index) in items.into_iter().enumerate().zip(main_indexes) {
-        match main_index.filter(|main_index| *main_index != index) {
-            Some(main_index) => units[main_index].push(item),
-            None => units[index].insert(0, item),
-        }
-    }
-    units.retain(|unit| !unit.is_empty());
-    units
+    group_by_unit(
+        items,
+        |(listed, _)| &listed.path,
+        |(_, path), _, kind| kind != Sidecar::LogIndex && is_database(path),
+    )
 }
 
 impl Downloader<'_> {

@@ -43,6 +43,23 @@ impl Uploader<'_> {
         Ok(verdict.plan_conflict_copy(drive, &item.remote_path, &mut body, self.session.timeout).await?.is_some())
     }
 
+    /// Returns whether `item` is a symbolic link to a file that `get` has replaced under its own name since the last
+    /// transfer through the link, with content that the link has no base for.
+    pub(super) fn is_link_outdated(
+        &self,
+        UploadItem { local_path, remote_path, is_symlink }: &UploadItem,
+    ) -> Result<bool> {
+        if *is_symlink || !local_path.is_symlink() {
+            return Ok(false);
+        }
+        let target_path = local_path.canonicalize()?;
+        let fetched_hash =
+            self.records.get_origin(&target_path)?.and_then(|origin| origin.list_content_hashes().next());
+        Ok(fetched_hash.is_some()
+            && fetched_hash != self.bases.get_base(remote_path, local_path)?.map(|base| base.content_hash)
+            && self.records.get_presence_time(&target_path)? > self.records.get_presence_time(local_path)?)
+    }
+
     /// Records that an older copy is at `local_path`, so that it is still suspected after an editor's save.
     pub(super) fn record_older_copy(&self, local_path: &Path) -> Result<()> {
         let Some(mut origin) = self.records.get_origin(local_path)? else { return Ok(()) };

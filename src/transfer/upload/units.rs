@@ -1,11 +1,9 @@
 //! Saving the files that only make sense together: a SQLite database with its sidecars, and the parts of a shapefile.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
-use meshdrive_client::shapefile::PartName;
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, JOURNAL_MAGIC, LOG_MAGIC, Sidecar, has_sidecar_prefix};
 use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -17,6 +15,7 @@ use crate::transfer::batch::{Outcome, acquire_transfer_slot};
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
 use crate::transfer::sidecars::{SidecarPaths, list_sidecars, list_spatial_indexes, read_sidecar_prefix};
+use crate::transfer::units::group_by_unit;
 
 /// A journal or log on the drive that the local database no longer has. SQLite would apply it to the new content.
 /// A spatial index of a shapefile is obsolete in the same way.
@@ -27,23 +26,11 @@ pub(super) struct ObsoleteSidecar {
 
 /// Groups `items` into units. The main file is the first of each group.
 pub fn group_units(items: Vec<UploadItem>) -> Vec<Vec<UploadItem>> {
-    let indexes: HashMap<_, _> =
-        items.iter().enumerate().map(|(index, item)| (item.remote_path.fold(), index)).collect();
-    let find_main_index = |item: &UploadItem| {
-        let sidecar = Sidecar::parse_path(&item.remote_path)
-            .filter(|_| has_sidecar_prefix(&read_sidecar_prefix(&item.local_path)));
-        let database_key = sidecar.map(|(database_path, _)| database_path.fold());
-        indexes.get(&database_key.or_else(|| Some(PartName::parse(&item.remote_path)?.key))?).copied()
-    };
-    let mut units = vec![Vec::new(); items.len()];
-    for (index, item) in items.into_iter().enumerate() {
-        match find_main_index(&item).filter(|main_index| *main_index != index) {
-            Some(main_index) => units[main_index].push(item),
-            None => units[index].insert(0, item),
-        }
-    }
-    units.retain(|unit| !unit.is_empty());
-    units
+    group_by_unit(
+        items,
+        |item| &item.remote_path,
+        |_, item, _| has_sidecar_prefix(&read_sidecar_prefix(&item.local_path)),
+    )
 }
 
 impl Uploader<'_> {
