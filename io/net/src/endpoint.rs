@@ -25,7 +25,8 @@ use crate::ack_counter::AckCounting;
 use crate::ack_margin::AckMargin;
 use crate::congestion::CongestionControl;
 use crate::link::{ControllerHandles, INITIAL_RECEIVE_WINDOW, INITIAL_STREAM_LIMIT, Link, LinkProtocol, MEMBER_WINDOW};
-use crate::tls::Credentials;
+use crate::obsolete_peers::ObsoleteKeys;
+use crate::tls::{Credentials, get_remote_key};
 use crate::uplink::MAX_ACK_DELAY;
 use crate::wire::{CloseCode, MAX_MESSAGE_BYTES, PROTOCOL_VERSIONS};
 
@@ -57,6 +58,7 @@ pub(crate) struct Endpoint {
     pub(crate) closing: CancellationToken,
     congestion_control: CongestionControl,
     pub(crate) ack_margin: Arc<AckMargin>,
+    pub(crate) obsolete_keys: ObsoleteKeys,
 }
 
 impl Endpoint {
@@ -87,6 +89,7 @@ impl Endpoint {
             credentials,
             congestion_control,
             ack_margin: Arc::default(),
+            obsolete_keys: ObsoleteKeys::default(),
         })
     }
 
@@ -152,7 +155,9 @@ impl Endpoint {
         handles: ControllerHandles,
     ) -> io::Result<Link> {
         let version = self.credentials.get_protocol_version(&connection).unwrap_or_default();
-        if !PROTOCOL_VERSIONS.contains(&version) {
+        let is_obsolete = !PROTOCOL_VERSIONS.contains(&version);
+        self.obsolete_keys.record_handshake(get_remote_key(&connection), is_obsolete);
+        if is_obsolete {
             connection.close(CloseCode::ObsoleteVersion.into(), CloseCode::ObsoleteVersion.get_reason());
             let minimum = PROTOCOL_VERSIONS.start();
             return Err(io::Error::other(format!(
@@ -241,7 +246,7 @@ mod tests {
 
     #[tokio::test]
     async fn peer_with_an_obsolete_version_is_told_to_upgrade() {
-        let ((server, server_key), (client, _)) = (bind_endpoint(1, false), bind_endpoint(2, true));
+        let ((server, server_key), (client, client_key)) = (bind_endpoint(1, false), bind_endpoint(2, true));
         let config = client.credentials.build_client_config(server_key);
         let dial = client.quic.connect_with(config, server.quic.local_addr().unwrap(), "peer").unwrap();
         let (connection, link) = tokio::join!(dial, async {
@@ -249,5 +254,13 @@ mod tests {
         });
         assert!(link.err().unwrap().to_string().contains("wire protocol 4, expected at least 5"));
         assert!(connection.unwrap().closed().await.to_string().contains("upgrade meshdrive here"));
+        assert_eq!(server.obsolete_keys.list_keys(), [client_key]);
+
+        let (upgraded_client, _) = bind_endpoint(2, false);
+        let dial = upgraded_client.dial_address(server.quic.local_addr().unwrap(), server_key, "peer");
+        let (_link, link) = tokio::join!(dial, async {
+            server.accept_connection(server.quic.accept().await.unwrap(), LinkProtocol::Udp).await
+        });
+        assert!(link.is_ok() && server.obsolete_keys.list_keys().is_empty());
     }
 }

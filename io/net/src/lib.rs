@@ -23,6 +23,7 @@ mod link;
 mod metrics;
 mod neighbor;
 mod network;
+mod obsolete_peers;
 mod outbound;
 mod parity;
 mod payload;

@@ -225,9 +225,11 @@ impl<'a> RouteSearch<'a> {
             let neighbor = self.network.lock_neighbor(destination.id);
             let (last_relay, seed) = (neighbor.last_relay, neighbor.failed_search_count);
             let is_backing_off = Instant::now() < neighbor.relay_retry_time;
+            // A shorter stall or a first dial must not move the traffic of a LAN to the site's link.
+            let is_direct_path_down = !neighbor.is_untried && neighbor.get_usable_link(ROUTE_TIMEOUT).is_none();
             drop(neighbor);
             let relay_limit = if is_backing_off { 0 } else { self.message.envelope.relay_limit };
-            topology.list_server_relays(destination, relay_limit, last_relay, seed)
+            topology.list_server_relays(destination, relay_limit, last_relay, seed, is_direct_path_down)
         } else {
             topology.list_laptop_relays(destination.id, &self.network.gateways.lock())
         };

@@ -203,12 +203,15 @@ impl RoutingTable {
     }
 
     /// Returns a server's relays toward `destination` on routes of at most `relay_limit` relays, best first.
+    ///
+    /// A server of this site is reached through another site only if `is_direct_path_down`.
     pub(crate) fn list_server_relays(
         &self,
         destination: &Peer,
         relay_limit: u8,
         last_relay: Option<PeerId>,
         seed: u32,
+        is_direct_path_down: bool,
     ) -> Vec<RelayCandidate> {
         let Some(remaining_limit) = relay_limit.checked_sub(1) else { return Vec::new() };
         let is_laptop = destination.kind == PeerKind::Laptop;
@@ -219,7 +222,7 @@ impl RoutingTable {
         if is_laptop || is_local {
             candidates.extend(build_candidates(self.list_home_gateways(destination.id), 0, usize::MAX));
         }
-        if !is_local && remaining_limit >= relay_server_limit {
+        if (!is_local || is_direct_path_down && !is_laptop) && remaining_limit >= relay_server_limit {
             let mut relay_servers: Vec<_> =
                 self.iterate_relay_servers(seed ^ self.local_peer.0.rotate_left(16) ^ destination.id.0).collect();
             // A partition between two sites also separates the relay servers at those sites.

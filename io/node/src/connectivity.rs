@@ -70,6 +70,15 @@ impl Node {
         }
     }
 
+    /// Names the peers that run, but cannot connect until they are upgraded. They may not show that themselves.
+    pub(crate) fn check_peer_versions(&self, roster: &Roster) -> Option<Problem> {
+        let peers = Some(self.network.list_obsolete_peers()).filter(|peers| !peers.is_empty())?;
+        let detail =
+            format!("these peers run a release whose wire protocol is too old: {}", format_peer_names(roster, peers));
+        let remedy = "Upgrade meshdrive on them. They keep their data, so do not remove them as lost.";
+        Some(create_problem("peers_outdated", detail, remedy))
+    }
+
     pub(crate) fn check_servers(&self, roster: &Roster) -> Option<Problem> {
         let other_servers = roster.iterate_servers().filter(|server| server.id != self.directory.peer_id);
         let (live_servers, servers): (Vec<_>, Vec<_>) =
@@ -86,7 +95,10 @@ impl Node {
         );
         // Only a reachable server beside an unreachable one suggests that the network is not the cause.
         let has_live_neighbor = |server: &&Peer| live_servers.iter().any(|other| other.site == server.site);
-        let remedy = if live_servers.is_empty() {
+        let obsolete_peers = self.network.list_obsolete_peers();
+        let remedy = if servers.iter().any(|server| obsolete_peers.contains(&server.id)) {
+            "Upgrade meshdrive on those that `peers_outdated` names, and start the others."
+        } else if live_servers.is_empty() {
             "Check this machine's network with `meshdrive netcheck`. If all servers were replaced while this peer was \
              off, stop it, run `meshdrive join TICKET` with a new ticket or copy a server's `roster` file into its \
              data directory, and start it."

@@ -82,6 +82,7 @@ impl Node {
         problems.extend(self.check_recovery());
         problems.extend(self.membership.list_problems());
         problems.extend(self.check_servers(&roster));
+        problems.extend(self.check_peer_versions(&roster));
         problems.extend(self.check_overload());
         problems.extend(self.limit_reloader.check_config());
         problems.extend(check_redundancy(&roster));

@@ -327,12 +327,14 @@ impl Roster {
         self.get_shard(shard)?.generations.get(generation as usize)
     }
 
-    /// Returns whether a server at `site` is or was an acceptor of the roster log.
+    /// Returns whether a server at `site` that is neither removed nor draining is or was an acceptor of the roster log.
     ///
-    /// The first server to run at a drive's second site becomes one at once, and one that never starts does not.
+    /// The first server to run at a drive's second site becomes one at once, and so does its successor when it leaves.
+    /// One that never starts does not.
     pub fn has_hosted_roster(&self, site: SiteId) -> bool {
         let mut acceptors = self.roster_shard.generations.iter().flat_map(|set| &set.acceptors);
-        acceptors.any(|&acceptor| self.get_peer(acceptor).is_some_and(|server| server.site == site))
+        let is_staying = |server: &Peer| server.site == site && server.removed_at.is_none() && !server.is_draining;
+        acceptors.any(|&acceptor| self.get_peer(acceptor).is_some_and(is_staying))
     }
 
     /// Returns whether the acceptors of `generation` need the state of the previous one.

@@ -124,3 +124,18 @@ async fn stall_after_many_false_alarms_causes_no_hedge_and_no_dial() {
     call_during_stall(Duration::from_millis(1700)).await;
     assert_eq!(count_duplicates(), duplicate_counts);
 }
+
+#[tokio::test]
+async fn servers_of_one_site_without_a_direct_path_use_a_relay_at_another_site() {
+    let mut cluster = Cluster::new(&[(0, Server), (0, Server), (1, Server)]);
+    let black_hole = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    cluster.start_peer(2);
+    for (index, other_index) in [(0, 1), (1, 0)] {
+        let unreachable_address = black_hole.local_addr().unwrap().to_string();
+        let address = std::mem::replace(&mut cluster.edit_roster().peers[other_index].address, unreachable_address);
+        cluster.start_peer(index);
+        cluster.edit_roster().peers[other_index].address = address;
+    }
+    cluster.wait_until_reachable(0, 1).await;
+    cluster.wait_until_reachable(1, 0).await;
+}

@@ -98,7 +98,10 @@ impl Membership {
     ) -> DriveResult<Arc<Roster>> {
         let build_draft =
             |context: &BuildContext| self.build_draft(context, &build_change(&context.roster)?.ok_or(None)?);
-        self.convert_outcome(self.consensus.proposer.commit_with(request, build_draft).await)
+        let timeout = request.timeout;
+        let roster = self.convert_outcome(self.consensus.proposer.commit_with(request, build_draft).await)?;
+        let replication = self.environment.run_with_timeout(timeout, self.consensus.proposer.replicate_roster());
+        replication.await.map(|()| roster).or(Err(DriveError::OutcomeUnknown))
     }
 
     pub(crate) fn build_request(&self, timeout: Duration) -> CommitRequest {

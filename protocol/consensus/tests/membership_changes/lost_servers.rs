@@ -1,8 +1,10 @@
 //! Removal of servers that are gone for good.
 
+use meshdrive_core::environment::Method;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::DriveError;
 use meshdrive_core::roster::Role;
+use meshdrive_simenv::Verdict;
 
 use crate::fixture::{ADMIN, Drive, TIMEOUT, create_request};
 
@@ -73,4 +75,27 @@ fn lost_server_does_not_wait_for_the_replicas_of_another_removal() {
     drive.get_store(ADMIN).declare_lost(&[PeerId(4)]).unwrap();
     drive.simulation.run_for(TIMEOUT * 3);
     assert_eq!(list_servers(&drive), [2, 5, 6, 7, 8, 9]);
+}
+
+#[test]
+fn confirmed_change_survives_the_loss_of_its_writer_and_of_another_of_four_servers() {
+    for is_announcement_dropped in [false, true] {
+        let drive = Drive::start(4);
+        drive.simulation.block_on(drive.get_membership(ADMIN).set_role("member-2", Role::Admin, TIMEOUT)).unwrap();
+        drive.simulation.run_for(TIMEOUT);
+        // Server 4 votes, and learns the decision only if the writer waits for that.
+        drive.simulation.set_message_filter(move |message| {
+            let is_survivor = |peer| ![PeerId(2), PeerId(3)].contains(&peer);
+            let is_crossing = is_survivor(message.source) != is_survivor(message.destination);
+            let is_commit = [Method::PREPARE, Method::ACCEPT, Method::SYNC_HEAD].contains(&message.method);
+            if is_announcement_dropped && is_crossing && !is_commit { Verdict::Drop } else { Verdict::Deliver }
+        });
+        drive.simulation.block_on(drive.get_membership(2).set_role("member-1", Role::Admin, TIMEOUT)).unwrap();
+        (2..4).for_each(|id| drive.crash_peer(id));
+        drive.simulation.run_for(TIMEOUT);
+        drive.simulation.clear_message_filter();
+        assert_eq!(drive.remove_peers(&[2, 3], true), Ok(2));
+        let roster = drive.get_roster(ADMIN);
+        assert_eq!(roster.get_role_at(PeerId(1), roster.version), Some(Role::Admin));
+    }
 }

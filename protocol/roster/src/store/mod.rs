@@ -15,7 +15,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Environment, Table, WriteBatch, wait_until};
-use meshdrive_core::ids::{KeyVersion, PeerId, RequestId, RosterVersion};
+use meshdrive_core::ids::{KeyVersion, PeerId, PublicKey, RequestId, RosterVersion};
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::Roster;
 use meshdrive_core::topology::Topology;
@@ -155,6 +155,11 @@ impl RosterStore {
     /// Returns each ticket that is neither spent nor revoked, with its number of uses. It may have expired.
     pub fn list_open_tickets(&self) -> Vec<(TicketTerms, u32)> {
         self.log.lock().tickets.list_open_tickets()
+    }
+
+    /// Returns the keys whose revocation ends every ticket for `member`, also those that the log does not list.
+    pub fn list_ticket_keys(&self, member: &str) -> Vec<PublicKey> {
+        self.log.lock().tickets.list_ticket_keys(member)
     }
 
     /// Refuses a ticket that this peer knows to be spent or revoked.

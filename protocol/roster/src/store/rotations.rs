@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::ids::{PublicKey, RosterVersion};
+use meshdrive_core::ids::RosterVersion;
 
 use super::RosterStore;
 use crate::change::RosterChange;
@@ -15,11 +15,6 @@ impl RosterStore {
     /// Its source then had a later one, or withheld the grants. Each pull asks for them.
     pub fn find_incomplete_rotation(&self) -> Option<RosterVersion> {
         self.keys.lock().get_incomplete_rotation()
-    }
-
-    /// Returns the keys whose revocation ends every ticket for `member`, also those that the log does not list.
-    pub fn list_ticket_keys(&self, member: &str) -> Vec<PublicKey> {
-        self.log.lock().tickets.list_ticket_keys(member)
     }
 
     /// Stores the one of `records` that has the grants of [`Self::find_incomplete_rotation`]. The caller holds the log's lock.

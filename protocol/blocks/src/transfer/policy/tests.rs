@@ -82,6 +82,24 @@ fn second_site_is_required_only_once_a_server_there_has_started() {
 }
 
 #[test]
+fn second_site_is_not_required_while_only_its_retired_server_has_run() {
+    let (retired_server, new_server) = (PeerId(6), PeerId(7));
+    for is_removed in [false, true] {
+        let mut roster = create_roster(2, 6);
+        roster.peers.truncate(8);
+        roster.roster_shard.generations[0].acceptors = vec![retired_server];
+        (roster.peers[6].is_draining, roster.peers[6].removed_at) = (true, is_removed.then_some(roster.version));
+        let topology = Topology::new(Arc::new(roster), WRITER);
+        let get_health = |server| if server == new_server { Health::Down } else { Health::Responsive };
+        let planner = Planner::new(&topology, FileKey::from_bytes([0; 32]), Some(WRITER), &get_health);
+        let mut placement = Placement::default();
+        planner.fill_placement(&mut placement, REPLICA_COUNT, false, &BTreeSet::new());
+        planner.remove_ineligible(&mut placement);
+        assert_eq!(planner.count_missing_servers(&placement), 0);
+    }
+}
+
+#[test]
 fn stripes_are_spread_evenly_over_the_writers_site_and_two_well_connected_sites() {
     let mut roster = create_roster(6, 5);
     roster.sites[..4].iter_mut().for_each(|site| site.link = LinkClass::Starlink);

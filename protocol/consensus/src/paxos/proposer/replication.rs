@@ -17,6 +17,7 @@ use meshdrive_roster::has_enough_acceptors;
 
 use super::Proposer;
 use crate::paxos::ConsensusError;
+use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::messages::{Rejection, SyncHead};
 use crate::paxos::quorum::receive_next;
 
@@ -83,6 +84,31 @@ impl Proposer {
             let timeout = environment.get_remaining_time(hedge_time.min(deadline));
             let replica = environment.run_with_timeout(timeout, next_replica).await.ok().flatten();
             replicas.extend(replica.filter(|&peer| peer != environment.peer_id));
+        }
+    }
+
+    /// Returns once any half of the roster's acceptors includes one that has synced this peer's roster.
+    ///
+    /// Half of an even number of acceptors is no quorum, and [recovers](crate::membership) from certified records alone.
+    /// The survivors of an odd number complete their votes instead.
+    pub(crate) async fn replicate_roster(&self) {
+        let (request, mut replicas) = (&SyncHead(self.roster.get_head()), BTreeSet::new());
+        loop {
+            let roster = self.roster.get_roster();
+            let set = roster.roster_shard.get_acceptor_set();
+            if set.acceptors.len() % 2 == 1 {
+                return;
+            }
+            let send_head =
+                |&server| self.environment.call(server, request, STEP_TIMEOUT).map(move |reply| (server, reply));
+            let mut replies = FuturesUnordered::from_iter(set.acceptors.iter().map(send_head));
+            while let Some((server, reply)) = replies.next().await {
+                replicas.extend(matches!(reply, Ok(Ok(()))).then_some(server));
+                if set.has_quorum(|server| replicas.contains(&server)) {
+                    return;
+                }
+            }
+            self.environment.sleep(MAX_HEDGE_DELAY).await;
         }
     }
 
