@@ -12,6 +12,7 @@
 A stream also went on after an `error` event.
 
 **Order.** No record says whether a version precedes the move of its directory, so their timestamps decide, with a tolerance of 60 s for a late record of another writer.
+A prompt version outside every prefix first waits 0.5 s for a move that it may have overtaken, and one from before a stream's start does not end it.
 A wrong guess within that only ends a stream. Larger clock errors can still hide an omission.
 
 **Rejected.** Delivering under the old path would leave a file in a consumer's mirror after the event of its directory's move. Ending at every move of a directory would make `sync`

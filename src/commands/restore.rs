@@ -5,7 +5,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
-use meshdrive_client::trees::{TreeStep, plan_restore, plan_undeletion, stream_history};
+use meshdrive_client::trees::{StartTime, TreeStep, plan_restore, plan_undeletion, stream_history};
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions, parse_file_id,
 };
@@ -47,7 +47,7 @@ pub async fn restore_path(session: &Session, arguments: RestoreArguments) -> Res
 async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result<()> {
     let (RestoreArguments { path, batch, dry_run, .. }, Session { drive, timeout, .. }) = (arguments, session);
     let plan = match arguments.at {
-        Some(time_ns) => plan_restore(drive, path, time_ns, *timeout).await,
+        Some(time_ns) => plan_restore(drive, path, time_ns, StartTime::read_clock(), *timeout).await,
         None => plan_undeletion(drive, path, *timeout).await,
     };
     let plan = plan.context(path.clone())?;

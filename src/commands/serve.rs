@@ -106,6 +106,7 @@ async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments)
     let data_directory = directory.path.clone();
     let node = Node::start(directory).await?;
     tracing::info!(peer = config.name, listen = %config.listen, api = config.api.map(tracing::field::display), "started");
+    meshdrive_http::api::store_range_series(node.get_database(), webdav_key.derive_key("range series", &()));
     let router = create_router(Backend { drive: node.clone(), administration: node.clone() })
         .merge(meshdrive_http::webdav::create_router(node.clone(), node.get_database(), webdav_key, &data_directory));
     let read_stdin_to_end = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };

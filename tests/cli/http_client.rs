@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::HttpDrive;
-use meshdrive_client::trees::plan_restore;
+use meshdrive_client::trees::{StartTime, plan_restore};
 use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, WriteMode,
     WriteOptions,
@@ -116,7 +116,7 @@ async fn restore_refuses_a_file_that_is_saved_before_its_directory_is_listed() -
     ana.run_script("echo 1 | meshdrive put - job/plan").await?;
     let (drive, root) = (HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?, "job".parse()?);
     let time_ns = jiff::Timestamp::now().as_nanosecond() as i64;
-    let mut planning = std::pin::pin!(plan_restore(&drive, &root, time_ns, WAIT_TIMEOUT));
+    let mut planning = std::pin::pin!(plan_restore(&drive, &root, time_ns, StartTime::read_clock(), WAIT_TIMEOUT));
     assert!(futures::poll!(&mut planning).is_pending());
     ben.run_script("echo 2 | meshdrive put --force - job/plan; echo 2 | meshdrive put - job/new").await?;
     for step in planning.await?.get_steps() {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_testbed::Consistency;
+use meshdrive_testbed::client::Method;
 
 use crate::support::*;
 
@@ -86,5 +87,71 @@ async fn a_directory_moves_with_its_files_but_not_into_itself() -> Result<()> {
     assert_problem(reader.read("old/deep/file").with_consistency(Consistency::Latest).await, 404, "not_found");
     assert_ne!(reader.create("old/deep/file", "other").await?.file_id, original.file_id);
     assert_eq!(read_latest(&writer, "new/deep/file").await?, "moved");
+    Ok(())
+}
+
+#[tokio::test]
+async fn ranges_of_one_version_stay_on_their_file_across_a_restart() -> Result<()> {
+    let (fleet, reader, writer) = launch_small_fleet().await?;
+    writer.create("current/map", "AAAA").await?;
+    writer.create("next/map", "BBBB").await?;
+    let read_range =
+        |range| reader.read("current/map").with_consistency(Consistency::Latest).with_version(1).with_range(range);
+    assert_eq!(read_range(0..2).await?.bytes, "AA");
+    for (from, to) in [("current", "previous"), ("next", "current")] {
+        let directory = writer.create_directory(from).await?;
+        writer.move_path(from, directory["etag"].as_str().context("the reply has no etag")?, to, None).await?;
+    }
+    fleet.peers[4].restart()?;
+    fleet.peers[4].wait_until_ready().await?;
+    assert_problem(read_range(2..4).await, 409, "path_conflict");
+    Ok(())
+}
+
+#[tokio::test]
+async fn exclusive_creation_of_an_existing_directory_is_refused() -> Result<()> {
+    let (_fleet, first, second) = launch_small_fleet().await?;
+    let create_exclusively =
+        || first.create_directory("job").with_header("if-none-match", "*").with_idempotency_key("key");
+    assert_eq!(create_exclusively().await?["etag"], create_exclusively().await?["etag"]);
+    assert_problem(
+        second.create_directory("job").with_header("if-none-match", "*").await,
+        428,
+        "precondition_required",
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn description_with_deleted_entries_is_never_below_its_min_version() -> Result<()> {
+    let (_fleet, client, _) = launch_small_fleet().await?;
+    client.delete("file", &client.create("file", "x").await?.etag).await?;
+    let describe = |min_version| {
+        let call = client.build_call::<serde_json::Value>(Method::GET, "/v1/info/file?deleted=true");
+        call.with_min_version(min_version)
+    };
+    assert_eq!(describe(2).await?["deleted"], true);
+    assert_problem(describe(3).with_timeout(SHORT_TIMEOUT).await, 503, "unavailable");
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_of_a_tree_request_changes_no_later_save() -> Result<()> {
+    let (_fleet, ana, ben) = launch_small_fleet().await?;
+    let delete_tree =
+        |key| ana.build_call::<serde_json::Value>(Method::DELETE, "/v1/trees/job").with_idempotency_key(key);
+    ana.create("job/old", "x").await?;
+    let report = delete_tree("complete").await?;
+    ben.create("job/new", "x").await?;
+    assert_eq!(delete_tree("complete").await?, report);
+    let restore = ana.build_call::<serde_json::Value>(Method::POST, "/v1/trees/job").with_idempotency_key("complete");
+    assert_problem(restore.await, 400, "invalid_request");
+
+    let lease = ben.acquire_lease("job/new", LONG_TIMEOUT).await?;
+    assert_eq!(delete_tree("partial").await?["deleted_count"], 0);
+    ben.release_lease("job/new", lease.lease_epoch).await?;
+    ben.create("job/later", "x").await?;
+    assert_eq!(delete_tree("partial").await?["deleted_count"], 1);
+    assert_eq!(read_latest(&ben, "job/later").await?, "x");
     Ok(())
 }

@@ -169,3 +169,41 @@ async fn peer_with_an_old_roster_does_not_shorten_the_retention_without_force() 
     assert_error_contains(result, "--force");
     resumed
 }
+
+#[tokio::test]
+async fn purge_covers_the_source_of_a_restore_whose_retry_still_gets_its_result() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
+    let admin = &fleet.peers[0];
+    let first = admin.client.create("plan", "secret").with_timeout(TIMEOUT).await?;
+    let second = admin.client.overwrite("plan", &first.etag, "public").with_timeout(TIMEOUT).await?;
+    let restore_first = |base_etag: &str, query: &str| {
+        let route = format!("/v1/restores/plan?version=1{query}");
+        let call = admin.client.build_call::<serde_json::Value>(meshdrive_testbed::client::Method::POST, &route);
+        call.with_base(base_etag).with_idempotency_key(base_etag).with_timeout(TIMEOUT)
+    };
+    let file_query = format!("&file_id={}", first.file_id);
+    let copied = restore_first(&second.etag, &file_query).await?;
+    let copied_etag = copied["etag"].as_str().context("the reply has no etag")?;
+    let restored = restore_first(copied_etag, "").await?;
+    for command in ["rm plan", "purge plan 4"] {
+        run_meshdrive(&admin.data_directory, command).await?;
+    }
+    assert_error_contains(run_meshdrive(&admin.data_directory, "cat --version 1 plan").await, "purged");
+    assert_eq!(run_meshdrive(&admin.data_directory, "cat --version 2 plan").await?, "public");
+    assert_eq!(restore_first(&second.etag, &file_query).await?["etag"], copied["etag"]);
+    assert_eq!(restore_first(copied_etag, "").await?["etag"], restored["etag"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn purge_refuses_the_newest_version_of_a_file_in_a_new_directory() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
+    let admin = &fleet.peers[0];
+    // Such a version is an intent for about a second.
+    for index in 0..5 {
+        let path = format!("new-{index}/plan");
+        admin.client.create(&path, "secret").with_timeout(TIMEOUT).await?;
+        assert_error_contains(run_meshdrive(&admin.data_directory, &format!("purge {path} 1")).await, "newest");
+    }
+    Ok(())
+}

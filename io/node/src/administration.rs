@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, Consistency, DirectoryPage, DriveError, DriveResult, DriveSettings, Invitation,
     InvitationRequest, KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, RecoveryRequest, RemovalRequest, Role,
-    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo,
+    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -24,8 +24,17 @@ impl Node {
         let root = found.entry.content.as_ref().ok_or_else(|| build_refusal("has no content to purge"))?.root;
         let newest = self.consensus.reader.read_latest(LogId::File(found.file_key), timeout).await;
         let newest = newest.map_err(|error| DriveError::Unavailable(error.to_string()))?.head;
-        let newest_content = newest.as_ref().and_then(|head| head.entry.as_ref()?.content.as_ref());
-        if newest_content.is_some_and(|content| content.root == root) {
+        let mut newest_entries = Vec::from_iter(newest.iter().filter_map(|head| head.entry.as_ref()));
+        // The newest version of a part, or of a file in a new directory, is an intent until that is settled.
+        if let Some(intent) = newest.as_ref().and_then(|head| head.get_intent()) {
+            let outcome = self.consensus.reader.read_intent_outcome(intent, timeout).await;
+            match outcome.map_err(|error| DriveError::Unavailable(error.to_string()))? {
+                Some(true) => newest_entries = vec![&intent.entry],
+                Some(false) => {}
+                None => newest_entries.push(&intent.entry),
+            }
+        }
+        if newest_entries.iter().filter_map(|entry| entry.content.as_ref()).any(|content| content.root == root) {
             return Err(build_refusal("has the newest content; replace or delete the file first"));
         }
         self.membership.purge_version(found.file_key, root, version, timeout).await
@@ -139,6 +148,20 @@ impl Administration for Node {
 
     async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage> {
         self.membership.list_audit_events(page)
+    }
+
+    async fn read_request_note(&self, path: &DrivePath, options: &WriteOptions) -> DriveResult<Option<String>> {
+        self.explain_result(self.namespace.read_request_note(path, options).await, REQUEST_OUTCOME)
+    }
+
+    async fn add_request_note(
+        &self,
+        path: &DrivePath,
+        options: &WriteOptions,
+        number: u64,
+        note: &str,
+    ) -> DriveResult<()> {
+        self.explain_result(self.namespace.add_request_note(path, options, number, note).await, REQUEST_OUTCOME)
     }
 
     async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {

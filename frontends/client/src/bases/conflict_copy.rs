@@ -82,7 +82,7 @@ impl ConflictCopy {
         body: Body,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        let WriteOptions { base_etag, lease_epoch, releases_lease, idempotency_key, attributes, timeout } = options;
+        let WriteOptions { base_etag, lease_epoch, releases_lease, idempotency_key, attributes, timeout, .. } = options;
         let file = FileSetPart {
             path: self.original_path.clone(),
             base_etag,

@@ -104,6 +104,7 @@ impl TreeChange {
 }
 
 /// The writes of a restore or deletion of a tree.
+#[derive(Default)]
 pub struct TreePlan {
     steps: Vec<TreeStep>,
     /// The files that are already as they were.

@@ -37,13 +37,16 @@ pub(super) fn build_quorum_options(timeout: Duration) -> ReadOptions {
 }
 
 /// Plans the writes that make the file or tree at `root` as it was at `time_ns`. It must have existed then.
+///
+/// The write to a file that was saved since `start_time` is refused.
 pub async fn plan_restore(
     drive: &dyn Drive,
     root: &DrivePath,
     time_ns: i64,
+    start_time: StartTime,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
-    let (start_time, options) = (StartTime::read_clock(), build_quorum_options(timeout));
+    let options = build_quorum_options(timeout);
     let past =
         drive.get_info(root, ReadOptions { at: Some(time_ns), ..options }).await.map_err(|error| match error {
             DriveError::NotFound { detail, version } => {
@@ -60,8 +63,13 @@ pub async fn plan_restore(
 }
 
 /// Plans the deletion of the file or tree at `root`.
-pub async fn plan_deletion(drive: &dyn Drive, root: &DrivePath, timeout: Duration) -> DriveResult<TreePlan> {
-    let (start_time, options) = (StartTime::read_clock(), build_quorum_options(timeout));
+pub async fn plan_deletion(
+    drive: &dyn Drive,
+    root: &DrivePath,
+    start_time: StartTime,
+    timeout: Duration,
+) -> DriveResult<TreePlan> {
+    let options = build_quorum_options(timeout);
     let current = drive.get_info(root, options).await?;
     let root =
         EntryPair { path: current.path.clone(), current: Some(convert_version(current)), ..EntryPair::default() };
@@ -87,13 +95,9 @@ async fn compare_trees(
     let visit = |directory: EntryPair| async move {
         let (mut findings, mut directories) = (Vec::new(), Vec::new());
         match list_children(drive, &directory, time_ns, options).await {
-            Ok(children) => directories.extend(children.filter_map(|mut child| {
-                // Without an etag, a write to this file is refused.
-                if let Some(current) = child.current.as_mut().filter(|current| start_time.precedes_save(current)) {
-                    current.etag = None;
-                }
-                compare_entries(child, &mut findings)
-            })),
+            Ok(children) => {
+                directories.extend(children.filter_map(|child| compare_entries(child, start_time, &mut findings)))
+            }
             Err(error) => return (vec![Err(error)], directories),
         }
         (findings.into_iter().map(Ok).collect(), directories)
@@ -112,7 +116,7 @@ async fn compare_trees(
         })
     };
     let mut root_findings = Vec::new();
-    let root_directory = compare_entries(root, &mut root_findings);
+    let root_directory = compare_entries(root, start_time, &mut root_findings);
     let findings = stream::iter(root_directory).flat_map(|root| visit_concurrently(root, visit, |_| true));
     let findings = stream::iter(root_findings).map(Ok).chain(findings);
     let mut results = findings.map_ok(confirm_finding).try_buffer_unordered(MAX_CONCURRENT_COMPARISONS).boxed();
@@ -133,7 +137,11 @@ fn is_directory(entry: Option<&DirectoryEntry>) -> bool {
 }
 
 /// Adds the findings about `pair` itself. Returns it if there is a directory below it to compare.
-fn compare_entries(pair: EntryPair, findings: &mut Vec<Finding>) -> Option<EntryPair> {
+fn compare_entries(mut pair: EntryPair, start_time: StartTime, findings: &mut Vec<Finding>) -> Option<EntryPair> {
+    // Without an etag, a write to this file is refused.
+    if let Some(current) = pair.current.as_mut().filter(|current| start_time.precedes_save(current)) {
+        current.etag = None;
+    }
     match (pair.past.clone(), pair.current.clone()) {
         (Some(past), Some(current)) if past.kind == current.kind => {
             let build_change = || TreeChange::build_restore(pair.path.clone(), past.clone(), Some(&current));

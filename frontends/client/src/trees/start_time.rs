@@ -1,9 +1,10 @@
 //! Recognizes a file that was saved after an operation on its tree began, but before its directory was listed.
 
 use meshdrive_core::interface::{DirectoryEntry, FileKind};
+use serde::{Deserialize, Serialize};
 
 /// The local wall clock at the start of an operation.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct StartTime(i64);
 
 impl StartTime {

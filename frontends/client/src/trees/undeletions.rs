@@ -15,7 +15,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::trees::restores::{build_quorum_options, convert_version};
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{TreeChange, TreeEntry, TreePlan, list_tree, plan_restore, stream_history};
+use crate::trees::{StartTime, TreeChange, TreeEntry, TreePlan, list_tree, plan_restore, stream_history};
 
 const MAX_CONCURRENT_HISTORIES: usize = 32;
 /// Deletions by one member with shorter pauses than this belong to one deletion of a tree.
@@ -85,7 +85,9 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
 async fn plan_before_move(drive: &dyn Drive, tombstone: &VersionInfo, options: ReadOptions) -> DriveResult<TreePlan> {
     let (root, time_ns) = (&tombstone.path, tombstone.saved_ns.saturating_sub(1));
     match drive.get_info(root, ReadOptions { at: Some(time_ns), ..options }).await {
-        Ok(past) if past.file_id == tombstone.file_id => plan_restore(drive, root, time_ns, options.timeout).await,
+        Ok(past) if past.file_id == tombstone.file_id => {
+            plan_restore(drive, root, time_ns, StartTime::read_clock(), options.timeout).await
+        }
         Ok(_) | Err(DriveError::NotFound { .. }) => {
             let new_path = tombstone.moved_to.clone().unwrap_or_default();
             Err(DriveError::PathConflict(format!("/{root} was not deleted, but moved to /{new_path}")))

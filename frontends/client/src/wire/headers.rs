@@ -95,13 +95,21 @@ impl WriteHeaders {
         let Self { base_etag, lease_epoch, releases_lease, idempotency_key, modified_ns, mode, symlink } = self;
         let attributes = Attributes { modified_ns, mode, symlink };
         let releases_lease = releases_lease.unwrap_or(false);
-        WriteOptions { base_etag, lease_epoch, releases_lease, idempotency_key, attributes, timeout }
+        WriteOptions {
+            base_etag,
+            lease_epoch,
+            releases_lease,
+            idempotency_key,
+            attributes,
+            timeout,
+            must_create: false,
+        }
     }
 }
 
 impl From<WriteOptions> for WriteHeaders {
     fn from(options: WriteOptions) -> Self {
-        let WriteOptions { base_etag, lease_epoch, releases_lease, idempotency_key, attributes, timeout: _ } = options;
+        let WriteOptions { base_etag, lease_epoch, releases_lease, idempotency_key, attributes, .. } = options;
         let Attributes { modified_ns, mode, symlink } = attributes;
         let releases_lease = releases_lease.then_some(true);
         Self { base_etag, lease_epoch, releases_lease, idempotency_key, modified_ns, mode, symlink }

@@ -76,8 +76,10 @@ impl FromHead for WriteOptions {
         // A `PUT` without `If-Match` only creates. Any other precondition must not be ignored.
         let is_creation = head.method == Method::PUT && !head.headers.contains_key(header::IF_MATCH);
         let check_value = |text: &str| (is_creation && text == "*").then_some(());
-        parse_header(&head.headers, &header::IF_NONE_MATCH, "*, on a PUT without If-Match", check_value)?;
-        Ok(WriteHeaders::decode(&head.headers)?.into_options(Duration::from_head(head)?))
+        let condition =
+            parse_header(&head.headers, &header::IF_NONE_MATCH, "*, on a PUT without If-Match", check_value)?;
+        let options = WriteHeaders::decode(&head.headers)?.into_options(Duration::from_head(head)?);
+        Ok(Self { must_create: condition.is_some(), ..options })
     }
 }
 

@@ -27,6 +27,7 @@ pub(crate) use self::conditions::check_write_conditions;
 pub(crate) use self::content_headers::respond_with_headers;
 pub(crate) use self::error::respond_with_problem;
 pub use self::extract::Upload;
+pub use self::range_series::store_range_series;
 pub use self::routes::openapi::generate_openapi;
 pub(crate) use self::routes::respond_with_content;
 pub use self::routes::{Delivery, create_router};

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::interface::{
-    AuditPage, DirectoryPage, DriveResult, DriveSettings, PageRequest, SettingsChange, SiteConnectivity, SyncStatus,
-    TicketInfo,
+    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, SettingsChange, SiteConnectivity,
+    SyncStatus, TicketInfo, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -69,6 +69,22 @@ pub trait Administration: Send + Sync {
     async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage>;
     /// Ends the retention period of a superseded version.
     async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()>;
+    /// Asks a quorum for the newest note of this member's request for `path` with the idempotency key in `options`.
+    ///
+    /// A request of many writes stores its progress in notes. Only a peer's own process can reach them.
+    async fn read_request_note(&self, _path: &DrivePath, _options: &WriteOptions) -> DriveResult<Option<String>> {
+        Err(DriveError::InvalidRequest("only a peer's own API takes an Idempotency-Key for a tree".to_owned()))
+    }
+    /// Adds `note` to that request, unless it already has `number` notes.
+    async fn add_request_note(
+        &self,
+        path: &DrivePath,
+        options: &WriteOptions,
+        _number: u64,
+        _note: &str,
+    ) -> DriveResult<()> {
+        self.read_request_note(path, options).await.map(drop)
+    }
     /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
     async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()>;
     /// Ends the lease of `path`, whoever holds it.

@@ -120,6 +120,8 @@ pub struct WriteOptions {
     /// Whether the save or deletion of a file also ends that lease, in the same commit. In a file set it ends the lease
     /// of the first part.
     pub releases_lease: bool,
+    /// Whether the creation of a directory is refused if it exists, as that of a file always is without `base_etag`.
+    pub must_create: bool,
     /// A retry with the same key, through any peer of the same member, returns the first result.
     pub idempotency_key: Option<String>,
     /// Metadata of the new version.
@@ -134,6 +136,7 @@ impl Default for WriteOptions {
             base_etag: None,
             lease_epoch: None,
             releases_lease: false,
+            must_create: false,
             idempotency_key: None,
             attributes: Attributes::default(),
             timeout: DEFAULT_TIMEOUT,

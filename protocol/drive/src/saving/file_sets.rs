@@ -60,6 +60,7 @@ impl FileSaver {
                 releases_lease: releases_lease && writes.is_empty(),
                 attributes,
                 timeout,
+                must_create: false,
             };
             let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
             if has_key {

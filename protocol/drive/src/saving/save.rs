@@ -51,8 +51,10 @@ impl FileSaver {
                 write.set_body(&mode, BodyDigest::compute(&[]));
                 return write.acknowledge_commit(&write.read_saved_commit().await?).await;
             }
-            let (file_key, past_body) = self.read_past_version(path, version, timeout).await?;
-            (restore_source, body) = (Some(file_key), past_body);
+            (restore_source, body) = match self.read_past_version(path, version, timeout).await {
+                Ok((file_key, past_body)) => (Some(file_key), past_body),
+                Err(error) => return self.namespace.replay_restore(path, version, &options, error).await,
+            };
         }
         let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
         if options.idempotency_key.is_some() {

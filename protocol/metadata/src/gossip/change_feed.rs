@@ -21,6 +21,8 @@ pub(crate) const MAX_BACKLOG: usize = 16_384;
 struct Watcher {
     /// The number of watchers added before this one.
     index: u64,
+    /// The wall clock when it was added.
+    start_ns: i64,
     tree: DirectoryId,
     /// The logs of the path to `tree`, if the watcher follows that path and not the directory.
     path_keys: Vec<FileKey>,
@@ -103,6 +105,7 @@ impl ChangeFeed {
         path_keys: Vec<FileKey>,
         prefix: Option<String>,
         visibility: Visibility,
+        start_ns: i64,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let mut watchers = self.lock_watchers();
         if watchers.len() == MAX_WATCHED_TREES {
@@ -113,6 +116,7 @@ impl ChangeFeed {
         let (events, mut receiver) = mpsc::channel(MAX_BACKLOG);
         watchers.push(Watcher {
             index: self.added_count.fetch_add(1, Ordering::Relaxed),
+            start_ns,
             tree,
             path_keys,
             prefix,
@@ -184,6 +188,11 @@ impl ChangeFeed {
     /// Ends the streams that [`Self::has_event_stream`] looks for.
     pub(crate) fn end_event_streams(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) {
         self.watchers.lock().retain(|watcher| !watcher.is_event_stream(added_count, &has_prefix));
+    }
+
+    /// Returns the number of watchers that had been added by `time_ns`, or more if later ones have ended.
+    pub(crate) fn count_added_by(&self, time_ns: i64) -> u64 {
+        self.lock_watchers().iter().find(|watcher| watcher.start_ns > time_ns).map_or(u64::MAX, |watcher| watcher.index)
     }
 
     /// Returns the number of watchers added since this peer started.

@@ -22,6 +22,7 @@ use meshdrive_roster::RosterStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
+use self::event_paths::EventPaths;
 use self::publisher::EventPublisher;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::{Context, FileSignals};
@@ -335,9 +336,27 @@ impl MetadataReader {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
         self.source.wait_for_feed(None, deadline).await?;
-        let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility)?;
+        let start_ns = self.context.environment.runtime.get_wall_time_ns();
+        let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility, start_ns)?;
         self.source.wait_for_feed(Some(directory), deadline).await?;
         Ok(stream)
+    }
+
+    /// Returns whether `entry` may have been saved after `start_ns`, and before the move of a directory above it.
+    pub async fn may_precede_move(
+        self: &Arc<Self>,
+        file_key: FileKey,
+        entry: &Entry,
+        start_ns: i64,
+        policy: ReadPolicy,
+    ) -> bool {
+        let Some(time) = self.context.read_save_time(file_key, entry) else { return true };
+        if time.estimate_latest_ns(self.context.environment.runtime.get_wall_time_ns()) < start_ns {
+            return false;
+        }
+        let paths = EventPaths::new(self.clone(), policy);
+        let Some(path) = paths.find_path(file_key, None).await else { return true };
+        !paths.list_later_moves(&path, time).await.is_ok_and(|moves| moves.is_empty())
     }
 
     /// Streams the entry of each arriving record that acquires or releases a lease. It bypasses the visibility filter,

@@ -30,9 +30,19 @@ impl SaveTime {
         Self { saved_ns: manifest.saved_ns, author: entry.author }
     }
 
+    /// Returns whether this version is handled, at `now_ns`, about when its writer's clock says that it was saved.
+    pub fn is_prompt(self, now_ns: i64) -> bool {
+        self.saved_ns.abs_diff(now_ns) <= MAX_PROMPT_DELAY_NS
+    }
+
+    /// Returns the latest time by this peer's clock at which this version, which is handled at `now_ns`, may have been saved.
+    pub fn estimate_latest_ns(self, now_ns: i64) -> i64 {
+        self.saved_ns.saturating_add(if self.is_prompt(now_ns) { 0 } else { MAX_CLOCK_ERROR_NS })
+    }
+
     /// Returns whether this version, which is handled at `now_ns`, may have been saved before `other`.
     pub fn may_precede(self, other: Self, now_ns: i64) -> bool {
-        let is_reliable = self.author == other.author || self.saved_ns.abs_diff(now_ns) <= MAX_PROMPT_DELAY_NS;
+        let is_reliable = self.author == other.author || self.is_prompt(now_ns);
         self.saved_ns.saturating_sub(if is_reliable { 0 } else { MAX_CLOCK_ERROR_NS }) < other.saved_ns
     }
 }

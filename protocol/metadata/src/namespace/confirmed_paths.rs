@@ -54,10 +54,15 @@ impl LinkTarget {
     }
 }
 
-/// Returns whether no move lies between the instants at which `links` and `other_links` were read.
-pub(crate) fn are_links_consistent(links: &[PathLink], other_links: &[PathLink]) -> bool {
+/// Returns whether the logs that are in both `links` and `other_links` had no move between the two reads.
+fn are_links_consistent(links: &[PathLink], other_links: &[PathLink]) -> bool {
     let links_by_key = BTreeMap::from_iter(links.iter().map(|link| (link.file_key, link)));
     other_links.iter().all(|other| links_by_key.get(&other.file_key).is_none_or(|link| *link == other))
+}
+
+/// Returns whether each of `links` that `other_links` lacks has never led to another directory.
+fn are_own_links_unmoved(links: &[PathLink], other_links: &[PathLink]) -> bool {
+    links.iter().all(|link| link.last_part_version == 0 || other_links.contains(link))
 }
 
 /// Returns the ID that a directory has if it is created in the log `file_key` after `entry`.
@@ -219,6 +224,33 @@ impl Namespace {
         let reads = components.iter().map(|component| self.read_directory_entry(component.location.file_key, timeout));
         let targets = try_join_all(reads).await?.into_iter().map(|entry| LinkTarget::new(entry.as_ref()));
         Ok(targets.eq(components.iter().map(LinkTarget::from_component)))
+    }
+
+    /// Returns whether `links` and `earlier_links`, which were read before them, all held at one instant. Otherwise a
+    /// directory may have been moved from one of the paths to the other.
+    pub(crate) async fn are_successive_links_simultaneous(
+        &self,
+        earlier_links: &[PathLink],
+        links: &[PathLink],
+        timeout: Duration,
+    ) -> DriveResult<bool> {
+        Ok(are_links_consistent(earlier_links, links)
+            && (are_own_links_unmoved(links, earlier_links) || self.are_links_current(earlier_links, timeout).await?))
+    }
+
+    /// Like [`Self::are_successive_links_simultaneous`], for links that were read in any order.
+    pub(crate) async fn are_links_simultaneous(
+        &self,
+        first: &[PathLink],
+        second: &[PathLink],
+        timeout: Duration,
+    ) -> DriveResult<bool> {
+        let has_own_links = |links: &[PathLink], other: &[PathLink]| links.iter().any(|link| !other.contains(link));
+        // Each path was read at one instant, so one that contains the other needs no further read.
+        let is_nested = !has_own_links(first, second) || !has_own_links(second, first);
+        let is_unmoved = are_own_links_unmoved(first, second) && are_own_links_unmoved(second, first);
+        Ok(are_links_consistent(first, second)
+            && (is_nested || is_unmoved || self.are_links_current(&[first, second].concat(), timeout).await?))
     }
 
     /// Returns whether a quorum shows no move after any of `links`.

@@ -28,17 +28,33 @@ impl Namespace {
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         let timeout = options.timeout;
-        let original = self.read_original(path, source, version, timeout).await?;
+        let operation = Operation::Copy { source, version };
+        let original = match self.read_original(path, source, version, timeout).await {
+            Ok(original) => original,
+            Err(error) => return self.replay_or_fail(path, operation, &options, error).await,
+        };
         let is_long_encryption = original.manifest.size > MAX_SHORT_FILE_BYTES
             && original.entry.manifest.key_version < self.roster.get_roster().key_version;
         let _permit = if is_long_encryption { self.encryption_permits.acquire().await.ok() } else { None };
         let write = self.begin_write(path, BaseRule::RequiredIfExists, options).await?;
-        match write.with_operation(Operation::Copy { source, version }).commit_copy(&original).await {
+        match write.with_operation(operation).commit_copy(&original).await {
             Err(DriveError::Unavailable(detail)) if self.is_past_retention(&original, timeout).await => {
                 Err(DriveError::Unavailable(format!("version {version} is past the retention period: {detail}")))
             }
             result => result,
         }
+    }
+
+    /// Returns the first result of a saved restore of `version` at `path`, and otherwise `error`. That version may have
+    /// expired or been purged since.
+    pub async fn replay_restore(
+        &self,
+        path: &DrivePath,
+        version: Version,
+        options: &WriteOptions,
+        error: DriveError,
+    ) -> DriveResult<VersionInfo> {
+        self.replay_or_fail(path, Operation::Restore { version }, options, error).await
     }
 
     /// Returns `version` of the log `source`, for a copy at `path`.

@@ -4,11 +4,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join, select};
-use meshdrive_consensus::paxos::QueueWait;
-use meshdrive_core::entry::EntryKind;
+use meshdrive_consensus::paxos::{Draft, QueueWait};
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record, RecordKind};
 use tokio::sync::Mutex;
 
 use crate::gossip::ReadPolicy;
@@ -35,10 +35,11 @@ impl Namespace {
     /// Creates the directory at `path` and its missing parents. An existing directory is returned unchanged.
     pub async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
         if path.is_root() {
-            return self.get_info(path, None, ReadPolicy::new(Consistency::Local, options.timeout)).await;
+            let root = self.get_info(path, None, ReadPolicy::new(Consistency::Local, options.timeout)).await?;
+            return if options.must_create { Err(DriveError::PreconditionRequired(Box::new(root))) } else { Ok(root) };
         }
-        let write =
-            self.begin_write(path, BaseRule::Optional, options).await?.with_operation(Operation::CreateDirectory);
+        let base_rule = if options.must_create { BaseRule::RequiredIfExists } else { BaseRule::Optional };
+        let write = self.begin_write(path, base_rule, options).await?.with_operation(Operation::CreateDirectory);
         Ok(self.describe_version(&write.location.parent, &write.commit_directory(Consistency::Latest).await?))
     }
 
@@ -103,6 +104,11 @@ impl Namespace {
     }
 }
 
+/// Returns the directory that a creation found, if `record` is the no-op with its request ID.
+pub(crate) fn get_confirmed_directory(record: &Record) -> Option<&Entry> {
+    record.entry.as_ref().filter(|entry| record.kind == RecordKind::Noop && entry.kind == EntryKind::Directory)
+}
+
 impl PendingWrite<'_> {
     async fn ensure_directory(&self) -> DriveResult<FileVersion> {
         if let Some(version) = self.find_local_directory().await? {
@@ -146,12 +152,20 @@ impl PendingWrite<'_> {
         let version = loop {
             let state = match commit.prepare().await? {
                 WriteStep::Build(state) => state,
-                WriteStep::Committed(committed) => break self.find_own_version(&committed)?,
+                WriteStep::Committed(committed) => match get_confirmed_directory(&committed.record) {
+                    Some(entry) => break self.namespace.open_version(self.get_file_key(), entry.clone())?,
+                    None => break self.find_own_version(&committed)?,
+                },
             };
             let needs_quorum = consistency == Consistency::Latest && state.fast_voters.is_some();
-            let base_check = self.options.base_etag.as_ref().map(|_| self.check_base(&state));
+            let base_check =
+                (self.options.base_etag.is_some() || self.options.must_create).then(|| self.check_base(&state));
             let draft = match state.get_existing() {
                 _ if let Some(Err(error)) = base_check => Err(error),
+                // The no-op keeps a retry from creating the directory after it has been moved or removed.
+                Some(directory) if !directory.is_file() && !needs_quorum && self.options.idempotency_key.is_some() => {
+                    Ok(Draft::Noop)
+                }
                 Some(directory) if !directory.is_file() && !needs_quorum => break directory.clone(),
                 // In a fast attempt, an error only makes the commit ask a quorum.
                 Some(_) => Err(build_conflict(&self.location.path, "is a file, not a directory")),

@@ -56,13 +56,23 @@ impl Namespace {
         delivery: Delivery,
     ) -> DriveStream<VersionInfo> {
         let (namespace, prefix) = (self.clone(), Arc::<str>::from(fold_name(prefix)));
+        let start_ns = self.environment.runtime.get_wall_time_ns();
         let events = versions.try_filter_map(move |version| {
             let (namespace, prefix) = (namespace.clone(), prefix.clone());
             async move {
                 let event = namespace.describe_event(&version).await?;
                 let event = event.filter(|info| info.path.fold().starts_with(&*prefix));
-                if delivery == Delivery::Events {
-                    event.as_ref().ok_or_else(build_gap_error)?;
+                if delivery == Delivery::Events && event.is_none() {
+                    // The version passed under the prefix, and its directory has been moved or replaced since.
+                    let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+                    if namespace
+                        .metadata_reader
+                        .may_precede_move(version.file_key, &version.entry, start_ns, policy)
+                        .await
+                    {
+                        return Err(build_gap_error());
+                    }
+                } else if delivery == Delivery::Events {
                     // A raised read watermark ends the fallback to a pinned version, so only a delivered event raises it.
                     namespace.metadata_reader.record_returned(version.file_key, version.entry);
                 }

@@ -11,6 +11,7 @@ use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
+use crate::namespace::writes::Probe;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{ContentBuilder, FileVersion, Namespace, PendingWrite};
 
@@ -27,21 +28,26 @@ impl Namespace {
         if writes.is_empty() {
             return Err(DriveError::InvalidRequest("a file set needs at least one file".to_owned()));
         }
-        let mut file_keys = BTreeSet::new();
-        if let Some(repeated) = writes.iter().find(|write| !file_keys.insert(write.get_file_key())) {
+        // After a move, another path of a saved set may lead to the log of its first part.
+        let (is_saved, mut file_keys) = (writes.iter().any(PendingWrite::is_saved), BTreeSet::new());
+        if let Some(repeated) = writes.iter().find(|write| !is_saved && !file_keys.insert(write.get_file_key())) {
             let detail = format!("{:?} appears twice in the file set", repeated.location.path.as_str());
             return Err(DriveError::InvalidRequest(detail));
         }
         let is_deletion = |write: &PendingWrite| matches!(write.operation, Some(Operation::DeleteFile));
         let deletion_flags = writes.iter().map(is_deletion).collect();
-        let is_saved = writes.iter().any(PendingWrite::is_saved);
         let originals = try_join_all(writes.iter().map(|write| async move {
             let Some(Operation::Copy { source, version }) = write.operation.clone().filter(|_| !is_saved) else {
                 return Ok(None);
             };
             self.read_original(write.get_path(), source, version, write.get_timeout()).await.map(Some)
         }));
-        let originals = originals.await?;
+        let (originals, is_saved) = match originals.await {
+            Ok(originals) => (originals, is_saved),
+            // An original may have been purged since an earlier call saved the set.
+            Err(_) if matches!(writes[0].probe_log().await, Ok(Probe::Decided(_))) => (Vec::new(), true),
+            Err(error) => return Err(error),
+        };
         let mut writes = writes.to_vec();
         let parts = writes.iter_mut().map(|write| (write.location.path.fold(), write.operation.take())).collect();
         writes[0].operation = Some(Operation::FileSet(parts));

@@ -33,6 +33,10 @@ impl Namespace {
             let detail = format!("ttl_ms is {}; it must be from {minimum} to {maximum}", ttl.as_millis());
             return Err(DriveError::InvalidRequest(detail));
         }
+        if let Some(lease_epoch) = options.lease_epoch {
+            // The acquisition fails anyway while that lease is live.
+            self.begin_leased_write(path, lease_epoch, options.timeout).await?.probe_log().await?;
+        }
         let write = self.begin_write(path, BaseRule::Optional, WriteOptions { lease_epoch: None, ..options }).await?;
         let ttl_ms = ttl.as_millis() as u32;
         let mut proposed_slot = 0;
@@ -119,7 +123,8 @@ impl Namespace {
         timeout: Duration,
     ) -> DriveResult<PendingWrite<'_>> {
         let options = WriteOptions { lease_epoch: Some(lease_epoch), timeout, ..WriteOptions::default() };
-        self.begin_write(path, BaseRule::Optional, options).await
+        // This rule creates no directory.
+        self.begin_write(path, BaseRule::OptionalButExists, options).await
     }
 }
 

@@ -24,10 +24,11 @@ use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::record::{LogId, RecordKind};
+use meshdrive_core::record::{LogId, Record, RecordKind};
 use parking_lot::Mutex;
 
 use crate::namespace::confirmed_paths::{ConfirmedPath, PathLink, build_moved_error, predict_directory_id};
+use crate::namespace::directories::get_confirmed_directory;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::resolution::{Directory, Location};
 use crate::namespace::shared_calls::SharedCalls;
@@ -75,6 +76,11 @@ impl PathStatus {
     pub fn new(confirmed_slot: Slot, start_time: MonotonicTime) -> Self {
         Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into(), start_time }
     }
+}
+
+/// Returns whether `record`, which has the request ID of a write, is a barrier and not that write.
+fn is_fence(record: &Record) -> bool {
+    record.kind == RecordKind::Noop && get_confirmed_directory(record).is_none()
 }
 
 impl Namespace {
@@ -199,7 +205,7 @@ impl PendingWrite<'_> {
         loop {
             let records = namespace.consensus.proposer.find_requests(&request).await;
             let records = records.map_err(|error| namespace.convert_consensus_error(error))?;
-            let is_saved = records.get(&self.request_id).is_some_and(|record| record.kind != RecordKind::Noop);
+            let is_saved = records.get(&self.request_id).is_some_and(|record| !is_fence(record));
             let is_exempt = !is_recent && namespace.heads.get_slot(LogId::File(self.get_file_key())) == 0;
             if is_saved || is_exempt || has_barrier || records.contains_key(&barrier_id) {
                 return Ok(is_saved);
@@ -258,7 +264,7 @@ impl PendingWrite<'_> {
 
     /// Fails if `committed` is a barrier with this write's request ID, as format 2 stored them.
     pub(crate) fn check_unfenced(&self, committed: &Committed) -> DriveResult<()> {
-        if committed.record.kind != RecordKind::Noop {
+        if !is_fence(&committed.record) {
             return Ok(());
         }
         Err(DriveError::InvalidRequest(format!(

@@ -8,7 +8,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::commits::Change;
-use crate::namespace::confirmed_paths::{are_links_consistent, build_moved_error};
+use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::directory_moves::Ancestor;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::resolution::Location;
@@ -64,7 +64,7 @@ impl Namespace {
         creation: DirectoryCreation,
     ) -> DriveResult<Option<(PendingWrite<'_>, PendingWrite<'_>)>> {
         let [source_path, destination_path] = self.confirm_paths([from, to], options.timeout).await?;
-        if !are_links_consistent(&source_path.links, &destination_path.links) {
+        if !self.are_links_simultaneous(&source_path.links, &destination_path.links, options.timeout).await? {
             return Ok(None);
         }
         let mut saved_location = self.find_earlier_call(&destination_path, options).await?;

@@ -148,6 +148,8 @@ impl Namespace {
     ) -> DriveResult<VersionInfo> {
         let found = match time_ns {
             Some(time_ns) => self.read_version_at(path, time_ns, policy).await?,
+            // Only the log that the path leads to now can reach that version.
+            None if policy.min_version > 0 => self.read_newest(path, policy).await?,
             None => self.read_former_log(path, policy).await?,
         };
         let (location, version) = found.ok_or_else(|| build_not_found(path, None))?;

@@ -179,7 +179,11 @@ impl Namespace {
 
     /// Returns the newest visible version of `path`, which may be a tombstone. It waits for `policy.min_version`,
     /// also while directories above the path are missing or are replaced.
-    async fn read_newest(&self, path: &DrivePath, policy: ReadPolicy) -> DriveResult<Option<(Location, FileVersion)>> {
+    pub(crate) async fn read_newest(
+        &self,
+        path: &DrivePath,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
         let (parent, name) = split_path(path)?;
         self.prefetch_path(path, policy.timeout);
         if policy.min_version == 0 {
@@ -258,7 +262,13 @@ impl Namespace {
         // peer, so only a quorum can deny that it exists.
         let returned = ReadPolicy { visibility: Visibility::Returned, ..policy };
         for policy in [returned, policy, ReadPolicy { consistency: Consistency::Latest, ..policy }] {
-            if let Some((location, newest)) = self.find_log(path, selection, policy).await?
+            let found = match self.find_log(path, selection, policy).await {
+                Err(error @ DriveError::Unavailable(_)) => {
+                    return self.read_superseded_version(path, version, selection, policy).await?.ok_or(error);
+                }
+                result => result?,
+            };
+            if let Some((location, newest)) = found
                 && (1..=newest.entry.version).contains(&version)
             {
                 if newest.entry.version == version {
@@ -269,6 +279,35 @@ impl Namespace {
             }
         }
         Err(DriveError::NotFound { detail: format!("{:?} has no version {version}", path.as_str()), version: None })
+    }
+
+    /// Returns `version` of `path` if this peer knows of a later one, which need not pass the visibility filter.
+    async fn read_superseded_version(
+        &self,
+        path: &DrivePath,
+        version: Version,
+        selection: Selection,
+        policy: ReadPolicy,
+    ) -> DriveResult<Option<(Location, FileVersion)>> {
+        let (parent, name) = split_path(path)?;
+        let location = match (selection.file_key, selection.time_ns) {
+            (Some(file_key), _) => Location { file_key, parent, name: name.to_owned(), path: path.clone() },
+            (None, Some(_)) => return Ok(None),
+            (None, None) => {
+                // The failed read has just resolved these directories, or has waited for them in vain.
+                let policy = ReadPolicy { min_version: 0, timeout: policy.timeout / 4, ..policy };
+                let Some(directory) = Directory::find_last(&self.resolve_path(&parent, policy).await?) else {
+                    return Ok(None);
+                };
+                self.locate_child(&directory, name)?
+            }
+        };
+        let head_version = self.heads.get_head(LogId::File(location.file_key)).map_or(0, |head| head.get_version());
+        if policy.consistency == Consistency::Offline || !(1..head_version).contains(&version) {
+            return Ok(None);
+        }
+        let found = self.read_past_version(location.file_key, version, policy.timeout).await?;
+        Ok(Some((location, found)))
     }
 
     /// Returns `version` of `path` if a pin keeps it. It is then readable whatever has happened to later versions.

@@ -3,6 +3,7 @@
 pub(crate) mod locating;
 pub(crate) mod new_directories;
 pub(crate) mod operations;
+mod request_notes;
 
 use std::sync::Arc;
 use std::time::Duration;

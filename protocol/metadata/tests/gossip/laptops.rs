@@ -227,3 +227,21 @@ fn laptop_ignores_a_server_that_is_cut_off_from_the_other_servers() {
         assert_eq!(cluster.list_entries(laptop, directory, LOCAL).unwrap().len(), FILE_COUNT);
     }
 }
+
+#[test]
+fn laptop_lists_a_directory_whose_heads_take_longer_than_the_timeout_to_arrive() {
+    let (cluster, laptop) = (Cluster::start(), get_laptop(2));
+    let directory = cluster.create_directory(create_root_key("directory"));
+    assert_eq!(cluster.list_entries(laptop, directory, LOCAL), Ok(Vec::new()));
+    fill_directory(&cluster, directory);
+    let head = cluster.get_peer(crate::writer::WRITER).heads.list_directory(directory, None, 1).remove(0);
+    let total_bytes = meshdrive_core::codec::encode(&head).len() * FILE_COUNT;
+    let byte_delay = LOCAL.timeout * 3 / 2 / total_bytes as u32;
+    // The congestion also drops the probes.
+    cluster.set_message_filter(move |message| match message.method {
+        Method::QUERY_HEADS if message.is_reply => Verdict::Delay(byte_delay * message.payload.len() as u32),
+        Method::LOOK_UP_FILES => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    assert_eq!(cluster.list_entries(laptop, directory, LOCAL).unwrap().len(), FILE_COUNT);
+}

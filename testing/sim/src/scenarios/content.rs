@@ -60,6 +60,28 @@ fn part_of_a_blocked_file_set_gets_its_event_before_its_successor() {
 }
 
 #[test]
+fn old_version_is_found_although_the_newest_is_unavailable() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (writer, path) = (cluster.get_services(SERVER).unwrap(), parse_path("job/plan"));
+    simulation.block_on(async {
+        let first = append_body(&cluster, SERVER, "job/plan", WriteOptions::default()).await?;
+        let write = writer.namespace.begin_write(&path, BaseRule::Optional, WriteOptions::default()).await?;
+        let unavailable = forge_content(&cluster, write.get_file_key(), [1, 2, 3].map(PeerId));
+        let mut commit = write.begin_commit(DEFAULT_TIMEOUT, QueueWait::WithinTimeout).await?;
+        while let WriteStep::Build(state) = commit.prepare().await? {
+            commit.propose(write.seal_file(&state, unavailable.clone())).await?;
+        }
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        let (reader, policy) =
+            (cluster.get_services(LAPTOP).unwrap(), ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT));
+        assert!(matches!(reader.namespace.get_info(&path, None, policy).await, Err(DriveError::Unavailable(_))));
+        assert_eq!(reader.namespace.get_info(&path, Some(1), policy).await?.etag, first.etag);
+        Ok(())
+    })
+}
+
+#[test]
 fn record_that_counts_its_writer_as_a_holder_is_refused() {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);

@@ -151,3 +151,38 @@ fn file_set_and_directory_creation_check_the_preconditions_of_their_call() -> Dr
         Ok(())
     })
 }
+
+#[test]
+fn leased_save_creates_its_removed_directory_again() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (namespace, path) = (&cluster.get_services(LAPTOP).unwrap().namespace, parse_path("job/f"));
+    let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
+    simulation.block_on(async {
+        let lease_epoch = namespace.acquire_lease(&path, DEFAULT_TIMEOUT, WriteOptions::default()).await?.lease_epoch;
+        namespace.remove_directory(&parse_path("job"), WriteOptions::default()).await?;
+        let build_options = |lease_epoch| WriteOptions { lease_epoch: Some(lease_epoch), ..WriteOptions::default() };
+        namespace.renew_lease(&path, lease_epoch, DEFAULT_TIMEOUT).await?;
+        assert!(append_body(&cluster, LAPTOP, "job/f", build_options(lease_epoch - 1)).await.is_err());
+        assert!(namespace.get_info(&parse_path("job"), None, policy).await.is_err());
+        append_body(&cluster, LAPTOP, "job/f", build_options(lease_epoch)).await?;
+        namespace.get_info(&parse_path("job"), None, policy).await.map(drop)
+    })
+}
+
+#[test]
+fn acquisition_under_an_ended_lease_is_refused() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let namespace = &cluster.get_services(LAPTOP).unwrap().namespace;
+    let acquire_lease = async |path, lease_epoch| {
+        let options = WriteOptions { lease_epoch, ..WriteOptions::default() };
+        namespace.acquire_lease(&parse_path(path), DEFAULT_TIMEOUT, options).await.map(|grant| grant.lease_epoch)
+    };
+    simulation.block_on(async {
+        let old_epoch = acquire_lease("to", None).await?;
+        namespace.release_lease(&parse_path("to"), old_epoch, DEFAULT_TIMEOUT).await?;
+        assert!(matches!(acquire_lease("to", Some(old_epoch)).await, Err(DriveError::StaleLease(_))));
+        acquire_lease("to", None).await.map(drop)
+    })
+}

@@ -325,3 +325,83 @@ fn forwarded_append_that_arrives_after_its_retry_is_not_applied() -> DriveResult
     assert_eq!(simulation.block_on(read_latest(&cluster, SERVER, "old/f"))?.size, 1);
     Ok(())
 }
+
+#[test]
+fn parts_of_a_file_set_never_reach_one_directory_through_two_names() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let services = cluster.get_services(LAPTOP).unwrap();
+    simulation.block_on(async {
+        services.namespace.create_directory(&parse_path("right"), WriteOptions::default()).await?;
+        let mover = cluster.clone();
+        let parts = stream::iter(["right/a", "left/b"]).then(move |path| {
+            let mover = mover.clone();
+            async move {
+                if path == "left/b" {
+                    move_directory(&mover, SERVER, "right", "left").await?;
+                }
+                let (attributes, change, body) = (Attributes::default(), PartChange::Replace, Bytes::new().into());
+                Ok(FileSetPart { path: parse_path(path), base_etag: None, lease_epoch: None, attributes, change, body })
+            }
+        });
+        let result = services.saver.save_file_set(parts.boxed(), WriteOptions::default()).await;
+        assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
+        assert_eq!(list_etags(&cluster, "left").await, []);
+        Ok(())
+    })
+}
+
+#[test]
+fn retry_of_a_file_set_gets_its_result_after_its_directories_were_swapped() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let services = cluster.get_services(LAPTOP).unwrap();
+    simulation.block_on(async {
+        let save_parts = async || {
+            let versions = save_set(&services, &["right/f", "left/f"], &[], build_keyed_options(None)).await?;
+            DriveResult::Ok(Vec::from_iter(versions.into_iter().map(|version| version.etag)))
+        };
+        let etags = save_parts().await?;
+        for (from, to) in [("left", "spare"), ("right", "left"), ("spare", "right")] {
+            move_directory(&cluster, SERVER, from, to).await?;
+            assert_eq!(save_parts().await?, etags, "after the move of {from}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn retry_of_the_creation_of_an_existing_directory_creates_nothing() -> DriveResult<()> {
+    for moved_path in [None, Some("y"), Some("y/d")] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let (namespace, path) = (&cluster.get_services(LAPTOP).unwrap().namespace, parse_path("y/d"));
+        simulation.block_on(async {
+            let existing = namespace.create_directory(&path, WriteOptions::default()).await?;
+            assert_eq!(namespace.create_directory(&path, build_keyed_options(None)).await?, existing);
+            match moved_path {
+                Some(moved_path) => move_directory(&cluster, SERVER, moved_path, "other").await?,
+                None => namespace.remove_directory(&path, WriteOptions::default()).await?,
+            };
+            assert_eq!(namespace.create_directory(&path, build_keyed_options(None)).await?.etag, existing.etag);
+            assert!(matches!(read_latest(&cluster, LAPTOP, "y/d").await, Err(DriveError::NotFound { .. })));
+            Ok::<_, DriveError>(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restore_saves_no_version_of_the_directory_that_had_its_path_before() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let namespace = &cluster.get_services(LAPTOP).unwrap().namespace;
+    simulation.block_on(async {
+        let old = append_body(&cluster, LAPTOP, "job/f", WriteOptions::default()).await?;
+        move_directory(&cluster, SERVER, "job", "archive").await?;
+        let write = namespace.begin_write(&old.path, BaseRule::RequiredIfExists, WriteOptions::default()).await?;
+        let result = write.check_restore_source(meshdrive_core::interface::parse_file_id(&old.file_id)?).await;
+        assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
+        Ok(())
+    })
+}

@@ -75,7 +75,43 @@ fn move_into_itself_through_an_old_path_is_refused() {
     simulation.release_held_messages();
     let result = simulation.block_on(own_move).unwrap();
     assert_eq!(cluster.checker.take_results().0, None);
-    assert!(matches!(&result, Err(DriveError::PathConflict(detail)) if detail.contains("into itself")), "{result:?}");
+    // The two paths never existed together.
+    assert!(matches!(&result, Err(DriveError::NotFound { .. })), "{result:?}");
+}
+
+#[test]
+fn move_into_a_directory_that_has_just_moved_below_it_is_refused() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let laptop = cluster.get_services(LAPTOP).unwrap();
+    let create_directory = |path| {
+        simulation.block_on(laptop.namespace.create_directory(&parse_path(path), WriteOptions::default())).unwrap()
+    };
+    let (source, _) = (create_directory("x"), create_directory("a/y"));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    // The destination is moved after the move has resolved both paths.
+    let source_log = LogId::File(parse_file_id(&source.file_id).unwrap());
+    simulation.set_message_filter(move |message| {
+        let request = message.decode_request::<Envelope<ReadLog>>().filter(|_| message.source == LAPTOP);
+        let is_probe = request.is_some_and(|request| request.body.log == source_log);
+        let is_prepare = message.source == LAPTOP && message.method == Method::PREPARE;
+        if is_probe || is_prepare { Verdict::Hold } else { Verdict::Deliver }
+    });
+    let request = MoveRequest {
+        from: source.path,
+        to: parse_path("a/y/x"),
+        from_etag: Some(source.etag),
+        ..MoveRequest::default()
+    };
+    let own_move = async move { laptop.namespace.move_entry(request, WriteOptions::default()).await };
+    let own_move = cluster.world.spawn_on(LAPTOP, own_move);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.block_on(move_directory(&cluster, SERVER, "a", "x/a")).unwrap();
+    simulation.clear_message_filter();
+    simulation.release_held_messages();
+    let result = simulation.block_on(own_move).unwrap();
+    assert_eq!(cluster.checker.take_results().0, None);
+    assert!(matches!(&result, Err(DriveError::PathConflict(detail)) if detail.contains("was moved")), "{result:?}");
 }
 
 /// Adds a version of the existing `path` whose manifest is random bytes, and returns its etag.

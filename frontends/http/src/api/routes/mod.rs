@@ -10,6 +10,7 @@ mod pins;
 mod reads;
 mod settings;
 mod syncs;
+mod tree_requests;
 mod trees;
 mod writes;
 

@@ -1,6 +1,6 @@
 //! Reading a file's content, metadata and history.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -19,12 +19,10 @@ use crate::api::conditions::check_conditions;
 use crate::api::content_headers::{create_content_headers, respond_with_headers};
 use crate::api::error::{ApiResult, respond_with_problem};
 use crate::api::extract::{EntryPath, Name, Parameters, Parsed};
-use crate::api::range_series::RangeSeries;
+use crate::api::range_series::RANGE_SERIES;
 
 /// A read of a whole file above this size counts as the start of a series, because its client may resume it.
 const MIN_RESUMED_BYTES: u64 = 1 << 20;
-
-static RANGE_SERIES: LazyLock<RangeSeries> = LazyLock::new(RangeSeries::default);
 
 /// When a reply with content begins, and how it ends if the content becomes unavailable.
 #[derive(Clone, Copy)]
@@ -68,11 +66,11 @@ pub async fn read_file(
         || options.at.is_some()
         || [header::IF_MATCH, header::IF_RANGE].iter().any(|name| request_headers.contains_key(name));
     if options.version.is_some() && request_headers.contains_key(header::RANGE) && !names_file {
-        RANGE_SERIES.check_file(reader.get_info())?;
+        RANGE_SERIES.check_file(reader.get_info()).await?;
     } else if !names_file && (request_headers.contains_key(header::RANGE) || reader.get_info().size > MIN_RESUMED_BYTES)
     {
         // The client may learn the version from this reply, and name it with its next range.
-        _ = RANGE_SERIES.check_file(reader.get_info());
+        _ = RANGE_SERIES.check_file(reader.get_info()).await;
     }
     let delivery = match (link_delivery, query.stream) {
         (Some(Extension(delivery)), _) => delivery,

@@ -5,13 +5,17 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt};
-use meshdrive_client::trees::{ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan};
+use meshdrive_client::trees::{
+    ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan, plan_deletion, plan_restore, plan_undeletion,
+};
 use meshdrive_client::wire::{ProblemDetails, ReadQuery};
 use meshdrive_core::interface::{Drive, DriveError, PageRequest, ReadOptions, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
+use super::tree_requests::{TreeOperation, TreeRequest};
 use crate::api::Backend;
 use crate::api::error::ApiResult;
 use crate::api::extract::{EntryPath, Parameters, Parsed, parse_time};
@@ -145,16 +149,10 @@ pub async fn restore_tree(
     State(backend): State<Backend>,
     Parsed(path): Parsed<DrivePath>,
     Parameters(query): Parameters<DryRunQuery>,
-    Parsed(ReadOptions { at, timeout, .. }): Parsed<ReadOptions>,
+    Parsed(ReadOptions { at, .. }): Parsed<ReadOptions>,
     Parsed(options): Parsed<WriteOptions>,
-) -> ApiResult<Json<TreeReport>> {
-    reject_preconditions(&options)?;
-    let drive = &*backend.drive;
-    let plan = match at {
-        Some(time_ns) => meshdrive_client::trees::plan_restore(drive, &path, time_ns, timeout).await?,
-        None => meshdrive_client::trees::plan_undeletion(drive, &path, timeout).await?,
-    };
-    Ok(Json(run_plan(drive, &plan, query, timeout).await))
+) -> ApiResult<Json<Value>> {
+    change_tree(&backend, &path, TreeOperation::Restore { at }, query, options).await
 }
 
 /// Delete a directory with everything in it
@@ -167,11 +165,48 @@ pub async fn delete_tree(
     EntryPath(path): EntryPath,
     Parameters(query): Parameters<DryRunQuery>,
     Parsed(options): Parsed<WriteOptions>,
-) -> ApiResult<Json<TreeReport>> {
+) -> ApiResult<Json<Value>> {
+    change_tree(&backend, &path, TreeOperation::Delete, query, options).await
+}
+
+/// Returns a [`TreeReport`].
+async fn change_tree(
+    backend: &Backend,
+    path: &DrivePath,
+    operation: TreeOperation,
+    query: DryRunQuery,
+    mut options: WriteOptions,
+) -> ApiResult<Json<Value>> {
     reject_preconditions(&options)?;
-    let timeout = options.timeout;
-    let plan = meshdrive_client::trees::plan_deletion(&*backend.drive, &path, timeout).await?;
-    Ok(Json(run_plan(&*backend.drive, &plan, query, timeout).await))
+    options.idempotency_key.take_if(|_| query.dry_run == Some(true));
+    let mut request = TreeRequest::open(backend, path, &options, operation).await?;
+    if let Some(report) = request.take_report() {
+        return Ok(Json(report));
+    }
+    let (drive, start_time, timeout) = (&*backend.drive, request.get_start_time(), options.timeout);
+    let plan = match operation {
+        TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, start_time, timeout).await,
+        TreeOperation::Restore { at: None } => plan_undeletion(drive, path, timeout).await,
+        TreeOperation::Delete => plan_deletion(drive, path, start_time, timeout).await,
+    };
+    let plan = match (plan, operation) {
+        // An earlier call has left nothing to do, but did not store its report.
+        (Err(DriveError::NotFound { .. }), TreeOperation::Delete)
+        | (Err(DriveError::InvalidRequest(_)), TreeOperation::Restore { at: None })
+            if request.is_retry =>
+        {
+            TreePlan::default()
+        }
+        (plan, _) => plan?,
+    };
+    request.record_start().await?;
+    let report = run_plan(drive, &plan, query, timeout).await;
+    let (is_complete, report) =
+        (report.failed_count == 0, serde_json::to_value(report).expect("a report has only text keys"));
+    if is_complete {
+        request.record_report(report.clone()).await?;
+    }
+    Ok(Json(report))
 }
 
 /// No etag or lease covers a tree, and ignoring the header would change what the client has not seen.

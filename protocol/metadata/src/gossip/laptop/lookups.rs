@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::content::Availability;
 use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Slot};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
@@ -33,6 +34,10 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(750);
 const QUERY_SERVICE_TIME: Duration = Duration::from_millis(25);
 /// Time for a server at a well-connected site to run a quorum sync.
 const SYNC_SERVICE_TIME: Duration = Duration::from_millis(300);
+/// The longest pause within a reply on a congested link.
+const MAX_REPLY_PAUSE: Duration = Duration::from_secs(5);
+/// Bytes that arrived this shortly before a request count as arriving during it.
+const RECENT_REPLY_AGE: Duration = Duration::from_millis(200);
 
 pub(super) struct LookupClient {
     context: Arc<Context>,
@@ -208,14 +213,41 @@ impl LookupClient {
         self.context.hedger.call_any(servers, &request, timing, |_| true).await.is_some()
     }
 
+    /// Returns whether bytes of any reply from a server are still arriving, since about `start_time` if that is given. On a
+    /// congested link they do while probes and polls time out.
+    pub fn is_receiving(&self, start_time: Option<MonotonicTime>) -> bool {
+        let Context { environment, roster, .. } = &*self.context;
+        let age =
+            start_time.map_or(MAX_REPLY_PAUSE, |start_time| environment.get_time() - start_time + RECENT_REPLY_AGE);
+        let max_idle_time = age.min(MAX_REPLY_PAUSE);
+        let roster = roster.get_roster();
+        let mut idle_times =
+            roster.iterate_servers().filter_map(|server| environment.transport.get_reply_idle_time(server.id));
+        idle_times.any(|idle_time| idle_time < max_idle_time)
+    }
+
+    /// Returns the round-trip time to the nearest connected server, or zero without one.
+    pub fn estimate_round_trip(&self) -> Duration {
+        self.list_nearest_servers()
+            .first()
+            .map_or(Duration::ZERO, |&server| self.context.liveness.estimate_round_trip(server))
+    }
+
     /// Stores the heads that the nearest connected server finds for `query`, within `timeout`.
     ///
-    /// If `is_latest`, the server first runs a quorum sync.
-    pub async fn query_heads(&self, query: HeadQuery, is_latest: bool, timeout: Duration) -> Option<CoveredPage> {
+    /// If `is_latest`, the server first runs a quorum sync. No other server is asked during `transfer_time`.
+    pub async fn query_heads(
+        &self,
+        query: HeadQuery,
+        is_latest: bool,
+        transfer_time: Option<Duration>,
+        timeout: Duration,
+    ) -> Option<CoveredPage> {
         let Context { environment, hedger, .. } = &*self.context;
         let servers = self.list_nearest_servers();
+        let service_time = if is_latest { SYNC_SERVICE_TIME } else { QUERY_SERVICE_TIME };
         let timing =
-            HedgeTiming { service_time: if is_latest { SYNC_SERVICE_TIME } else { QUERY_SERVICE_TIME }, timeout };
+            HedgeTiming { service_time: service_time + transfer_time.unwrap_or_default().min(timeout / 4), timeout };
         let request = QueryHeads { boot_id: environment.boot_id, query, is_latest };
         let is_final = |reply: &QueryReply| reply.coverage == Coverage::Current;
         let (server, reply) = hedger.call_any(servers, &request, timing, is_final).await?;

@@ -10,14 +10,15 @@ mod subscriptions;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{join_all, select};
+use futures::future::{Either, join_all, select};
 use meshdrive_core::content::Availability;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, ShardId};
+use meshdrive_core::interface::Consistency;
 
 use self::coverage::CoverageMarks;
 use self::lookups::LookupClient;
@@ -25,7 +26,7 @@ use self::polling::Poller;
 use crate::gossip::ReadError;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::Context;
-use crate::gossip::messages::{Change, Coverage, HeadQuery, MAX_LOOKUP_LENGTH, PartRange};
+use crate::gossip::messages::{Change, Coverage, HeadQuery, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH, PartRange};
 use crate::gossip::policy::Read;
 use crate::gossip::source::{CoveredPage, HeadSource};
 
@@ -33,6 +34,11 @@ use crate::gossip::source::{CoveredPage, HeadSource};
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the other servers get to confirm a new tree after the first has. One that takes longer costs a quorum sync.
 const STANDBY_WATCH_TIMEOUT: Duration = Duration::from_millis(150);
+/// The heads in one page on a slow link. They take about 0.5 s at 256 kbit/s.
+const MIN_PAGE_LENGTH: usize = 16;
+const PAGE_GROWTH_FACTOR: usize = 4;
+/// A page that takes longer, besides the round trips, is requested again in short pages. A `latest` one gets twice as long.
+const SLOW_PAGE_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct LaptopSource {
     context: Arc<Context>,
@@ -40,6 +46,8 @@ pub(crate) struct LaptopSource {
     poller: Arc<Poller>,
     lookups: Arc<LookupClient>,
     is_caught_up: AtomicBool,
+    /// The most heads that one page may have, so that the link carries it within a read's timeout.
+    page_length: AtomicUsize,
 }
 
 impl LaptopSource {
@@ -48,7 +56,8 @@ impl LaptopSource {
         let poller = Poller::start(context.clone(), feed, marks.clone());
         context.environment.spawn(lease_offers::request_lease_offers(context.clone(), poller.clone()));
         let lookups = LookupClient::new(context.clone(), poller.clone(), marks.clone(), availability);
-        let source = Arc::new(Self { context, marks, poller, lookups, is_caught_up: AtomicBool::new(false) });
+        let (is_caught_up, page_length) = (AtomicBool::new(false), AtomicUsize::new(MAX_PAGE_LENGTH));
+        let source = Arc::new(Self { context, marks, poller, lookups, is_caught_up, page_length });
         source.context.environment.spawn(source.clone().catch_up());
         source
     }
@@ -77,16 +86,21 @@ impl LaptopSource {
         }
     }
 
-    /// Waits for the reply for as long as a server answers probes, since a page may take long on a slow link.
+    /// Waits for the reply for as long as a server answers probes or sends anything, since a page may take long on a slow
+    /// link.
     ///
-    /// `is_reply_pending` stays set if the call is dropped, or times out, while a server answers them.
+    /// `is_reply_pending` stays set if the call is dropped, times out or fails meanwhile.
     async fn query_heads(&self, query: HeadQuery, read: Read, is_reply_pending: &AtomicBool) -> Option<CoveredPage> {
         let environment = &self.context.environment;
-        let reply = self.lookups.query_heads(query, read.is_latest(), environment.get_remaining_time(read.deadline));
+        let (start_time, timeout) = (environment.get_time(), environment.get_remaining_time(read.deadline));
+        let is_link_slow = self.page_length.load(Ordering::Relaxed) <= MIN_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
+        let is_receiving = || self.lookups.is_receiving((!is_link_slow).then_some(start_time));
+        let reply =
+            self.lookups.query_heads(query, read.is_latest(), is_link_slow.then_some(SLOW_PAGE_DURATION), timeout);
         let wait_for_disconnection = async {
             loop {
                 environment.sleep(RETRY_INTERVAL).await;
-                let is_connected = read.is_latest() || self.lookups.probe_servers().await;
+                let is_connected = read.is_latest() || self.lookups.probe_servers().await || is_receiving();
                 is_reply_pending.store(is_connected, Ordering::Relaxed);
                 if !is_connected {
                     return None;
@@ -95,9 +109,26 @@ impl LaptopSource {
         };
         let page = select(pin!(reply), pin!(wait_for_disconnection)).await.factor_first().0;
         if !environment.get_remaining_time(read.deadline).is_zero() {
-            is_reply_pending.store(false, Ordering::Relaxed);
+            is_reply_pending.store(page.is_none() && is_receiving(), Ordering::Relaxed);
         }
         page.filter(|page| page.coverage.satisfies(read))
+    }
+
+    async fn request_page(
+        &self,
+        (directory, after, limit): (DirectoryId, Option<NameHash>, usize),
+        read: Read,
+        is_reply_pending: &AtomicBool,
+    ) -> Result<CoveredPage, ReadError> {
+        let build_query = || self.lookups.build_page_query(directory, after, limit);
+        let ask_servers = || self.query_heads(build_query(), read, is_reply_pending);
+        let read_mark = || {
+            let coverage = self.marks.get_directory_coverage(directory);
+            // Only a laptop without servers may show an old listing.
+            let may_be_old = read.is_offline() || !(read.is_latest() || is_reply_pending.load(Ordering::Relaxed));
+            (coverage.satisfies(read) && may_be_old).then_some(CoveredPage { coverage, end: None })
+        };
+        self.retry_request(read, ask_servers, read_mark).await
     }
 
     fn describe_failure(&self) -> ReadError {
@@ -140,16 +171,30 @@ impl HeadSource for LaptopSource {
         limit: usize,
         read: Read,
     ) -> Result<CoveredPage, ReadError> {
-        let is_reply_pending = AtomicBool::new(false);
-        let build_query = || self.lookups.build_page_query(directory, after, limit);
-        let ask_servers = || self.query_heads(build_query(), read, &is_reply_pending);
-        let read_mark = || {
-            let coverage = self.marks.get_directory_coverage(directory);
-            // Only a laptop without servers may show an old listing.
-            let may_be_old = read.is_offline() || !(read.is_latest() || is_reply_pending.load(Ordering::Relaxed));
-            (coverage.satisfies(read) && may_be_old).then_some(CoveredPage { coverage, end: None })
+        let (environment, is_reply_pending) = (&self.context.environment, AtomicBool::new(false));
+        let (start_time, length) = (environment.get_time(), limit.min(self.page_length.load(Ordering::Relaxed)));
+        let slow_duration =
+            SLOW_PAGE_DURATION * (1 + u32::from(read.is_latest())) + self.lookups.estimate_round_trip() * 2;
+        let wait_until_slow = async {
+            environment.sleep(slow_duration).await;
+            while length <= MIN_PAGE_LENGTH || !is_reply_pending.load(Ordering::Relaxed) {
+                environment.sleep(RETRY_INTERVAL).await;
+            }
         };
-        self.retry_request(read, ask_servers, read_mark).await
+        let request = self.request_page((directory, after, length), read, &is_reply_pending);
+        if let Either::Left((result, _)) = select(pin!(request), pin!(wait_until_slow)).await {
+            if result.as_ref().is_ok_and(|page| page.end.is_some())
+                && environment.get_time() - start_time < slow_duration / 4
+            {
+                self.page_length.fetch_max((length * PAGE_GROWTH_FACTOR).min(MAX_PAGE_LENGTH), Ordering::Relaxed);
+            }
+            return result;
+        }
+        self.page_length.store(MIN_PAGE_LENGTH, Ordering::Relaxed);
+        // A server that answers probes is progress, but a quorum sync may be what delays a `latest` page.
+        let read =
+            if read.policy.consistency == Consistency::Local { Read::begin(environment, read.policy) } else { read };
+        self.request_page((directory, after, MIN_PAGE_LENGTH), read, &is_reply_pending).await
     }
 
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {

@@ -108,11 +108,7 @@ impl EventPaths {
         }
         let entry = self.read_entry(file_key, first_version, entry).await?;
         let Some(time) = context.read_save_time(file_key, &entry) else { return Ok(()) };
-        let mut later_moves = Vec::new();
-        for Ancestor { id, file_key, entry, .. } in &path.ancestors {
-            later_moves.extend(self.find_later_move(*id, *file_key, entry, time).await?);
-        }
-        let source = match &later_moves[..] {
+        let source = match &self.list_later_moves(path, time).await?[..] {
             [] => return Ok(()),
             [only_move] => self.find_source(only_move, time).await?,
             _ => None,
@@ -120,6 +116,15 @@ impl EventPaths {
         let was_included = |prefix: &str| source.as_ref().is_none_or(|source| is_concerned(prefix, source));
         feed.end_event_streams(added_count, |prefix| is_excluded(prefix) && was_included(prefix));
         Ok(())
+    }
+
+    /// Returns the last move of each directory on `path`, if that may have happened after `time`.
+    pub async fn list_later_moves(&self, path: &EventPath, time: SaveTime) -> Result<Vec<Entry>, Unanswered> {
+        let mut later_moves = Vec::new();
+        for Ancestor { id, file_key, entry, .. } in &path.ancestors {
+            later_moves.extend(self.find_later_move(*id, *file_key, entry, time).await?);
+        }
+        Ok(later_moves)
     }
 
     /// Returns the version that moved `directory` to the log of `entry`, if that may have happened after `time`.

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use super::event_paths::{EventPath, EventPaths};
 use crate::gossip::change_feed::{FeedItem, MAX_BACKLOG};
 use crate::gossip::messages::Change;
+use crate::gossip::move_order::SaveTime;
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{Blocker, Verdict};
 use crate::gossip::{MetadataReader, ReadPolicy, Visibility};
@@ -37,6 +38,8 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
 const PATH_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long an event stream waits for content that seems unavailable. After a partition, liveness lags for seconds.
 const CONTENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a prompt version outside every prefix waits for a move of its directory that it may have overtaken.
+const REORDER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Most versions of one file that become events after an outage. Beyond that, its streams end.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
 
@@ -227,7 +230,24 @@ impl EventPublisher {
         let MetadataReader { context, visibility_filter, feed, .. } = &*self.metadata_reader;
         let now = context.environment.get_time();
         let is_abandoned = now > backlog.last_change_time + ABANDONMENT_TIMEOUT;
-        let Some(path) = self.locate_backlog(file_key, backlog).await else {
+        let mut path = self.locate_backlog(file_key, backlog).await;
+        let now_ns = context.environment.runtime.get_wall_time_ns();
+        if path.as_ref().is_some_and(|path| feed.list_visibilities(&path.scope).is_empty())
+            && file_key.directory != DirectoryId::ROOT
+            && feed.has_event_stream(backlog.added_watcher_count, |_| true)
+            && let Some(time) = self.read_last_time(file_key, backlog).filter(|time| time.is_prompt(now_ns))
+        {
+            let remaining_time = context.environment.get_remaining_time(backlog.last_change_time + REORDER_TIMEOUT);
+            context.environment.sleep(remaining_time).await;
+            // A version from before the move keeps its path.
+            let later_path = self.locate_backlog(file_key, backlog).await;
+            if let Some(later_path) = later_path
+                && self.paths.list_later_moves(&later_path, time).await.is_ok_and(|moves| moves.is_empty())
+            {
+                path = Some(later_path);
+            }
+        }
+        let Some(path) = path else {
             if is_abandoned {
                 backlog.discard_versions();
             }
@@ -235,6 +255,7 @@ impl EventPublisher {
         };
         let scope = &path.scope;
         if feed.list_visibilities(scope).is_empty() {
+            self.paths.record_entries(file_key, &path, backlog.entries.values());
             return backlog.discard_versions();
         }
         if is_abandoned {
@@ -315,10 +336,18 @@ impl EventPublisher {
         }
     }
 
+    fn read_last_time(&self, file_key: FileKey, backlog: &Backlog) -> Option<SaveTime> {
+        self.metadata_reader.context.read_save_time(file_key, backlog.entries.values().next_back()?)
+    }
+
     /// Returns the path of `file_key`, after ending the event streams that need `backlog` under another one.
     async fn locate_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> Option<EventPath> {
         let MetadataReader { context, feed, .. } = &*self.metadata_reader;
-        let (first_entry, added_count) = (backlog.entries.values().next(), backlog.added_watcher_count);
+        let now_ns = context.environment.runtime.get_wall_time_ns();
+        // A stream needs no version from before its start.
+        let saved_ns = self.read_last_time(file_key, backlog).map_or(i64::MAX, |time| time.estimate_latest_ns(now_ns));
+        let added_count = backlog.added_watcher_count.min(feed.count_added_by(saved_ns));
+        let first_entry = backlog.entries.values().next();
         let head = context.heads.get_head(LogId::File(file_key)).filter(|_| first_entry.is_none());
         let head_entry =
             head.as_ref().and_then(|head| head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref()));
@@ -328,7 +357,6 @@ impl EventPublisher {
             return path;
         }
         if let Some(found) = &path {
-            self.paths.record_entries(file_key, found, backlog.entries.values());
             let check =
                 self.paths.check_departure((file_key, backlog.base_version + 1), first_entry, found, added_count);
             path = check.await.ok().and(path);

@@ -1,17 +1,20 @@
 //! Finds the log of a write: the one that its path leads to at a quorum, or the one that has an earlier call.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
+use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
 
-use crate::namespace::confirmed_paths::{ConfirmedPath, are_links_consistent, build_moved_error};
+use crate::namespace::confirmed_paths::{ConfirmedPath, build_moved_error};
 use crate::namespace::errors::{build_conflict, build_not_found};
 use crate::namespace::moved_retries::PathStatus;
 use crate::namespace::resolution::{Directory, Location, split_path};
+use crate::namespace::writes::Probe;
+use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
 /// How a write creates its missing directories.
@@ -67,8 +70,12 @@ impl Namespace {
         }
         let primary = PendingWrite { is_saved, ..primary.clone() };
         let write = self.locate_write(path, base_rule, options, DirectoryCreation::Awaited, Some(&primary)).await?;
-        let is_consistent = earlier_parts.iter().all(|part| are_links_consistent(&part.links, &write.links));
-        if is_consistent { Ok(write) } else { Err(build_moved_error(path)) }
+        let earlier_links =
+            Vec::from_iter(BTreeSet::from_iter(earlier_parts.iter().flat_map(|part| part.links.clone())));
+        match self.are_successive_links_simultaneous(&earlier_links, &write.links, write.options.timeout).await? {
+            true => Ok(write),
+            false => Err(build_moved_error(path)),
+        }
     }
 
     /// Returns the write at `path` if an earlier call with the idempotency key in `options` has saved it. It creates
@@ -82,6 +89,28 @@ impl Namespace {
         let confirmed = self.confirm_path(path, options.timeout).await?;
         let location = self.find_earlier_call(&confirmed, options).await?;
         Ok(location.map(|location| self.begin_saved_write(location, BaseRule::Optional, options.clone())))
+    }
+
+    /// Returns the first result if an earlier call has saved `operation` at `path`, and otherwise `error`, with which
+    /// the source of that write cannot be read.
+    pub(crate) async fn replay_or_fail(
+        &self,
+        path: &DrivePath,
+        operation: Operation,
+        options: &WriteOptions,
+        error: DriveError,
+    ) -> DriveResult<VersionInfo> {
+        if options.idempotency_key.is_none() {
+            return Err(error);
+        }
+        let confirmed = self.confirm_path(path, options.timeout).await?;
+        let location = self.find_earlier_call(&confirmed, options).await?.unwrap_or(confirmed.location);
+        let write = self.begin_write_at(location, BaseRule::Optional, options.clone()).with_operation(operation);
+        match write.probe_log().await {
+            Ok(Probe::Decided(committed)) => write.acknowledge_commit(&committed).await,
+            Err(probe_error @ DriveError::Unavailable(_)) => Err(probe_error),
+            Ok(Probe::Undecided(_)) | Err(_) => Err(error),
+        }
     }
 
     /// `primary` has the idempotency key if the write is a secondary part of a transaction.
@@ -144,6 +173,13 @@ impl Namespace {
         let (mut location, mut parent) = (path.location.clone(), None);
         if let Some(error) = missing_error {
             path.has_parent_id().then_some(()).ok_or(error)?;
+            // A lease or the etag of a deletion outlives the removal of the directory.
+            if !path.has_parent()
+                && self.begin_write_at(location.clone(), base_rule, options.clone()).would_create().await?
+            {
+                let directory = self.create_directories_in_order(&location.parent, options.timeout).await?;
+                location = self.locate_child(&directory, &location.name)?;
+            }
         } else if let Some(file) = path.find_file() {
             return Err(build_conflict(&file.location.path, "is a file, not a directory"));
         } else if !path.has_parent() {
@@ -184,5 +220,15 @@ impl Namespace {
             None if is_enrolled => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
             None => Err(DriveError::CatchingUp("this peer has not fetched its own enrolment yet".to_owned())),
         }
+    }
+}
+
+impl PendingWrite<'_> {
+    /// Returns whether a quorum shows that the preconditions of this write hold, and that its path does not exist.
+    async fn would_create(&self) -> DriveResult<bool> {
+        if matches!(self.base_rule, BaseRule::Required | BaseRule::OptionalButExists) {
+            return Ok(false);
+        }
+        Ok(matches!(self.probe_log().await?, Probe::Undecided(state) if matches!(self.check_base(&state), Ok(None))))
     }
 }

@@ -1,7 +1,7 @@
-"""Ranges that name only `version=N` mix two files across a restart of the peer.
+"""Ranges that name only `version=N` mix two files if the client changes peers.
 
-Trigger: between two ranges of version 1, a colleague replaces the file's directory and the reader's peer restarts.
-Expected: the second range has the first file's bytes, or is refused. With --control the peer does not restart.
+Trigger: between two ranges of version 1, a colleague replaces the file's directory and the reader goes on at another peer.
+Expected: the second range has the first file's bytes, or is refused. With --control it stays at one peer.
 """
 
 from api_harness import IS_CONTROL, run_case, wait_until
@@ -17,14 +17,11 @@ def check_case(drive):
     first = ana.send_request("GET", TARGET, None, {"Range": "bytes=0-9"}).require_success()
     ben.move_entry("current", "previous").require_success()
     ben.move_entry("next", "current").require_success()
-    if not IS_CONTROL:
-        ana.kill_process()
-        ana.start_process()
-        ana.wait_until_ready()
+    peer = ana if IS_CONTROL else ben
     wait_until(
-        lambda: ana.get_info("current/map.tif", "local").json.get("etag") == new_etag, "the reader sees the new file"
+        lambda: peer.get_info("current/map.tif", "local").json.get("etag") == new_etag, "the reader sees the new file"
     )
-    second = ana.send_request("GET", TARGET, None, {"Range": "bytes=10-19"})
+    second = peer.send_request("GET", TARGET, None, {"Range": "bytes=10-19"})
     return not second.is_success or second.body == first.body, f"first range: {first}; second range: {second}"
 
 

@@ -1,0 +1,96 @@
+//! Applies a restore or deletion of a tree once for each idempotency key.
+//!
+//! The drive stores when the first call began, and its report once it has succeeded whole. A retry returns that report.
+//! Without one it does the rest, and leaves alone every file that was saved since the first call began.
+
+use meshdrive_client::trees::StartTime;
+use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::api::Backend;
+
+/// Every server keeps each note. A longer report is stored without its list of changes.
+const MAX_REPORT_BYTES: usize = 16 << 10;
+const START_NOTE: u64 = 1;
+const REPORT_NOTE: u64 = 2;
+
+/// What a request does to its tree.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TreeOperation {
+    Restore { at: Option<i64> },
+    Delete,
+}
+
+/// Stored as JSON.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    operation: TreeOperation,
+    start_time: StartTime,
+    report: Option<Value>,
+}
+
+/// One call of a request. Without an idempotency key it stores nothing.
+pub struct TreeRequest<'a> {
+    backend: &'a Backend,
+    path: &'a DrivePath,
+    options: &'a WriteOptions,
+    note: Note,
+    /// Whether an earlier call has begun to write.
+    pub is_retry: bool,
+}
+
+impl<'a> TreeRequest<'a> {
+    /// Finds the earlier calls of the request.
+    pub async fn open(
+        backend: &'a Backend,
+        path: &'a DrivePath,
+        options: &'a WriteOptions,
+        operation: TreeOperation,
+    ) -> DriveResult<Self> {
+        let note = Note { operation, start_time: StartTime::read_clock(), report: None };
+        let request = Self { backend, path, options, note, is_retry: false };
+        let Some(key) = &options.idempotency_key else { return Ok(request) };
+        let Some(text) = backend.administration.read_request_note(path, options).await? else { return Ok(request) };
+        match serde_json::from_str::<Note>(&text) {
+            Ok(note) if note.operation == operation => Ok(Self { note, is_retry: true, ..request }),
+            _ => Err(DriveError::InvalidRequest(format!(
+                "idempotency key {key:?} was used with another method or time than this request for {:?}",
+                path.as_str()
+            ))),
+        }
+    }
+
+    /// Returns when the first call began.
+    pub fn get_start_time(&self) -> StartTime {
+        self.note.start_time
+    }
+
+    /// Returns the report of an earlier call that has succeeded whole.
+    pub fn take_report(&mut self) -> Option<Value> {
+        self.note.report.take()
+    }
+
+    /// Precedes the first write.
+    pub async fn record_start(&self) -> DriveResult<()> {
+        if self.is_retry { Ok(()) } else { self.add_note(START_NOTE).await }
+    }
+
+    /// Stores the `report` of a call that has succeeded whole.
+    pub async fn record_report(mut self, mut report: Value) -> DriveResult<()> {
+        if report.to_string().len() > MAX_REPORT_BYTES {
+            report["changes"] = Value::Array(Vec::new());
+        }
+        self.note.report = Some(report);
+        self.add_note(REPORT_NOTE).await.or(Err(DriveError::OutcomeUnknown))
+    }
+
+    async fn add_note(&self, number: u64) -> DriveResult<()> {
+        if self.options.idempotency_key.is_none() {
+            return Ok(());
+        }
+        let text = serde_json::to_string(&self.note).expect("a note has only text keys");
+        self.backend.administration.add_request_note(self.path, self.options, number, &text).await
+    }
+}

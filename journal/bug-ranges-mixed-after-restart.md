@@ -1,0 +1,13 @@
+# Ranges mixed two files across a restart
+
+**Found by** model-run independent testing.
+
+**Cause.** The peer remembered the file of each series of ranges only in memory.
+
+**Fix.** It stores each series, under a keyed hash of its path, before the first reply.
+
+**Cost.** One disk sync for each series, and for the first read of a version over 1 MiB.
+
+**Open.** Another peer cannot know of the series. Refusing every range of a version that a former directory also has would refuse right reads for as long as that directory exists.
+
+**Test.** `ranges_of_one_version_stay_on_their_file_across_a_restart`.
