@@ -11,3 +11,10 @@ Found by model-run independent testing.
 **Cost.** rclone must spell paths as the drive does. Up to 131,072 entries in memory. Two rclone processes of one user name can still hide a change from each other.
 
 **Test.** `tests/webdav/rclone.rs`, `rclone_syncs_an_edit_of_equal_size_and_survives_a_change_of_case`.
+
+## What the server cannot detect
+
+| Find | Why no fix was made |
+| --- | --- |
+| A listing moves the ranges of an open `rclone mount` read to a newer version. | The next range of the old descriptor and a range of a new one are the same request. Serving the old version to a range that continues an earlier one would mix versions for a parallel download with the same boundaries. Refusing it would fail new reads, and neither covers a seek. |
+| An edit with the size and the second of a colleague's save is skipped. | rclone sends nothing. It compares checksums only if the times differ, or with `--checksum`. |

@@ -86,3 +86,21 @@ async fn deletion_of_a_tree_spares_a_file_that_is_locked_meanwhile() {
         assert!(drive.read_latest(path).await.is_some(), "{path}");
     }
 }
+
+#[tokio::test]
+async fn lease_of_a_shapefile_covers_all_of_its_parts() {
+    let drive = TestDrive::start_fleet().await;
+    let explorer = drive.create_client("explorer");
+    for path in ["job/sites.shp", "job/sites.dbf", "own.shp", "own.dbf"] {
+        drive.append_as_colleague(path, "1").await;
+    }
+    drive.get_colleague().acquire_lease("job/sites.shp", 2 * TEST_TIMEOUT).await.unwrap();
+    for method in ["PUT", "DELETE", "MOVE"] {
+        explorer.expect_status(423, &format!("{method} job/sites.dbf"), &[("destination", "/dav/moved")], "").await;
+    }
+    explorer.expect_status(207, "DELETE job", &[], "").await;
+    assert_eq!(drive.read_latest("job/sites.dbf").await, Some((1, "1".into())));
+    explorer.expect_status(200, "LOCK own.shp", &[], LOCK_BODY).await;
+    explorer.expect_status(204, "PUT own.dbf", &[], "2").await;
+    explorer.expect_status(201, "PUT table.dbf", &[], "1").await;
+}

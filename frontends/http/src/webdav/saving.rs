@@ -6,6 +6,7 @@ use meshdrive_client::{ConflictCopy, FileBases, Verdict};
 use meshdrive_core::interface::{
     Body, DEFAULT_TIMEOUT, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions,
 };
+use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
 use crate::webdav::base_store::{ClientBases, LastSave, PendingSave, UNKNOWN_ETAG};
@@ -80,6 +81,7 @@ impl WebDav {
         target: &Resource,
         body: &mut Body,
     ) -> DriveResult<Option<ConflictCopy>> {
+        self.check_shapefile_lease(&target.path).await?;
         if target.is_etag_asserted {
             return Ok(None);
         }
@@ -95,6 +97,18 @@ impl WebDav {
         let Some(current) = target.info.as_ref().filter(|_| copy.is_none()) else { return Ok(copy) };
         let verdict = self.judge_unrecorded_bases(&known, current).await?;
         verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await
+    }
+
+    /// The lease of a `.shp` covers all parts. A WebDAV lock on this peer covers only the path that it names.
+    pub(crate) async fn check_shapefile_lease(&self, path: &DrivePath) -> DriveResult<()> {
+        let Some(name) = PartName::parse(path).filter(|name| name.index != MAIN_PART) else { return Ok(()) };
+        let main_path = name.create_path(MAIN_PART);
+        if self.locks.find_file_lock(&main_path).is_none()
+            && let Some(holder) = self.drive.get_lease_holder(&main_path, DEFAULT_TIMEOUT).await?
+        {
+            return Err(DriveError::LeaseHeld(holder));
+        }
+        Ok(())
     }
 
     /// Refuses to change a part of a shapefile if the user has only older content of another part. The parts that a
@@ -146,7 +160,11 @@ impl WebDav {
 
     /// Refuses to delete `resource` or move it away if the client has read only older content.
     pub(crate) async fn check_removal(&self, request: &DavRequest, resource: &Resource) -> DriveResult<()> {
-        if resource.is_etag_asserted || resource.is_directory() {
+        if resource.is_directory() {
+            return Ok(());
+        }
+        self.check_shapefile_lease(&resource.path).await?;
+        if resource.is_etag_asserted {
             return Ok(());
         }
         let bases = self.load_bases(request, resource).bases;

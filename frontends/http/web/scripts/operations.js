@@ -137,28 +137,53 @@ export async function unlockEntries(entries) {
 }
 
 /**
- * Shows what the restore of the file or tree at `path` would change, and performs it on confirmation.
+ * Shows what the restore of the file or tree at `path` would change, and performs it once the user has confirmed the
+ * changes that it would still make.
  *
  * @param {string} path
  * @param {string} at
  */
 export async function restoreTree(path, at) {
-  showMessage("muted", "Comparing with the present…");
-  /** @type {TreeReport} */
-  const plan = await callApi("POST", buildUrl("/v1/trees", path, { at, dry_run: true }));
-  if (plan.changes.length === 0) {
-    return showMessage("good", "Nothing has changed since then.");
+  /** @type {TreeReport | null} */
+  let confirmedPlan = null;
+  for (;;) {
+    showMessage("muted", "Comparing with the present…");
+    /** @type {TreeReport} */
+    const plan = await callApi("POST", buildUrl("/v1/trees", path, { at, dry_run: true }));
+    if (plan.changes.length === 0) {
+      return showMessage("good", "Nothing has changed since then.");
+    }
+    if (confirmedPlan && describePlan(plan) === describePlan(confirmedPlan)) {
+      break;
+    }
+    const answer = await askQuestion({
+      title: `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`,
+      text: `${confirmedPlan ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. The present state stays in the history.`,
+      items: listChanges(plan),
+      label: "Restore",
+    });
+    if (answer === null) {
+      return;
+    }
+    confirmedPlan = plan;
   }
-  const answer = await askQuestion({
-    title: `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`,
-    text: `This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. The present state stays in the history.`,
-    items: plan.changes.map((change) => `${change.action} ${change.path}`),
-    label: "Restore",
-  });
-  if (answer !== null) {
-    showMessage("muted", "Restoring. Keep this page open…");
-    const report = checkReport(await callApi("POST", buildUrl("/v1/trees", path, { at })));
-    changeRoute({ at: "" });
-    showMessage("good", `Restored ${formatCount(report.restored_count, "item")} and deleted ${report.deleted_count}.`);
-  }
+  showMessage("muted", "Restoring. Keep this page open…");
+  const report = checkReport(await callApi("POST", buildUrl("/v1/trees", path, { at })));
+  changeRoute({ at: "" });
+  showMessage("good", `Restored ${formatCount(report.restored_count, "item")} and deleted ${report.deleted_count}.`);
+}
+
+/** @param {TreeReport} plan */
+function listChanges(plan) {
+  return plan.changes.map((change) => `${change.action} ${change.path}`);
+}
+
+/**
+ * Returns equal text for two plans with the same changes. An incomplete list of changes is an arbitrary subset.
+ *
+ * @param {TreeReport} plan
+ */
+function describePlan(plan) {
+  const isComplete = plan.changes.length === plan.restored_count + plan.deleted_count;
+  return JSON.stringify([plan.restored_count, plan.deleted_count, isComplete && listChanges(plan).sort()]);
 }

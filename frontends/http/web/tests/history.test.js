@@ -81,7 +81,11 @@ test("a member's changes are listed, and the tree is restored to before the firs
   assert.equal((await downloadRow(findEntry(/^a$/))).content, "a");
   await clickButton("Restore to this time");
   await waitForText("This restores 2 items and deletes 1");
+  runAsColleague(["append", "job/new"], "saved during the question");
   await answerQuestion();
-  await waitForText("Restored 2 items and deleted 1");
+  await waitForText("Files have changed since the last question. This restores 2 items and deletes 2");
+  assert.equal(readLatest("job/new"), "saved during the question");
+  await answerQuestion();
+  await waitForText("Restored 2 items and deleted 2");
   runAsColleague(["check", "local/job", "job"]);
 });

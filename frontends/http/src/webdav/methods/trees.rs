@@ -119,6 +119,7 @@ impl WebDav {
     }
 
     async fn delete_tree_member(&self, request: &DavRequest, file: &Resource) -> DriveResult<()> {
+        self.check_shapefile_lease(&file.path).await?;
         let result = self.drive.delete_file(&file.path, self.create_write_options(request, file)).await;
         result.inspect_err(|error| self.record_refusal(request, error))?;
         if let Some(info) = file.info.as_ref().filter(|_| self.load_bases(request, file).bases != Default::default()) {
