@@ -6,7 +6,7 @@
 
 **Cause.** Rows were compared whole, so each of the colleague's seemed undone.
 
-**Fix.** A database is compared again without the columns that have new values in most rows, if the others still identify the rows. A `.dbf` whose `.shp` is unchanged has the colleague's features, and is stale only if it restores a removed record. Comparing single values would take two similar insertions for one.
+**Fix.** A database is compared again without the columns that are new, or that have new values in most rows, if the others still identify the rows. A `.dbf` whose `.shp` is unchanged has the colleague's features, and is stale only if it restores a removed record. Comparing single values would take two similar insertions for one.
 
 **Cost.** A second comparison before a conflict copy.
 

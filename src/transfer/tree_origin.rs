@@ -13,6 +13,9 @@ use super::local_tree::list_drive_mount_points;
 use crate::base_versions::BaseVersionStore;
 use crate::copy_records::{CopyRecords, get_time_ns};
 
+/// The times of a file system can be this far behind the system clock.
+const CLOCK_TICK_NS: i64 = 20_000_000;
+
 /// The last `get -r` to one local directory.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TreeOrigin {
@@ -32,7 +35,8 @@ impl TreeOrigin {
     /// Returns whether `directory` existed elsewhere during the `get`.
     fn is_newer_than(&self, directory: &Path) -> bool {
         let created_ns = read_created_ns(directory);
-        created_ns != self.directory_created_ns && created_ns.is_some_and(|created_ns| created_ns < self.finished_ns)
+        created_ns != self.directory_created_ns
+            && created_ns.is_some_and(|created_ns| created_ns + CLOCK_TICK_NS < self.finished_ns)
     }
 
     /// Records the start of a `get -r` of the tree with `source_hash` to `directory`.

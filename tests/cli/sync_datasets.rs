@@ -47,6 +47,8 @@ async fn turns_that_update_one_row_or_a_whole_column_leave_no_copy() -> Result<(
     take_turn(&ana, "UPDATE points SET level = 1").await?;
     take_turn(&ben, "INSERT INTO points VALUES (3, 'c', 0), (4, 'd', 2)").await?;
     take_turn(&ana, "UPDATE points SET level = level + 10").await?;
+    take_turn(&ben, "INSERT INTO points VALUES (5, 'e', 0)").await?;
+    take_turn(&ana, "ALTER TABLE points ADD COLUMN area; UPDATE points SET area = id * 2").await?;
     for user in [&ben, &ana, &ben] {
         take_turn(user, "UPDATE points SET level = level + 1 WHERE id = 1").await?;
     }
@@ -77,4 +79,25 @@ async fn new_attributes_of_all_features_leave_no_copy() -> Result<()> {
     ana.run_script(&format!("mkdir work; echo a > work/roads.shp; {}; {SYNC}", format_table_command(" a,0"))).await?;
     ben.run_script(&format!("{SYNC}; echo b >> work/roads.shp; {}; {SYNC}", format_table_command(" a,0 b,0"))).await?;
     ana.run_script(&format!("{SYNC}; cksum work/*; {}; {SYNC}", format_table_command(" a,1 b,1"))).await.map(drop)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the correction left a conflict copy")]
+async fn correction_of_a_colleagues_only_new_row_leaves_no_copy() {
+    let (_fleet, ana, ben) = launch_drive().await.unwrap();
+    take_turn(&ana, CREATE_TABLE).await.unwrap();
+    take_turn(&ben, "INSERT INTO points VALUES (1, 'a', 0)").await.unwrap();
+    take_turn(&ana, "UPDATE points SET level = 1").await.expect("the correction left a conflict copy");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the colleague's value is only in the history")]
+async fn older_database_that_is_copied_back_and_then_updated_leaves_a_copy() {
+    let (_fleet, ana, ben) = launch_drive().await.unwrap();
+    take_turn(&ana, &format!("{CREATE_TABLE}; INSERT INTO points VALUES (1, 'a', 0)")).await.unwrap();
+    ana.run_script("cp work/db copy").await.unwrap();
+    take_turn(&ben, "UPDATE points SET level = 'by ben'").await.unwrap();
+    ana.run_script(&format!("{SYNC}; cksum work/db; cp copy work/db")).await.unwrap();
+    execute_sql(&ana, "work/db", "UPDATE points SET level = 1; UPDATE points SET level = 2").unwrap();
+    ana.run_failing_script(SYNC, 3).await.expect("the colleague's value is only in the history");
 }

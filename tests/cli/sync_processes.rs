@@ -140,7 +140,10 @@ async fn confirmation_without_a_peer_does_not_apply_to_later_deletions() -> Resu
     let answer_path = "$(echo .local/share/meshdrive/sync/*)/answer";
     ana.run_script(&format!("echo '\"Confirm\"' > {answer_path}")).await?;
     ana.retry_script(&format!("test ! -e {answer_path}")).await?;
-    ana.run_script("sleep 1; rm work/b*").await?;
+    // The warning shows that the directory was observed after the answer.
+    ana.run_script("mkfifo work/pipe").await?;
+    ana.retry_script("grep 'not a file' errors").await?;
+    ana.run_script("rm work/pipe work/b*").await?;
     fleet.peers[4].start()?;
     wait_for_status(&ana, "would delete 30 files").await?;
     ana.run_script("echo new > work/new").await?;

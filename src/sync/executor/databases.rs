@@ -57,8 +57,8 @@ pub fn has_outdated_counter(newest_path: &Path, edited_path: &Path) -> bool {
         .is_some_and(|((newest, is_counted), (edited, _))| edited < newest || edited == newest && is_counted)
 }
 
-/// Returns the columns to which the edit has given a new value in most rows, if the other columns still identify the
-/// rows of their table. `paths` are the older, the newest and the edited database.
+/// Returns the columns that the edit has added, and those to which it has given a new value in most rows if the other
+/// columns still identify the rows of their table. `paths` are the older, the newest and the edited database.
 pub fn find_recalculated_columns([older_path, newest_path, edited_path]: &[PathBuf; 3]) -> Result<HashSet<Column>> {
     let connection = Connection::open(newest_path)?;
     connection.execute("ATTACH ? AS older", [older_path.to_string_lossy()])?;
@@ -69,6 +69,13 @@ pub fn find_recalculated_columns([older_path, newest_path, edited_path]: &[PathB
     for table_name in list_tables(&connection)? {
         let table = quote_identifier(&table_name);
         let row_count = query_count(format!("SELECT count(*) FROM main.{table}"))?;
+        let [older_count, newest_count, edited_count] = ["older", "main", "edited"].map(|schema| {
+            connection
+                .prepare(&format!("SELECT * FROM {schema}.{table}"))
+                .map_or(0, |statement| statement.column_count())
+        });
+        recalculated_columns
+            .extend((older_count.max(newest_count)..edited_count).map(|index| (table_name.clone(), index)));
         let is_majority = |count: rusqlite::Result<i64>| count.is_ok_and(|count| count > 1 && 2 * count > row_count);
         let (mut indexes, mut other_columns) = (Vec::new(), Vec::new());
         let mut statement = connection.prepare("SELECT cid, name FROM pragma_table_xinfo(?, 'main') WHERE pk = 0")?;
