@@ -18,3 +18,6 @@ version that no live server retains is now acknowledged as it was decided.
 replaced is `outcome_unknown`.
 
 **Test.** `save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum`, `retry_gets_its_result_after_its_content_has_expired`.
+
+**Retries after expiry, again.** Model-run independent testing of 7e1bf71 showed that the retry of a fast commit still had an unknown outcome for ever, since only versions with receipts counted as collected.
+One without them now counts once it is purged or past the retention period (`retry_of_a_fast_commit_gets_its_result_after_its_content_has_expired`).

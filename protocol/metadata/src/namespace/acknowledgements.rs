@@ -81,12 +81,15 @@ impl PendingWrite<'_> {
         Ok(version)
     }
 
-    /// Returns whether `version` was decided with the receipts of `content`, and has since been superseded and
-    /// released. A retry then has no replicas to confirm, and must still get its result.
+    /// Returns whether `version` has been superseded and `content` released. A retry then has no replicas to confirm,
+    /// and must still get its result.
     async fn is_collected(&self, version: &FileVersion, content: &Content) -> bool {
         let head = self.namespace.heads.get_head(LogId::File(version.file_key));
-        !content.is_held_by_voters()
-            && head.is_some_and(|head| head.get_version() > version.entry.version)
+        head.is_some_and(|head| head.get_version() > version.entry.version)
+            // Content that was decided without receipts may not have had its replicas yet.
+            && (!content.is_held_by_voters()
+                || self.namespace.check_not_purged(version).is_err()
+                || self.namespace.is_past_retention(version, self.get_timeout()).await)
             && !self.namespace.copier.is_retained(version.file_key, content).await
     }
 

@@ -422,3 +422,24 @@ fn retry_gets_its_result_after_its_content_has_expired() {
     deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
     assert_eq!(change_mode(), Ok(changed));
 }
+
+#[test]
+fn retry_of_a_fast_commit_gets_its_result_after_its_content_has_expired() {
+    let simulation = Simulation::new(1);
+    let cluster = start_topology(&simulation, Topology { retention_seconds: 1, ..build_topology(5, 2) });
+    let (writer, path) = (cluster.get_services(LAPTOP).unwrap(), parse_path("a"));
+    let save_file = |body: &'static [u8], base_etag, key: &str| {
+        let options = WriteOptions { base_etag, idempotency_key: Some(key.to_owned()), ..Default::default() };
+        simulation.block_on(writer.saver.save_file(&path, WriteMode::Replace, Bytes::from(body).into(), options))
+    };
+    let first_etag = save_file(b"first", None, "first").unwrap().etag;
+    let file_key = cluster.checker.lock_model().list_file_keys()[0];
+    let content = writer.heads.get_head(LogId::File(file_key)).unwrap().entry.clone().unwrap().content.unwrap();
+    assert!(content.is_held_by_voters());
+    save_file(b"second", Some(first_etag.clone()), "second").unwrap();
+    simulation.run_for(DEFAULT_TIMEOUT * 12);
+    assert!(!simulation.block_on(writer.block_service.is_retained_by_servers(file_key, content.root)));
+    // No server can fetch the tree from a cache either.
+    deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
+    assert_eq!(save_file(b"first", None, "first").map(|saved| saved.etag), Ok(first_etag));
+}
