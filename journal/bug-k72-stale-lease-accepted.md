@@ -12,3 +12,6 @@ Acceptors record an expiry as a release, and so does a refusal. A query of the h
 **Cost.** Epochs below the root directory have 16 digits. An expired lease adds one record.
 
 **Test.** `testing/sim/src/scenarios/leases.rs`. `renewal_after_a_restart_excludes_a_takeover_that_has_one_vote` relied on the revival, and now drops the acceptors' releases to reach the same race.
+
+**A query with a short timeout.** Model-run independent testing of 7e1bf71 showed that a query with `timeout_ms=500` still reported an unrecorded expiry, which a restart then undid.
+Such a query now names the holder until the expiry is recorded. The test is the third input of `expired_lease_stays_expired_after_a_restart_of_all_servers`.

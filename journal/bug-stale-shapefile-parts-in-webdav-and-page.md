@@ -13,3 +13,5 @@ Found by model-run independent testing of 7e1bf71.
 **Tests.** `no_part_of_a_shapefile_is_saved_while_another_one_is_stale`, and "every part of a shapefile is a conflict if one is stale" in `uploads.test.js`.
 
 **The same kind.** WebDAV saved, moved and deleted the other parts while a colleague held the lease of the `.shp`. It now asks for that lease first (`lease_of_a_shapefile_covers_all_of_its_parts`).
+
+**A regression of the fix.** WebDAV refused a current edit of the `.dbf` because another program of the user had once read the `.shp`. Only the saving program's bases count now, and `.prj` and `.cpg` are exempt.

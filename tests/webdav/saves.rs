@@ -314,7 +314,7 @@ async fn delayed_save_keeps_the_clients_own_later_one() {
 async fn no_part_of_a_shapefile_is_saved_while_another_one_is_stale() {
     let drive = TestDrive::start_fleet().await;
     let editor = drive.create_client("editor");
-    for path in ["sites.shp", "sites.shx", "sites.DBF", "table.dbf", "table.shx"] {
+    for path in ["sites.shp", "sites.shx", "sites.DBF", "sites.cpg", "table.dbf", "table.shx"] {
         drive.append_as_colleague(path, "first").await;
         editor.expect_status(200, &format!("GET {path}"), &[], "").await;
     }
@@ -326,6 +326,10 @@ async fn no_part_of_a_shapefile_is_saved_while_another_one_is_stale() {
         assert!(refusal.text.contains("ops saved version 2"), "{refusal:?}");
     }
     editor.expect_status(204, "PUT table.shx", &[], "no shapefile").await;
+    editor.expect_status(204, "PUT sites.cpg", &[], "UTF-8").await;
+    let other_program = drive.create_client("other");
+    other_program.expect_status(200, "GET sites.shx", &[], "").await;
+    other_program.expect_status(204, "PUT sites.shx", &[], "first").await;
     editor.expect_status(200, "GET sites.DBF", &[], "").await;
     for path in ["sites.shp", "sites.shx", "sites.DBF"] {
         editor.expect_status(204, &format!("PUT {path}"), &[], "first ben edited").await;

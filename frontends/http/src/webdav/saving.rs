@@ -1,7 +1,7 @@
 //! Applies the rule of [`meshdrive_client::FileBases`] to the reads, saves and removals of clients.
 
 use jiff::Timestamp;
-use meshdrive_client::shapefile::{MAIN_PART, PartName, RECORD_PART_COUNT};
+use meshdrive_client::shapefile::{FIRST_INDEX_PART, MAIN_PART, PartName, RECORD_PART_COUNT};
 use meshdrive_client::{ConflictCopy, FileBases, Verdict};
 use meshdrive_core::interface::{
     Body, DEFAULT_TIMEOUT, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions,
@@ -111,17 +111,21 @@ impl WebDav {
         Ok(())
     }
 
-    /// Refuses to change a part of a shapefile if the user has only older content of another part. The parts that a
+    /// Refuses to change a part of a shapefile if the program has only older content of another part. The parts that a
     /// colleague's edit left unchanged would otherwise be saved, and not match the others.
     async fn check_other_parts(&self, request: &DavRequest, target: &Resource) -> DriveResult<()> {
         let Some(name) = PartName::parse(&target.path).filter(|_| target.info.is_some()) else { return Ok(()) };
+        if (RECORD_PART_COUNT..FIRST_INDEX_PART).contains(&name.index) {
+            // The projection and the encoding do not depend on the features.
+            return Ok(());
+        }
         for index in (0..RECORD_PART_COUNT).filter(|index| *index != name.index) {
             let part = self.find_resource(&name.create_path(index)).await?;
             match &part.info {
                 Some(current) if !part.is_directory() => {
                     let mut bases = self.load_bases(request, &part).bases;
                     bases.ignore_other_programs_saves();
-                    bases.check_replacement(&*self.drive, current, DEFAULT_TIMEOUT).await?;
+                    bases.check_removal(&*self.drive, current, DEFAULT_TIMEOUT).await?;
                 }
                 None if index == MAIN_PART => break,
                 _ => {}

@@ -101,11 +101,11 @@ impl Namespace {
             let latest = self.consensus.reader.read_latest(LogId::File(location.file_key), timeout).await;
             let LatestState { head, lease } = latest.map_err(|error| self.convert_consensus_error(error))?;
             // Until the acceptors have recorded an expiry, their restart would revive the lease.
-            let recorded_lease = head.and_then(|head| head.lease);
-            let may_revive =
-                recorded_lease.is_some_and(|lease| Senders::Writers.contains(&self.roster.get_roster(), lease.holder));
-            if lease.is_some() || !may_revive || self.environment.get_time() >= deadline {
-                return Ok(lease.map(|lease| self.describe_lease(&lease)));
+            let revivable_lease = (head.and_then(|head| head.lease))
+                .filter(|lease| Senders::Writers.contains(&self.roster.get_roster(), lease.holder))
+                .map(|lease| LiveLease { holder: lease.holder, remaining: RELEASE_POLL_INTERVAL });
+            if lease.is_some() || revivable_lease.is_none() || self.environment.get_time() >= deadline {
+                return Ok(lease.or(revivable_lease).map(|lease| self.describe_lease(&lease)));
             }
             self.environment.sleep(RELEASE_POLL_INTERVAL).await;
         }

@@ -43,14 +43,14 @@ fn epoch_of_a_moved_file_matches_no_lease_of_the_file_that_takes_its_path() -> D
 
 #[test]
 fn expired_lease_stays_expired_after_a_restart_of_all_servers() -> DriveResult<()> {
-    // The expiry is reported by a refusal, or else by a query of the holder.
-    for is_refused_before in [true, false] {
+    // The expiry is reported by a refusal, or else by a query of the holder, whose timeout may end before the release.
+    for (is_refused_before, timeout) in [(true, TTL), (false, TTL), (false, Duration::from_millis(400))] {
         let simulation = Simulation::new(1);
         let cluster = start_cluster(&simulation);
         let epoch = simulation.block_on(acquire_lease(&cluster, LAPTOP, "a", None))?;
         let holder = cluster.get_services(LAPTOP).unwrap();
         let has_lease =
-            || simulation.block_on(holder.namespace.get_lease_holder(&parse_path("a"), TTL)).unwrap().is_some();
+            || simulation.block_on(holder.namespace.get_lease_holder(&parse_path("a"), timeout)).unwrap().is_some();
         let append = || simulation.block_on(append_body(&cluster, LAPTOP, "a", build_leased_options(epoch)));
         if is_refused_before {
             simulation.run_for(TTL + Duration::from_millis(100));
