@@ -6,7 +6,7 @@
 
 **Cause.** An older copy is recognized by its times, and a save by rename gives it new ones.
 
-**Fix.** `get` records the earlier bases, and whether their copy had left the path. If so, and the file is no longer the fetched one, `put` compares contents. It refuses an edit that undoes the colleague's changes. If the old copy was found under a new name, or by a refused `put`, it also refuses one that has other content in their place. Doing that for every file would refuse ordinary turns. Content that is copied over the fetched file remains open for the same reason.
+**Fix.** `get` records the earlier bases, and looks for the earlier copy under another name of the file or of a directory above it. A refused `put` also shows that such a copy exists. If one does, and the file is no longer the fetched one, `put` refuses content that undoes the colleague's changes or has other content in their place. Doing that for every file, or whenever the earlier copy was missing, refuses ordinary turns. Content that is copied over the fetched file remains open for the same reason.
 
 **Cost.** Such a `put` reads the older and the newest version, up to 8 MiB each. A current edit can be refused once, and then needs `--base`.
 

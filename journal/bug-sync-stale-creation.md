@@ -6,7 +6,7 @@
 
 **Cause.** The record, with its replaced versions, ended with the saved removal.
 
-**Fix.** Such a record is stored for 30 days. While the removal is the last version of the path, a new file is compared as if it replaced the removed one. After a rename the content still exists, so only an evident edit of an older version leaves a copy.
+**Fix.** Such a record is stored for 30 days. While the removal is the last version of the path, a new file is compared as if it replaced the removed one. No copy is needed while the file exists under another name, as after the rotation of a log, which the content cannot tell from a stale save.
 
 **Cost.** An unrelated new file at the path of a deleted one can leave a copy, as a save over it does. The rename of a whole directory is not covered, and keeps the colleague's version under the new name.
 

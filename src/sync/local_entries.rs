@@ -32,7 +32,16 @@ fn create_stamp(path: &Path, status: &FileStatus) -> io::Result<Stamp> {
     let FileStatus { size, modified_ns, changed_ns, .. } = *status;
     let is_symlink = status.kind == LocalKind::Symlink;
     let is_executable = status.mode.filter(|_| !is_symlink).map(is_executable);
-    Ok(Stamp { identity, size, modified_ns, changed_ns, is_executable, is_symlink, is_mount_point: false })
+    Ok(Stamp {
+        identity,
+        size,
+        modified_ns,
+        changed_ns,
+        is_executable,
+        is_symlink,
+        other_link_count: status.link_count.saturating_sub(1),
+        is_mount_point: false,
+    })
 }
 
 pub fn read_stamp(path: &Path) -> io::Result<Stamp> {

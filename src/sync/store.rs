@@ -163,6 +163,11 @@ impl Store {
         Ok(())
     }
 
+    pub fn clear_removed_record(&self, key: &str) -> Result<()> {
+        self.connection.lock().prepare_cached("DELETE FROM removed_records WHERE key = ?")?.execute([key])?;
+        Ok(())
+    }
+
     pub fn take_answer(&self) -> Option<Answer> {
         let path = self.directory.join(ANSWER_FILE_NAME);
         let answer = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;

@@ -19,18 +19,6 @@ const MAX_EARLIER_ETAGS: usize = 4;
 /// The most entries of one directory that are searched for a renamed copy.
 const MAX_SEARCHED_ENTRIES: usize = 256;
 
-/// What has become of the copies of earlier versions that were at a path.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum EarlierCopy {
-    /// `get` has replaced each.
-    #[default]
-    Replaced,
-    /// One was deleted or moved away.
-    Missing,
-    /// One is known to exist.
-    Found,
-}
-
 /// The file that the last `get` of a new version wrote at one local path. All times are those of its file system.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CopyOrigin {
@@ -46,8 +34,9 @@ pub struct CopyOrigin {
     /// The bases that the path has had since its last `put`, newest first.
     #[serde(default)]
     pub earlier_etags: Vec<String>,
+    /// Whether a copy of one of them is known to exist.
     #[serde(default)]
-    pub earlier_copy: EarlierCopy,
+    pub has_earlier_copy: bool,
     #[serde(default)]
     file_id: u64,
     created_ns: Option<i64>,
@@ -70,7 +59,7 @@ impl CopyOrigin {
             destination_hashes,
             content_hashes,
             earlier_etags: Vec::new(),
-            earlier_copy: EarlierCopy::Replaced,
+            has_earlier_copy: false,
             file_id,
             created_ns,
             changed_ns,
@@ -89,16 +78,13 @@ impl CopyOrigin {
     /// Records what has become of the copy of `base_etag` at `path`, before the download takes that path.
     pub fn with_earlier_copy(mut self, path: &Path, base_etag: Option<&String>, earlier: Option<&Self>) -> Self {
         if let Some(earlier) = earlier.filter(|earlier| Some(&earlier.etag) == base_etag) {
-            (self.earlier_etags, self.earlier_copy) = (earlier.earlier_etags.clone(), earlier.earlier_copy);
+            (self.earlier_etags, self.has_earlier_copy) = (earlier.earlier_etags.clone(), earlier.has_earlier_copy);
         }
         if let Some(base_etag) = base_etag.filter(|etag| **etag != self.etag) {
             self.earlier_etags.insert(0, base_etag.clone());
             self.earlier_etags.truncate(MAX_EARLIER_ETAGS);
-            if path.symlink_metadata().is_err() {
-                let is_found = earlier.is_some_and(|earlier| earlier.is_renamed_from(path));
-                self.earlier_copy =
-                    self.earlier_copy.max(if is_found { EarlierCopy::Found } else { EarlierCopy::Missing });
-            }
+            self.has_earlier_copy |=
+                path.symlink_metadata().is_err() && earlier.is_some_and(|earlier| earlier.is_renamed_from(path));
         }
         self
     }

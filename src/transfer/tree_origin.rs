@@ -3,9 +3,10 @@
 //! The base of a file outlives it. It describes the present tree only while each `get -r` continues the previous one.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use meshdrive_core::path::DrivePath;
 use meshdrive_platform::get_path_status;
 use serde::{Deserialize, Serialize};
 
@@ -63,11 +64,22 @@ impl TreeOrigin {
         records.set_tree_origin(directory, &Self { finished_ns: get_time_ns(), ..self })
     }
 
-    /// Returns whether the tree above the missing `local_path` is one that has not had that file.
-    pub fn has_lacked_file(records: &CopyRecords, local_path: &Path) -> Result<bool> {
+    /// Returns whether the tree above the missing `local_path`, the copy of `remote_path`, has not had that file.
+    ///
+    /// Above `local_roots`, only a `get` of the corresponding directory counts.
+    pub fn has_lacked_file(
+        records: &CopyRecords,
+        remote_path: &DrivePath,
+        local_path: &Path,
+        local_roots: &[PathBuf],
+    ) -> Result<bool> {
         let present_ns = records.get_presence_time(local_path)?.unwrap_or_default();
+        let mut remote_directory = Some(remote_path.clone());
         for directory in local_path.ancestors().skip(1) {
+            remote_directory = remote_directory.and_then(|path| Some(path.split_last()?.0));
             if let Some(origin) = records.get_tree_origin(directory)?
+                && (local_roots.iter().any(|root| directory.starts_with(root))
+                    || remote_directory.as_ref().is_some_and(|path| records.hash_source(path) == origin.source_hash))
                 && present_ns < if origin.is_newer_than(directory) { origin.finished_ns } else { origin.restarted_ns }
             {
                 return Ok(true);

@@ -127,7 +127,7 @@ async fn older_copy_that_an_editor_has_replaced_is_refused() -> Result<()> {
     for (index, (put_aside, bring_back, edit)) in [
         ("mv job/plan job/old", "mv job/old job/plan", "$a edit"),
         ("mv job old", "mv old/plan job", "$a edit"),
-        ("mv job/plan away", "mv away job/plan", "1i edit"),
+        ("mv job/plan job/old", "mv job/old job/plan", "1i edit"),
         ("cp job/plan away", "mv away job/plan; meshdrive put job/plan job/plan || true", "$a edit"),
     ]
     .into_iter()
@@ -157,7 +157,8 @@ async fn edit_of_a_copy_that_was_fetched_again_is_saved() -> Result<()> {
         );
         ana.run_script(&script).await?;
     }
-    Ok(())
+    let script = "rm plan; echo wrong | meshdrive append plan; meshdrive get plan; sleep 0.1; sed -i /wrong/d plan";
+    ana.run_script(&format!("{script}; meshdrive put plan")).await.map(drop)
 }
 
 #[tokio::test]

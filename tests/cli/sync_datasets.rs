@@ -101,3 +101,11 @@ async fn older_database_that_is_copied_back_and_then_updated_leaves_a_copy() {
     execute_sql(&ana, "work/db", "UPDATE points SET level = 1; UPDATE points SET level = 2").unwrap();
     ana.run_failing_script(SYNC, 3).await.expect("the colleague's value is only in the history");
 }
+
+#[tokio::test]
+async fn commit_without_a_journal_that_keeps_some_of_the_colleagues_rows_leaves_no_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    take_turn(&ana, &format!("{CREATE_TABLE}; INSERT INTO points VALUES (1, 'a', 0), (2, 'b', 0)")).await?;
+    take_turn(&ben, "UPDATE points SET level = 1").await?;
+    take_turn(&ana, "PRAGMA journal_mode = OFF; UPDATE points SET level = 2 WHERE id = 1").await
+}

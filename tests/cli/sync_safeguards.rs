@@ -127,7 +127,7 @@ async fn stale_creation_after_a_saved_removal_leaves_a_copy() -> Result<()> {
     ben.run_script(&format!("for name in {names}; do echo by ben | meshdrive append north/$name; done")).await?;
     let script = "mv work/restored .; rm work/deleted; mv work/renamed work/a.bak; mv work/rotated work/monday";
     ana.run_script(&format!("{SYNC}; {script}; {SYNC}")).await?;
-    let script = "cp restored work; echo tuesday > work/rotated; (echo by ana; seq 20) | tee work/deleted work/renamed";
+    let script = "cp restored work; (echo by ana; seq 20) | tee work/deleted work/renamed work/rotated; rm work/a.bak";
     ana.run_failing_script(&format!("{script}; {SYNC}"), 3).await?;
     let copies = ana.run_script("cd work; grep -l 'by ben' *'(version'*").await?;
     assert_eq!(copies, "deleted (version 2 by user-1)\nrenamed (version 2 by user-1)\n");
@@ -167,5 +167,14 @@ async fn unrecorded_save_is_recognized_after_a_rename_of_its_directory() -> Resu
     let script = "mv work/job work/done; rm work/done/deleted; echo 3 | tee work/done/edited work/done/new";
     ana.run_script(&format!("{script}; {SYNC}")).await?;
     assert_eq!(list_drive_files(&ben).await?, "done/edited\ndone/new\ndone/same\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletion_of_two_hard_links_is_no_conflict() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("mkdir work; echo 1 | tee work/a work/c; ln work/a work/b; {SYNC}")).await?;
+    ben.run_script("meshdrive rm north/a north/b").await?;
+    assert_eq!(ana.run_script(&format!("{SYNC} --jobs 1 >&2; ls work")).await?, "c\n");
     Ok(())
 }

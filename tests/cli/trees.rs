@@ -374,3 +374,22 @@ async fn deletions_keep_a_unit_whole_that_a_colleague_has_changed_or_leased() ->
     assert_eq!(ana.run_script("meshdrive rm -r job >&2; meshdrive ls").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+async fn colleagues_spatial_index_displaces_no_edit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; cd job; echo 1 | tee a.shp a.dbf b.shp c.shp; meshdrive put -r . job").await?;
+    ben.run_script("for name in a b c; do echo ben | meshdrive put - job/$name.qix; done").await?;
+    let script = "cd job; echo ana | tee a.dbf b.shp c.shp c.qix >&2; meshdrive get -r --consistency latest job . >&2
+        meshdrive put -r . job >&2; meshdrive get -r job ../copy >&2; cd ../copy; grep . * | LC_ALL=C sort";
+    assert_eq!(ana.run_script(script).await?, "a.dbf:ana\na.qix:ben\na.shp:1\nb.shp:ana\nc.qix:ana\nc.shp:ana\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn get_of_another_tree_to_a_parent_directory_keeps_a_deletion_valid() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "mkdir -p work/job; echo 1 | tee work/job/a work/job/b; meshdrive put -r work/job job; rm work/job/a
+        echo 1 | meshdrive put - templates/form; meshdrive get -r templates work; meshdrive put -r --delete work/job job";
+    ana.run_script(script).await.map(drop)
+}

@@ -39,8 +39,18 @@ impl TreeUpload<'_> {
     /// Entries are deleted after the saves, so an interruption leaves a renamed file under at least one name.
     pub async fn upload_trees(&self, roots: Vec<Result<UploadItem>>) -> Result<()> {
         let mut failures = Failures::new(self.uploader.session.format);
-        let Differences { extra_entries, respellings, renamed_copies } =
+        let Differences { mut extra_entries, respellings, renamed_copies } =
             Differences::collect(self.uploader, &roots, self.deletes_extra_entries, &mut failures).await?;
+        let local_roots = Vec::from_iter(roots.iter().flatten().map(|root| root.local_path.clone()));
+        for ExtraEntry { path, recorded_paths, .. } in
+            extra_entries.iter_mut().filter(|entry| entry.kind == FileKind::File)
+        {
+            for local_path in std::mem::take(recorded_paths) {
+                if !TreeOrigin::has_lacked_file(&self.uploader.records, path, &local_path, &local_roots)? {
+                    recorded_paths.push(local_path);
+                }
+            }
+        }
         for (item, old_path) in &renamed_copies {
             self.uploader.inherit_records(item, old_path)?;
             self.uploader.records.record_presence(&item.local_path)?;
@@ -241,11 +251,8 @@ impl TreeUpload<'_> {
 
     /// Returns whether the local tree had the content of `current` at its last transfer.
     async fn had_local_copy(&self, entry: &ExtraEntry, current: &VersionInfo) -> Result<bool> {
-        let Uploader { session, bases, records, .. } = self.uploader;
-        let find_base = |local_path: &PathBuf| match TreeOrigin::has_lacked_file(records, local_path)? {
-            true => Ok(None),
-            false => bases.get_base(&entry.path, local_path),
-        };
+        let Uploader { session, bases, .. } = self.uploader;
+        let find_base = |local_path: &PathBuf| bases.get_base(&entry.path, local_path);
         let bases: Vec<_> = entry.recorded_paths.iter().map(find_base).collect::<Result<_>>()?;
         let mut etag = bases.into_iter().flatten().map(|base| base.etag).max_by_key(|etag| parse_etag_version(etag));
         let refusal = DriveError::StaleVersion(Some(Box::new(current.clone())));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use meshdrive_client::is_outage;
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Action, Kind, Update, add_replaced_version};
+use meshdrive_client::sync::{Action, Kind, Node, Update, add_replaced_version};
 use meshdrive_core::interface::DriveError;
 use meshdrive_platform::is_sharing_violation;
 use tokio::task::JoinSet;
@@ -116,6 +116,7 @@ impl Engine {
                 continue;
             }
             self.record_removed_files(&action)?;
+            self.forget_renamed_files(&action)?;
             let executor = self.executor.clone();
             self.jobs.tasks.spawn(async move {
                 let result = executor.perform_action(&action, &parts).await;
@@ -149,6 +150,22 @@ impl Engine {
             files.push((key, versions));
         }
         self.executor.store.save_removed_versions(&files)
+    }
+
+    /// A new file needs no conflict copy of the one that the user has removed from its path, if that has another name now.
+    fn forget_renamed_files(&self, action: &Action) -> Result<()> {
+        let Action::Push(keys) = action else { return Ok(()) };
+        for key in keys.iter().filter(|key| self.tree.get_node(key).match_kind(Kind::File) == [true, false, false]) {
+            let Some(record) = self.executor.store.load_removed_record(key)? else { continue };
+            let is_renamed = |(other_key, node): (&Key, &Node)| {
+                other_key != key
+                    && node.local.as_ref().is_some_and(|local| local.stamp.identity == record.stamp.identity)
+            };
+            if self.tree.iterate_descendants("").any(is_renamed) {
+                self.executor.store.clear_removed_record(key)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the jobs that have not started.

@@ -19,7 +19,7 @@ use tokio::io::AsyncWriteExt;
 use super::Executor;
 use super::databases::{find_recalculated_columns, has_outdated_counter, is_written_without_journal};
 use super::push::Snapshot;
-use super::reversion::{RowFormat, measure_reversion};
+use super::reversion::{Reversion, RowFormat, measure_reversion};
 use super::units::convert_hash;
 use crate::session::allow_missing;
 use crate::sync::Part;
@@ -33,18 +33,27 @@ const MAX_SUPERSEDED_BYTES: u64 = 8 << 20;
 /// An older version to compare by rows, and whether a single undone row shows that the edit rests on it.
 type RowCandidate<'a> = (&'a ReplacedVersion, bool);
 
+/// What is known of an edit besides its rows.
+#[derive(Clone, Copy)]
+struct Evidence {
+    /// The edit of a `.dbf` has a record for each feature that the colleague has added.
+    has_same_shapes: bool,
+    /// A database was last written by a copy, or by a program that uses no journal.
+    is_copied: bool,
+}
+
 /// Returns whether the edit in `paths` rests on the older content, although that is unlikely.
-///
-/// With `has_same_shapes`, the edit of a `.dbf` has a record for each feature that the colleague has added.
-fn is_reverted(format: RowFormat, paths: &[PathBuf; 3], has_same_shapes: bool) -> Result<bool> {
+fn is_reverted(format: RowFormat, paths: &[PathBuf; 3], evidence: Evidence) -> Result<bool> {
+    let is_stale =
+        |reversion: &Reversion| reversion.is_nearly_complete() || evidence.is_copied && reversion.lacks_additions();
     let reversion = measure_reversion(format, paths, &HashSet::new())?;
-    Ok(reversion.is_nearly_complete()
+    Ok(is_stale(&reversion)
         && match format {
             RowFormat::Database => {
                 let columns = find_recalculated_columns(paths).unwrap_or_default();
-                columns.is_empty() || measure_reversion(format, paths, &columns)?.is_nearly_complete()
+                columns.is_empty() || is_stale(&measure_reversion(format, paths, &columns)?)
             }
-            RowFormat::Attributes => !has_same_shapes || reversion.restored_count > 0,
+            RowFormat::Attributes => !evidence.has_same_shapes || reversion.restored_count > 0,
             RowFormat::Lines | RowFormat::Shapes => true,
         })
 }
@@ -129,7 +138,8 @@ impl Executor {
         };
         // A program that changes a dataset in place reads it again first, so that an older read says little.
         let is_dataset = is_shapefile || format == RowFormat::Database;
-        let is_copied = format == RowFormat::Database && is_written_without_journal(&part.local_path, &local.stamp);
+        let is_copied = format == RowFormat::Database
+            && is_written_without_journal(&part.local_path, &local.stamp, record.stamp.changed_ns);
         let is_base_unread = record.unread_accessed_ns.is_some() && snapshot.accessed_ns == record.unread_accessed_ns;
         // A save by rename replaces the base's access time, and so does any read after the save.
         let is_base_read = is_same_file
@@ -141,7 +151,7 @@ impl Executor {
         let (mut possible_etags, mut unlikely_etags, mut row_candidates) = (Vec::new(), Vec::new(), Vec::new());
         for version in &versions {
             let (is_possible, is_used) = match version.usage {
-                VersionUsage::Read | VersionUsage::Saved if is_dataset => (is_base_unread || is_copied, true),
+                VersionUsage::Read | VersionUsage::Saved if is_dataset => (is_base_unread, true),
                 VersionUsage::Read => (true, true),
                 VersionUsage::Saved => (!is_base_read, true),
                 VersionUsage::Superseded(_) => (false, size <= MAX_SUPERSEDED_BYTES),
@@ -167,7 +177,7 @@ impl Executor {
         }
         Ok(!row_candidates.is_empty()
             && !local.stamp.is_symlink
-            && self.compare_rows(part, base, format, &row_candidates, has_same_shapes).await?)
+            && self.compare_rows(part, base, format, &row_candidates, Evidence { has_same_shapes, is_copied }).await?)
     }
 
     /// Returns whether the local file undoes the changes from one of `candidates` to `base`.
@@ -177,7 +187,7 @@ impl Executor {
         base: VersionInfo,
         format: RowFormat,
         candidates: &[RowCandidate<'_>],
-        has_same_shapes: bool,
+        evidence: Evidence,
     ) -> Result<bool> {
         let directory = self.store.create_temporary_directory()?;
         let paths = ["older", "newest", "edited"].map(|name| directory.path().join(name));
@@ -186,7 +196,10 @@ impl Executor {
         tokio::task::spawn_blocking(move || io::copy(&mut File::open(source)?, &mut File::create(target)?)).await??;
         let is_forked = format == RowFormat::Database && has_outdated_counter(&paths[1], &paths[2]);
         for (version, is_possible) in candidates {
-            let is_possible = *is_possible || is_forked && !matches!(version.usage, VersionUsage::Superseded(_));
+            // Since a superseded version, the user's own saves have changed rows too.
+            let is_superseded = matches!(version.usage, VersionUsage::Superseded(_));
+            let is_possible = *is_possible || is_forked && !is_superseded;
+            let evidence = Evidence { is_copied: evidence.is_copied && !is_superseded, ..evidence };
             // Without the older content, every row of `base` counts as the colleague's.
             if self.download_replaced_version(part, version, &paths[0]).await.is_none() {
                 File::create(&paths[0])?;
@@ -194,7 +207,7 @@ impl Executor {
             let paths = paths.clone();
             let compare_contents = move || match is_possible {
                 true => Ok(measure_reversion(format, &paths, &HashSet::new())?.undone_count > 0),
-                false => is_reverted(format, &paths, has_same_shapes),
+                false => is_reverted(format, &paths, evidence),
             };
             let is_stale = match tokio::task::spawn_blocking(compare_contents).await? {
                 Ok(is_stale) => is_stale,

@@ -33,13 +33,14 @@ pub fn quote_identifier(name: &str) -> String {
 
 /// Returns whether the last write to the database at `path`, which has `stamp`, was no commit with a journal or log.
 ///
-/// SQLite keeps such a file, or deletes it after the write, which changes the directory. `cp` does neither.
-pub fn is_written_without_journal(path: &Path, stamp: &Stamp) -> bool {
+/// SQLite keeps such a file, or deletes it after the write, which changes the directory. `cp` does neither, and
+/// `cp -p` may set a time from before `fetched_ns`, when the file was put in place.
+pub fn is_written_without_journal(path: &Path, stamp: &Stamp, fetched_ns: i64) -> bool {
     let Some(directory) = path.parent().and_then(|path| get_path_status(path).ok()) else { return false };
     let tolerance_ns = if directory.modified_ns % SECOND_NS == 0 { COARSE_TIME_NS } else { 0 };
     // Windows may set the time of a file only when it is closed.
     cfg!(unix)
-        && directory.modified_ns + tolerance_ns < stamp.changed_ns
+        && !(fetched_ns - tolerance_ns..=directory.modified_ns + tolerance_ns).contains(&stamp.modified_ns)
         && !list_sidecar_paths(path).iter().any(|path| path.exists())
 }
 

@@ -72,12 +72,12 @@ impl Executor {
     pub async fn perform_action(&self, action: &Action, parts: &[Part]) -> Result<Effects> {
         match action {
             Action::Push(_) => {
-                self.store_removed_records(parts, false)?;
+                self.store_removed_records(parts)?;
                 self.push_unit(parts).await
             }
             Action::Pull(_) => self.pull_unit(parts).await,
             Action::MoveRemote(_) => {
-                self.store_removed_records(&parts[..1], true)?;
+                self.store_removed_records(&parts[..1])?;
                 self.move_remote_entry(&parts[0], &parts[1]).await
             }
             Action::MoveLocal(_) => self.move_local_entry(&parts[0], &parts[1]).await,

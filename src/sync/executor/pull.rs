@@ -191,7 +191,7 @@ impl Executor {
             version,
             contents: PartContents {
                 local,
-                has_new_stamp: part.node.has_local_change(),
+                has_new_stamp: part.node.has_local_change() && !part.node.has_only_new_link_count(),
                 base,
                 remote,
                 is_other_file,

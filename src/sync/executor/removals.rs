@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use meshdrive_client::sync::{Kind, Record, VersionUsage};
+use meshdrive_client::sync::{Kind, Record};
 use meshdrive_core::interface::{Drive, DriveError, ReadOptions, VersionInfo};
 
 use super::Executor;
@@ -11,16 +11,11 @@ use crate::sync::Part;
 
 impl Executor {
     /// Stores the records of the files that are about to leave their paths, if a colleague's version of any of `parts`
-    /// has replaced an older one here. After a rename, an unrelated new file needs no conflict copy.
-    pub(super) fn store_removed_records(&self, parts: &[Part], is_rename: bool) -> Result<()> {
+    /// has replaced an older one here.
+    pub(super) fn store_removed_records(&self, parts: &[Part]) -> Result<()> {
         let mut records = Vec::new();
         for part in parts.iter().filter(|part| part.node.match_kind(Kind::File) == [false, true, true]) {
-            let mut replaced_versions = self.list_replaced_versions(part)?;
-            for version in
-                replaced_versions.iter_mut().filter(|version| is_rename && version.usage != VersionUsage::Unused)
-            {
-                version.usage = VersionUsage::Superseded(1);
-            }
+            let replaced_versions = self.list_replaced_versions(part)?;
             records.extend(part.node.record.clone().map(|record| (part, Record { replaced_versions, ..record })));
         }
         if records.iter().any(|(_, record)| !record.replaced_versions.is_empty()) {

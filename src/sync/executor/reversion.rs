@@ -41,9 +41,17 @@ pub struct Reversion {
     pub undone_count: u64,
     /// Those of the undone ones that the newest content lacks.
     pub restored_count: u64,
+    /// The rows that only the newest content has.
+    pub added_count: u64,
 }
 
 impl Reversion {
+    /// Returns whether the edited content lacks nearly all of the added rows.
+    pub fn lacks_additions(&self) -> bool {
+        let missing_count = self.undone_count - self.restored_count;
+        missing_count > 0 && missing_count >= MIN_UNDONE_RATIO * (self.added_count - missing_count)
+    }
+
     pub fn is_nearly_complete(&self) -> bool {
         self.undone_count > 0 && self.undone_count >= MIN_UNDONE_RATIO * (self.change_count - self.undone_count)
     }
@@ -163,6 +171,7 @@ pub fn measure_reversion(
     for [older_count, newest_count, edited_count] in buckets.into_values() {
         let (change, undoing) = (newest_count - older_count, newest_count - edited_count);
         reversion.change_count += change.unsigned_abs();
+        reversion.added_count += change.max(0).unsigned_abs();
         if change.signum() == undoing.signum() {
             let undone_count = change.unsigned_abs().min(undoing.unsigned_abs());
             reversion.undone_count += undone_count;
@@ -200,7 +209,7 @@ mod tests {
                 }
                 assert_eq!(
                     measure_reversion(format, &paths, &HashSet::new())?,
-                    Reversion { change_count: 1, undone_count, restored_count: 0 }
+                    Reversion { change_count: 1, undone_count, restored_count: 0, added_count: 1 }
                 );
             }
         }

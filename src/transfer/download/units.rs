@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use meshdrive_client::advance_base;
-use meshdrive_client::shapefile::PartName;
+use meshdrive_client::shapefile::{FIRST_INDEX_PART, PartName};
 use meshdrive_client::sqlite_files::Sidecar;
 use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{remove_file, rename_no_replace};
 
 use super::{Downloader, create_backup_path, hash_existing_copy};
+use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
 use crate::transfer::batch::Outcome;
 use crate::transfer::sidecars::{add_suffix, is_database, list_sidecars, list_spatial_indexes};
@@ -30,6 +31,11 @@ pub fn group_units(items: Vec<DownloadItem>) -> Vec<Vec<DownloadItem>> {
     )
 }
 
+/// Programs rebuild an index, so a new one is no edit.
+fn is_spatial_index(listed: &TreeEntry) -> bool {
+    PartName::parse(&listed.path).is_some_and(|name| name.index >= FIRST_INDEX_PART)
+}
+
 impl Downloader<'_> {
     /// Fetches the changed files of a unit. An edited file never stays beside a part of a colleague's later state.
     pub async fn download_unit_if_changed(&self, items: &[DownloadItem]) -> Result<Outcome> {
@@ -38,9 +44,38 @@ impl Downloader<'_> {
         }
         let mut outcomes = Vec::new();
         for (listed, local_path) in items {
-            outcomes.push(self.download_if_changed(listed, local_path).await.context(listed.path.clone()));
+            let download = async {
+                match items.len() > 1
+                    && is_spatial_index(listed)
+                    && self.skip_index(&items[0], listed, local_path).await?
+                {
+                    true => Ok(Outcome::Unchanged),
+                    false => self.download_if_changed(listed, local_path).await,
+                }
+            };
+            outcomes.push(download.await.context(listed.path.clone()));
         }
         Ok(Outcome::Unit(outcomes.into_iter().collect::<Result<_>>()?))
+    }
+
+    /// Returns whether the `listed` index is new, and does not describe the local `.shp`, which is edited. A local index
+    /// then gets that version as its base, so that `put` replaces it.
+    async fn skip_index(
+        &self,
+        (main, main_path): &DownloadItem,
+        listed: &TreeEntry,
+        local_path: &Path,
+    ) -> Result<bool> {
+        let base_etag = self.bases.get_base(&listed.path, local_path)?.map(|base| base.etag);
+        let Some(etag) = listed.entry.etag.clone().filter(|etag| Some(etag) != base_etag.as_ref()) else {
+            return Ok(false);
+        };
+        let main_hash = self.bases.get_base(&main.path, main_path)?.map(|base| base.content_hash);
+        let is_edited = hash_existing_copy(main_path).await? != main_hash;
+        if is_edited && local_path.is_file() {
+            self.bases.set_base(&listed.path, local_path, &BaseVersion { etag, content_hash: [0; 32].into() })?;
+        }
+        Ok(is_edited)
     }
 
     /// Renames all local files of the unit, if one of them is edited and the drive has new content for any.
@@ -54,7 +89,8 @@ impl Downloader<'_> {
             return Ok(());
         }
         let (mut has_new_content, mut edited_paths) = (false, Vec::new());
-        for ((listed, local_path), base) in items.iter().zip(bases) {
+        for ((listed, local_path), base) in items.iter().zip(bases).filter(|((listed, _), _)| !is_spatial_index(listed))
+        {
             let (reader, hash) =
                 (self.open_listed_version(listed, local_path).await?, hash_existing_copy(local_path).await?);
             let is_edited = hash.is_some() && hash != base.as_ref().map(|base| base.content_hash);

@@ -1,6 +1,6 @@
 //! Recognizes an older copy that was moved back to its path, after an editor has replaced it by a new file.
 //!
-//! No metadata survives such a save. So the content is compared, but only where an older copy has left the path.
+//! No metadata survives such a save. So the content is compared, but only where an older copy is known to exist.
 
 use std::path::Path;
 
@@ -12,7 +12,6 @@ use meshdrive_core::interface::FileKind;
 use super::Uploader;
 use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
-use crate::transfer::copy_origin::EarlierCopy;
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
 
@@ -26,19 +25,13 @@ impl Uploader<'_> {
     ) -> Result<bool> {
         let origin = self.records.get_origin(&item.local_path)?;
         let Some(origin) = origin.filter(|origin| {
-            origin.etag == base.etag
-                && origin.earlier_copy != EarlierCopy::Replaced
-                && !origin.describes_file(&item.local_path)
+            origin.etag == base.etag && origin.has_earlier_copy && !origin.describes_file(&item.local_path)
         }) else {
             return Ok(false);
         };
         let newest = allow_missing(self.session.get_version(&item.remote_path, None).await)?;
         let Some(newest) = newest.filter(|newest| newest.kind == FileKind::File) else { return Ok(false) };
-        let mut verdict = Verdict::new(newest.clone(), Vec::new(), origin.earlier_etags);
-        // The earlier copy may have been deleted, so the edit may rewrite the colleague's changes.
-        if origin.earlier_copy == EarlierCopy::Missing {
-            verdict.record_load(&newest.etag);
-        }
+        let verdict = Verdict::new(newest, Vec::new(), origin.earlier_etags);
         let (drive, mut body) = (&self.session.drive, content.create_body(&ProgressBar::hidden()));
         Ok(verdict.plan_conflict_copy(drive, &item.remote_path, &mut body, self.session.timeout).await?.is_some())
     }
@@ -63,7 +56,7 @@ impl Uploader<'_> {
     /// Records that an older copy is at `local_path`, so that it is still suspected after an editor's save.
     pub(super) fn record_older_copy(&self, local_path: &Path) -> Result<()> {
         let Some(mut origin) = self.records.get_origin(local_path)? else { return Ok(()) };
-        origin.earlier_copy = EarlierCopy::Found;
+        origin.has_earlier_copy = true;
         self.records.set_origin(local_path, Some(&origin))
     }
 }

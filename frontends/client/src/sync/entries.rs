@@ -39,9 +39,16 @@ pub struct Stamp {
     pub is_executable: Option<bool>,
     /// Whether it is a symbolic link.
     pub is_symlink: bool,
+    /// The number of the file's other hard links.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub other_link_count: u64,
     /// Whether it is a directory at which a file system is mounted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_mount_point: bool,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl Stamp {
@@ -244,6 +251,15 @@ impl Node {
             }
             (local, record) => local.is_some() || record.is_some(),
         }
+    }
+
+    /// Returns whether the local file has gained or lost a hard link, which changes its stamp, and has no new write.
+    pub fn has_only_new_link_count(&self) -> bool {
+        self.local.as_ref().zip(self.record.as_ref()).is_some_and(|(LocalEntry { stamp, .. }, record)| {
+            !record.is_dirty
+                && stamp.has_same_write(&record.stamp)
+                && stamp.other_link_count != record.stamp.other_link_count
+        })
     }
 
     /// Returns whether the local file is known to replace the recorded one, by its size, its time or an earlier read.
