@@ -44,3 +44,16 @@ async fn restored_founder_never_denies_a_saved_file() -> Result<()> {
     assert_eq!(read_file().with_timeout(TIMEOUT).await?.bytes, "saved");
     Ok(())
 }
+
+#[tokio::test]
+async fn first_two_servers_answer_no_read_since_they_may_be_restored_backups() -> Result<()> {
+    let fleet = Fleet::provision(BINARY, create_spec(2, 0), LaunchOptions::default())?;
+    fleet.peers.iter().try_for_each(|peer| peer.start())?;
+    // The ticket shows that the two have a quorum.
+    retry_until_ok(TIMEOUT, || run_meshdrive(&fleet.peers[0].data_directory, "invite ana")).await?;
+    for consistency in [Consistency::Latest, Consistency::Local] {
+        let read = fleet.peers[0].client.read("file").with_consistency(consistency);
+        assert_eq!(read.with_timeout(Duration::from_secs(3)).await.unwrap_err().get_code(), Some("unavailable"));
+    }
+    Ok(())
+}

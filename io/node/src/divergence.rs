@@ -1,4 +1,4 @@
-//! Takes a laptop offline when it has records that the servers have lost.
+//! Takes a peer offline when it has records that the servers have lost.
 //!
 //! It then neither mixes its records with theirs nor replaces its pinned files, which may be the only copies.
 
@@ -7,7 +7,6 @@ use std::sync::Arc;
 use meshdrive_consensus::membership::{DivergenceDetector, create_problem};
 use meshdrive_core::environment::Database;
 use meshdrive_core::interface::Problem;
-use meshdrive_core::roster::PeerKind;
 use meshdrive_drive::Services;
 use meshdrive_net::Network;
 
@@ -17,13 +16,11 @@ use crate::provision::DataDirectory;
 pub(crate) const DIVERGENCE_CAUSE: &str =
     "the servers have lost records that this peer has, so it is disconnected. See `meshdrive status`";
 
-/// Returns `None` on a server, which merges its records with the others' at each start.
 pub(crate) fn start_detector(
     directory: &DataDirectory,
     services: &Services,
     network: Arc<Network>,
-) -> Option<Arc<DivergenceDetector>> {
-    (directory.config.kind == PeerKind::Laptop).then_some(())?;
+) -> Arc<DivergenceDetector> {
     let recovery_count = directory.genesis.get_roster().lossy_recovery_versions.len();
     let detector = DivergenceDetector::start(services.membership.clone(), recovery_count);
     let (task_detector, database) = (detector.clone(), services.environment.database.clone());
@@ -32,7 +29,7 @@ pub(crate) fn start_detector(
         tracing::error!("{DIVERGENCE_CAUSE}");
         disconnect_peer(&network, &*database).await;
     });
-    Some(detector)
+    detector
 }
 
 /// Closes the network, and makes the divergence survive a crash.
@@ -44,7 +41,7 @@ async fn disconnect_peer(network: &Network, database: &dyn Database) {
 }
 
 impl Node {
-    /// Compares this laptop's records with the servers' now, if they have restarted.
+    /// Compares this peer's records with the servers' now, if they have restarted.
     pub(crate) async fn check_divergence(&self) -> Option<Problem> {
         let detector = self.divergence_detector.as_ref()?;
         detector.check_now().await;

@@ -81,7 +81,7 @@ impl Node {
         network::follow_roster(network.clone(), roster.clone());
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
-        let divergence_detector = divergence::start_detector(&directory, &services, network.clone());
+        let divergence_detector = Some(divergence::start_detector(&directory, &services, network.clone()));
         network::admit_guests(&network, &roster, &services.membership);
         let (membership, identity) = (services.membership.clone(), directory.identity.clone());
         environment.spawn(network::correct_sites(network.clone(), roster.clone(), membership.clone()));

@@ -141,9 +141,9 @@ impl Node {
             .chain(self.consensus.recovery.list_catching_up_shards())
             .collect();
         let detail = format!("this peer is still catching up on {} shards", shards.len());
-        // A founder syncs no shard until another server joins, which `too_few_servers` reports.
-        let has_other_server = self.roster.get_roster().iterate_servers().nth(1).is_some();
-        (has_other_server && !shards.is_empty()).then(|| create_problem("catching_up", detail, CATCH_UP_REMEDY))
+        // A new drive syncs no shard until more servers join, which `too_few_servers` reports.
+        let has_enough_servers = self.roster.get_roster().iterate_servers().count() >= REPLICA_COUNT;
+        (has_enough_servers && !shards.is_empty()).then(|| create_problem("catching_up", detail, CATCH_UP_REMEDY))
     }
 
     fn check_overload(&self) -> Option<Problem> {

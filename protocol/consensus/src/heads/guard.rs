@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::WriteBatch;
+use meshdrive_core::ids::ShardId;
 use meshdrive_core::record::LogId;
 
 use crate::heads::HeadError;
@@ -21,6 +22,12 @@ pub trait HeadGuard: Send + Sync {
     /// Like [`Self::confirm_head`], before a record that skips slots replaces the head. It fails only if records are
     /// lost, since the laptops of a site that is cut off must still follow its server.
     async fn prepare_replacement(&self, log: LogId) -> Result<(), HeadError>;
+
+    /// Looks up this peer's head of `log`, which another peer has refused.
+    async fn check_conflict(&self, log: LogId);
+
+    /// Returns whether other servers may pull this peer's heads of `shard`.
+    fn may_share_heads(&self, shard: ShardId) -> bool;
 
     /// Returns whether `head` may replace `previous_head` by `batch`. It runs under the shard's lock.
     fn admit_head(

@@ -3,6 +3,7 @@
 //! The acceptor and gossip share one [`HeadStore`], because adopting a higher certified head is always safe.
 //! [`HeadStore::pull_shards`] copies another peer's newer heads at a cost that follows the difference.
 
+mod conflicts;
 mod guard;
 mod index;
 mod provenance;
@@ -17,6 +18,7 @@ use meshdrive_roster::RosterError;
 
 pub use self::guard::HeadGuard;
 pub use self::index::Fingerprint;
+pub(crate) use self::provenance::list_active_acceptors;
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, MAX_BATCH_BYTES, WriteHook};
 
 /// Why a head was not stored, or a pull did not finish.
@@ -31,8 +33,8 @@ pub enum HeadError {
     /// The source did not reply.
     #[error(transparent)]
     Transport(#[from] TransportError),
-    /// Only retired acceptors have signed the record, and no current one has passed it on.
-    #[error("no current acceptor confirms the head of log {0:?}, whose certificate is from retired acceptors")]
+    /// Only retired acceptors have signed the record, or it conflicts with the head, and no current one has passed it on.
+    #[error("no current acceptor confirms the head of log {0:?}, which is from retired acceptors or another history")]
     UnconfirmedRecord(LogId),
     /// The [`HeadGuard`] has found a record that the servers lack.
     #[error("the servers have lost records that this peer has")]

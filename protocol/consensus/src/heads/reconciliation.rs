@@ -39,7 +39,7 @@ enum RangeSummary {
 
 impl Request for CompareRanges {
     const METHOD: Method = Method::COMPARE_RANGES;
-    /// One summary for each range, or `None` if the request is invalid.
+    /// One summary for each range, or `None` if the request is invalid or the source withholds its heads.
     type Reply = Option<Vec<RangeSummary>>;
 
     fn get_priority(&self) -> Priority {
@@ -91,7 +91,9 @@ struct FetchOutcome {
 impl HeadStore {
     pub(crate) fn serve_pulls(self: &Arc<Self>) {
         self.environment.serve(self, |store, _, CompareRanges(ranges)| async move {
-            let is_valid = ranges.len() <= MAX_REQUEST_LENGTH && ranges.iter().all(|(range, _)| range.is_valid());
+            let is_shared = |shard| store.get_guard().is_none_or(|guard| guard.may_share_heads(shard));
+            let is_valid = ranges.len() <= MAX_REQUEST_LENGTH
+                && ranges.iter().all(|(range, _)| range.is_valid() && is_shared(range.shard));
             is_valid.then(|| ranges.into_iter().map(|(range, remote)| store.summarize_range(range, remote)).collect())
         });
         self.environment.serve(self, |store, _, FetchHeads(logs)| async move { store.get_head_batch(logs) });

@@ -80,6 +80,7 @@ impl HeadStore {
             guard: RwLock::default(),
         });
         store.serve_pulls();
+        store.serve_conflict_reports();
         store
     }
 
@@ -167,7 +168,7 @@ impl HeadStore {
         *self.guard.write() = Some(guard);
     }
 
-    fn get_guard(&self) -> Option<Arc<dyn HeadGuard>> {
+    pub(super) fn get_guard(&self) -> Option<Arc<dyn HeadGuard>> {
         self.guard.read().as_ref()?.upgrade()
     }
 
@@ -182,6 +183,9 @@ impl HeadStore {
         }
         loop {
             match record.verify(&roster, &*self.environment.signer) {
+                Ok(_) if self.report_conflict(&roster, record, source) => {
+                    return Err(HeadError::UnconfirmedRecord(record.log));
+                }
                 Ok(_) if is_credible(&roster, record, source, self.environment.peer_id) => return Ok(true),
                 Ok(_) => return Err(HeadError::UnconfirmedRecord(record.log)),
                 Err(VerificationError::RosterTooOld) => {

@@ -1,9 +1,12 @@
-//! Detects that a laptop has records which the servers have lost, as after most of them were restored from backups.
+//! Detects that a peer has records which the servers have lost, as after most of them were restored from backups.
 //!
 //! The servers then decide those slots again, and heads compare by slot, so the laptop would show other content than
 //! they do for one version. Only a restart of a quorum can undo a record, so after one the laptop looks up *every*
 //! head of that shard. A head vouches for its predecessors by their hashes. One that is replaced by a record which
 //! skips slots is kept until it has been looked up too.
+//!
+//! A server has every head, which is too many, and may have the only copy of a save that it should hand back. It looks
+//! up only its roster, and a head that another server has refused.
 
 mod lookups;
 
@@ -21,14 +24,14 @@ use meshdrive_core::codec::encode;
 use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{BootId, RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
-use meshdrive_core::roster::{Roster, Shard};
+use meshdrive_core::roster::{PeerKind, Roster, Shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex as AsyncMutex;
 
 use self::lookups::{PAGE_LENGTH, RecordId, Verdict};
-use crate::heads::{HeadError, HeadGuard, HeadStore};
-use crate::membership::service::Membership;
+use crate::heads::{HeadError, HeadGuard, HeadStore, list_active_acceptors};
+use crate::membership::service::{BACKGROUND_TIMEOUT, Membership};
 
 /// Its row with the empty key has the [`State`].
 const DIVERGENCE: Table = Table(81);
@@ -57,11 +60,14 @@ struct State {
     is_diverged: bool,
 }
 
-/// Compares one laptop's records with the servers'.
+/// Compares one peer's records with the servers'.
 pub struct DivergenceDetector {
     membership: Arc<Membership>,
     /// The lossy recoveries that preceded this peer's database. A later one makes the peer discard its records anyway.
     lossy_recovery_count: usize,
+    is_server: bool,
+    /// Whether the roster's acceptors have had this peer's roster since its start.
+    is_roster_confirmed: AtomicBool,
     is_diverged: AtomicBool,
     divergence: Event,
     /// The rows of [`CHECKED_BOOT_IDS`].
@@ -77,8 +83,14 @@ impl DivergenceDetector {
     pub fn start(membership: Arc<Membership>, lossy_recovery_count: usize) -> Arc<Self> {
         let database = &membership.environment.database;
         let state: State = database.get_value(DIVERGENCE, &[]).unwrap_or_default();
-        let rows = database.scan_prefix(CHECKED_BOOT_IDS, &[], None, usize::MAX);
+        let mut rows = database.scan_prefix(CHECKED_BOOT_IDS, &[], None, usize::MAX);
+        rows.retain(|(_, (shard, _))| *shard != ShardId::ROSTER);
+        let roster = membership.roster.get_roster();
         let detector = Arc::new(Self {
+            is_server: roster
+                .get_peer(membership.environment.peer_id)
+                .is_some_and(|peer| peer.kind == PeerKind::Server),
+            is_roster_confirmed: AtomicBool::default(),
             checked_boot_ids: Mutex::new(rows.into_iter().map(|(_, row)| row).collect()),
             membership,
             lossy_recovery_count,
@@ -171,8 +183,8 @@ impl DivergenceDetector {
     async fn check_shards(&self) -> bool {
         let _guard = self.check_lock.lock().await;
         let roster = self.membership.roster.get_roster();
-        let rows =
-            roster.iterate_shards().filter(|&(shard, row)| self.has_live_quorum(row) && self.needs_check(shard, row));
+        let rows = roster.iterate_shards().filter(|&(shard, _)| !self.is_server || shard == ShardId::ROSTER);
+        let rows = rows.filter(|&(shard, row)| self.has_live_quorum(row) && self.needs_check(shard, row));
         // The roster is the last shard, and goes first: if it has forked, no acceptor knows this peer's generations.
         let checks = Vec::from_iter(rows.map(|(shard, row)| self.check_shard(&roster, shard, row)));
         let results = stream::iter(checks.into_iter().rev()).buffer_unordered(MAX_CONCURRENT_SHARDS);
@@ -184,6 +196,7 @@ impl DivergenceDetector {
         let (boot_ids, mut after) = (self.list_boot_ids(row), None);
         if shard == ShardId::ROSTER {
             self.check_records(roster, row, &[RecordId::from(&*self.membership.roster.get_head())]).await?;
+            self.is_roster_confirmed.store(true, Ordering::Release);
         } else {
             loop {
                 let heads = self.get_heads().list_shard(shard, after, PAGE_LENGTH);
@@ -252,11 +265,14 @@ impl HeadGuard for DivergenceDetector {
     fn is_head_trusted(&self, log: LogId) -> bool {
         let roster = self.membership.roster.get_roster();
         let shard = roster.get_log_shard(log);
-        !self.is_diverged() && roster.get_shard(shard).is_some_and(|row| !self.needs_check(shard, row))
+        !self.is_diverged()
+            && (self.is_server || roster.get_shard(shard).is_some_and(|row| !self.needs_check(shard, row)))
     }
 
     async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {
-        if let Some(head) = self.get_heads().get_head(log).filter(|head| head.get_file_key().is_some()) {
+        if let Some(head) =
+            self.get_heads().get_head(log).filter(|head| !self.is_server && head.get_file_key().is_some())
+        {
             let verdict = self.wait_for_verdict((&*head).into());
             self.membership
                 .environment
@@ -281,6 +297,26 @@ impl HeadGuard for DivergenceDetector {
         (!self.is_diverged()).then_some(()).ok_or(HeadError::Diverged)
     }
 
+    async fn check_conflict(&self, log: LogId) {
+        if let Some(head) = self.get_heads().get_head(log).filter(|head| head.get_file_key().is_some()) {
+            _ = self
+                .membership
+                .environment
+                .run_with_timeout(BACKGROUND_TIMEOUT, self.wait_for_verdict((&*head).into()))
+                .await;
+        }
+    }
+
+    /// Records name their roster only by its version, so those of a forked roster would pass for current ones.
+    fn may_share_heads(&self, shard: ShardId) -> bool {
+        let roster = self.membership.roster.get_roster();
+        let is_exempt = || {
+            !self.is_comparable(&roster)
+                || list_active_acceptors(&roster, shard).contains(&self.membership.environment.peer_id)
+        };
+        !self.is_diverged() && (self.is_roster_confirmed.load(Ordering::Acquire) || is_exempt())
+    }
+
     fn admit_head(
         &self,
         previous_head: Option<&CertifiedRecord>,
@@ -288,7 +324,9 @@ impl HeadGuard for DivergenceDetector {
         batch: &mut WriteBatch,
     ) -> bool {
         let roster = self.membership.roster.get_roster();
-        match previous_head.filter(|head| head.get_file_key().is_some() && self.is_comparable(&roster)) {
+        match previous_head
+            .filter(|head| !self.is_server && head.get_file_key().is_some() && self.is_comparable(&roster))
+        {
             Some(previous) if previous.slot + 1 < head.slot => {
                 let shard = roster.get_log_shard(head.log).0.to_be_bytes();
                 let key = [&shard[..], &encode(&(previous.log, previous.slot))].concat();

@@ -1,4 +1,4 @@
-//! A laptop whose records the servers have lost in a restore from backups.
+//! A peer whose records the servers have lost in a restore from backups.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind, SealedManifest};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, RequestId};
 use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Role;
 
 use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER};
 
@@ -140,4 +141,47 @@ fn ordinary_restart_and_skipped_slots_are_no_divergence() {
         assert!(drive.simulation.get_time() - start_time < Duration::from_secs(1));
     }
     assert!(!detector.is_diverged());
+}
+
+#[test]
+fn server_that_missed_the_restore_does_not_replace_later_saves() {
+    for (undone_count, has_forked_roster) in [(2, false), (3, false), (3, true)] {
+        let mut drive = Drive::start(6);
+        let shard = drive.get_roster(ADMIN).get_log_shard(create_log(1));
+        let acceptors = drive.get_roster(ADMIN).get_shard(shard).unwrap().get_acceptor_set().acceptors.clone();
+        let absent = (2..8).find(|&id| !acceptors.contains(&PeerId(id))).unwrap();
+        drive
+            .simulation
+            .block_on(drive.get_membership(ADMIN).set_draining(&format!("peer-{absent}"), true, TIMEOUT))
+            .unwrap();
+        drive.simulation.run_for(TIMEOUT * 3);
+        let restored = Vec::from_iter((0..8).filter(|&id| id != absent));
+        let backups = Vec::from_iter(restored.iter().map(|&id| drive.simulation.snapshot_disk(PeerId(id))));
+        for role in [Role::Admin, Role::Writer, Role::Admin].into_iter().filter(|_| has_forked_roster) {
+            drive.simulation.block_on(drive.get_membership(ADMIN).set_role("member-1", role, TIMEOUT)).unwrap();
+        }
+        (0..undone_count).for_each(|number| assert!(save_file(&drive, absent, 1, number)));
+        drive.simulation.run_for(TIMEOUT);
+        drive.isolate_peer(absent);
+        restored.iter().zip(backups).for_each(|(&id, backup)| drive.simulation.restore_disk(PeerId(id), backup));
+        restored.iter().for_each(|&id| drive.start_peer(id));
+        drive.simulation.run_for(TIMEOUT);
+        assert!(save_file(&drive, ADMIN, 1, 100));
+        drive.simulation.run_for(TIMEOUT);
+
+        drive.heal_network();
+        let [detector, _puller_detector] =
+            [absent, acceptors[0].0].map(|id| DivergenceDetector::start(drive.get_membership(id).clone(), 0));
+        let shards = [shard];
+        let pull = drive.get_heads(acceptors[0].0).pull_shards(PeerId(absent), &shards, TIMEOUT);
+        assert!(drive.simulation.block_on(pull).is_err());
+        drive.simulation.block_on(detector.check_now());
+        drive
+            .simulation
+            .block_on(drive.get_heads(acceptors[0].0).pull_shards(PeerId(absent), &shards, TIMEOUT))
+            .unwrap_err();
+        drive.simulation.run_for(TIMEOUT);
+        assert!(detector.is_diverged());
+        assert_eq!(drive.get_heads(acceptors[0].0).get_head(create_log(1)).unwrap().writer, PeerId(ADMIN));
+    }
 }

@@ -157,7 +157,7 @@ impl Drive {
         &self.peers[&id].2
     }
 
-    pub fn get_heads(&self, id: u32) -> &HeadStore {
+    pub fn get_heads(&self, id: u32) -> &Arc<HeadStore> {
         &self.peers[&id].3
     }
 

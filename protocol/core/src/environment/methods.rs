@@ -74,6 +74,7 @@ declare_methods! {
     // consensus::heads
     200 COMPARE_RANGES: Servers,
     201 FETCH_HEADS: Servers,
+    202 REPORT_CONFLICT: Servers,
 
     // consensus::paxos
     300 PREPARE: WritersAndServers,
