@@ -67,8 +67,8 @@ files of 4 MB in 4 KiB chunks at once:
 
 ## Open
 
-- On such a machine a late ping cancels every queued chunk to that holder, thousands of times in a run. That probably causes
-  the remaining failures.
+- On such a machine a late ping cancels every queued chunk to that holder, thousands of times in a run. That caused
+  the remaining failures, and is [fixed](bug-k56-uploads-on-starved-cpu.md).
 - A relay holds one link's budget while it waits for the same budget of the next. A ring of relays could therefore block until
   its callers time out. This is from reading the code. A budget for each remaining hop would exclude it.
 - Proxy and neighbour fetches also wait for other fetches, and still share one budget for each priority. They end after 120 s.

@@ -1,17 +1,26 @@
 //! Turns the replicas that no replica reference covers into evictable cache entries.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use meshdrive_core::environment::Table;
+use meshdrive_core::ids::ObjectId;
 use meshdrive_store::Retention;
 
 use crate::repair::Repair;
+use crate::transfer::ReplicaReference;
 
 /// Has one row from the release of a replica reference until the end of the next sweep, so that a crash does not skip
 /// that sweep.
 const SWEEP_REQUEST: Table = Table(92);
-/// Has one row: the uptime at the end of the last sweep, or else at the first pass.
+/// The row with an empty key has the uptime at the end of the last sweep, or else at the first pass.
 const LAST_SWEEP: Table = Table(98);
+/// The key in [`LAST_SWEEP`] of the roots that the last sweep could not read completely, each with the uptime since which
+/// no server has had that tree.
+const LOST_TREES_KEY: [u8; 1] = [0];
+/// A sweep waits for an index page that no server has for the retention period, and at least this long.
+const MIN_LOST_PAGE_DURATION: Duration = Duration::from_secs(30);
 /// A sweep marks every archived replica reference. This pause for each makes the average cost independent of their
 /// number.
 const PAUSE_PER_ARCHIVED_REFERENCE: Duration = Duration::from_millis(100);
@@ -44,21 +53,57 @@ impl Repair {
         {
             return;
         }
-        let mut sweep = self.block_service.begin_sweep().await;
+        let (mut sweep, mut unreadable) = (self.block_service.begin_sweep().await, Vec::new());
         for page in self.iterate_archived_pages().chain(self.iterate_reference_pages()) {
-            for reference in &page {
-                if let Err(error) = sweep.mark_reference(reference).await {
-                    tracing::warn!(file_key = %reference.file_key, %error, "garbage collection waits for a repair");
-                    return;
+            for reference in page {
+                if let Err(error) = sweep.mark_reference(&reference).await {
+                    unreadable.push((reference, error));
                 }
             }
             self.yield_to_clients().await;
         }
-        for page in self.store.iterate_retained_pages(Retention::Replica, None) {
+        let are_lost = self.record_lost_trees(unreadable.iter().map(|(reference, _)| reference)).await;
+        if let Some((reference, error)) = unreadable.first().filter(|_| !are_lost) {
+            tracing::warn!(file_key = %reference.file_key, %error, "garbage collection waits for a repair");
+            return;
+        }
+        for mut page in self.store.iterate_retained_pages(Retention::Replica, None) {
+            // A quarantined object may return together with the unreadable page.
+            page.retain(|&id| unreadable.is_empty() || self.store.is_retained(Retention::Replica, id));
             sweep.release_objects(&page);
             self.yield_to_clients().await;
         }
         self.environment.database.delete_value(SWEEP_REQUEST, []);
         self.environment.database.put_value(LAST_SWEEP, [], &self.retention_states.get_uptime());
+    }
+
+    /// Notes which of the unreadable trees of `references` no server has, and returns whether all have been lost for the
+    /// retention period. Their chunks are of no use without the keys in the page.
+    async fn record_lost_trees(&self, references: impl Iterator<Item = &ReplicaReference>) -> bool {
+        let (database, uptime) = (&self.environment.database, self.retention_states.get_uptime());
+        let trees = Vec::from_iter(references.map(|reference| (reference.file_key, reference.root)));
+        let old_times: BTreeMap<ObjectId, Duration> =
+            database.get_value(LAST_SWEEP, &LOST_TREES_KEY).unwrap_or_default();
+        let mut times = BTreeMap::new();
+        if !trees.is_empty() {
+            let view = self.build_view();
+            let ask_server = async |&server| {
+                view.get_boot_id(server)?;
+                self.block_service.confirm_references(server, &trees).await
+            };
+            // A server that does not answer may have the page.
+            let replies: Option<Vec<_>> = join_all(view.servers.keys().map(ask_server)).await.into_iter().collect();
+            let Some(replies) = replies else { return false };
+            for (index, (_, root)) in trees.iter().enumerate() {
+                if replies.iter().all(|holders| holders[index].stripes.0 == 0) {
+                    times.insert(root.id, old_times.get(&root.id).copied().unwrap_or(uptime));
+                }
+            }
+        }
+        if times != old_times {
+            database.put_value(LAST_SWEEP, LOST_TREES_KEY, &times);
+        }
+        let duration = self.get_retention().max(MIN_LOST_PAGE_DURATION);
+        trees.iter().all(|(_, root)| times.get(&root.id).is_some_and(|&time| uptime >= time.saturating_add(duration)))
     }
 }

@@ -19,10 +19,10 @@ const SUSPICION_PERIOD: Duration = Duration::from_secs(10);
 /// The longest interval between pings.
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The most that late replies to pings add to the ping timeout.
-const MAX_EXTRA_TIMEOUT: Duration = Duration::from_millis(400);
-/// How long a late reply raises the ping timeout.
+/// How long a late reply raises the ping timeout, beyond the raise itself for [`Tolerance::High`].
 const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(3);
+/// A peer whose replies raise the ping timeout of [`Tolerance::High`] by this much is overloaded.
+const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a peer may be silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +41,18 @@ impl Tolerance {
         }
     }
 
+    /// Returns what a ping that was answered `delay` late adds to the ping timeout, and for how long.
+    fn compute_extra_timeout(self, delay: Duration) -> (Duration, Duration) {
+        match self {
+            Self::Low => ((delay * 2).min(Duration::from_millis(400)), EXTRA_TIMEOUT_LIFETIME),
+            // Giving up on a holder discards all that is queued for it. The raise must last until the next late reply.
+            Self::High => {
+                let timeout = (delay * 2).min(Duration::from_secs(7));
+                (timeout, EXTRA_TIMEOUT_LIFETIME + timeout)
+            }
+        }
+    }
+
     fn compute_ping_timeout(self, round_trip_time: Duration) -> Duration {
         match self {
             Self::Low => Duration::from_millis(15) + round_trip_time * 3 / 2,
@@ -55,15 +67,16 @@ struct PeerActivity {
     last_ping_at: Option<MonotonicTime>,
     /// When the first ping since the last reply was sent.
     silent_since: Option<MonotonicTime>,
-    /// Twice the queueing delay of a recent ping, and when that expires. Hedging around a busy peer only adds load.
-    extra_timeout: (Duration, MonotonicTime),
+    /// For each [`Tolerance`], twice the queueing delay of a recent ping, and when that expires. Hedging around a busy
+    /// peer only adds load.
+    extra_timeouts: [(Duration, MonotonicTime); 2],
     /// When the last ping was answered, if that answer reported an impaired disk.
     impairment_time: Option<MonotonicTime>,
 }
 
 impl PeerActivity {
-    fn get_extra_timeout(&self, now: MonotonicTime) -> Duration {
-        let (timeout, expires_at) = self.extra_timeout;
+    fn get_extra_timeout(&self, tolerance: Tolerance, now: MonotonicTime) -> Duration {
+        let (timeout, expires_at) = self.extra_timeouts[tolerance as usize];
         if now < expires_at { timeout } else { Duration::ZERO }
     }
 }
@@ -85,9 +98,12 @@ impl ActivityTable {
 
     fn record_queueing_delay(&self, peer: PeerId, delay: Duration, now: MonotonicTime) {
         let mut peers = self.0.lock();
-        let (activity, timeout) = (peers.entry(peer).or_default(), (delay * 2).min(MAX_EXTRA_TIMEOUT));
-        if timeout >= activity.get_extra_timeout(now) {
-            activity.extra_timeout = (timeout, now + EXTRA_TIMEOUT_LIFETIME);
+        let activity = peers.entry(peer).or_default();
+        for tolerance in [Tolerance::Low, Tolerance::High] {
+            let (timeout, lifetime) = tolerance.compute_extra_timeout(delay);
+            if timeout >= activity.get_extra_timeout(tolerance, now) {
+                activity.extra_timeouts[tolerance as usize] = (timeout, now + lifetime);
+            }
         }
     }
 
@@ -130,6 +146,12 @@ impl BlockService {
         };
         let now = self.environment.get_time();
         now < last_ping_at + SUSPICION_PERIOD && now >= silent_since + self.compute_ping_timeout(peer, tolerance)
+    }
+
+    /// Returns whether `peer` has recently answered a ping, but late. It or this peer is then short of CPU time.
+    pub(crate) fn is_overloaded(&self, peer: PeerId) -> bool {
+        let now = self.environment.get_time();
+        self.activity.get_activity(peer).get_extra_timeout(Tolerance::High, now) >= MIN_OVERLOAD_TIMEOUT
     }
 
     /// Pings `peer` whenever it has been silent for a while, and completes when a ping stays unanswered.
@@ -186,7 +208,7 @@ impl BlockService {
     }
 
     fn compute_ping_timeout(&self, peer: PeerId, tolerance: Tolerance) -> Duration {
-        let extra_timeout = self.activity.get_activity(peer).get_extra_timeout(self.environment.get_time());
+        let extra_timeout = self.activity.get_activity(peer).get_extra_timeout(tolerance, self.environment.get_time());
         tolerance.compute_ping_timeout(self.get_round_trip_time(peer)) + extra_timeout
     }
 }

@@ -58,6 +58,13 @@ fn errors_count_the_missing_servers() {
 }
 
 #[test]
+fn large_save_finishes_without_a_spare_server_if_all_answer_late() {
+    let cluster = Cluster::start(2, 2, 0);
+    cluster.simulation.set_message_filter(|_| Verdict::Delay(Duration::from_millis(1500)));
+    cluster.assert_replicated(PeerId(0), &cluster.save_file(PeerId(0), None, LARGE_LENGTH));
+}
+
+#[test]
 fn full_server_gives_no_receipt() {
     for length in [SMALL_LENGTH, LARGE_LENGTH] {
         let cluster = Cluster::start(5, 1, 0);

@@ -1,13 +1,48 @@
 //! Servers whose copy of a tree is damaged or incomplete.
 
+use std::time::Duration;
+
 use meshdrive_core::content::{Availability, Content, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::list_children;
-use meshdrive_core::ids::ObjectId;
+use meshdrive_core::ids::{ObjectId, PeerId};
 use meshdrive_store::Retention;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
 use crate::repair::STEP_TIMEOUT;
 use crate::transfer::Placement;
+
+fn corrupt_object(cluster: &Cluster, server: PeerId, object: &[u8]) {
+    for entry in std::fs::read_dir(cluster.directory.path().join(server.to_string())).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(offset) = bytes.windows(object.len()).position(|window| window == object) {
+            bytes[offset] ^= 1;
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn sweep_waits_for_a_page_that_all_holders_have_lost_only_for_the_retention_period() {
+    const RETENTION: Duration = Duration::from_secs(120);
+    let cluster = Cluster::start_with(|spec| spec.retention_seconds = RETENTION.as_secs());
+    let (_, content) = cluster.save_file("file");
+    let (repair, simulation) = (cluster.get_repair(content.holders[0].peer), &cluster.simulation);
+    let page = simulation.block_on(repair.store.get(content.root.id)).unwrap();
+    for peer in (0..=WRITER.0).map(PeerId) {
+        corrupt_object(&cluster, peer, &page);
+        assert_eq!(simulation.block_on(cluster.get_repair(peer).store.read_from_disk(content.root.id)), None);
+    }
+    let unused_id = ObjectId::compute(b"unused");
+    simulation.block_on(repair.store.put(unused_id, b"unused"[..].into())).unwrap();
+    simulation.block_on(repair.store.retain(Retention::Replica, &[unused_id])).unwrap();
+    repair.request_sweep();
+    simulation.run_for(RETENTION - STEP_TIMEOUT);
+    assert!(repair.store.is_retained(Retention::Replica, unused_id));
+    simulation.run_for(RETENTION * 2);
+    assert!(!repair.store.is_retained(Retention::Replica, unused_id));
+    assert!(repair.store.has_retention(Retention::Replica, content.root.id));
+}
 
 #[test]
 fn sweep_spares_the_chunks_below_a_corrupt_root_page() {
@@ -16,14 +51,7 @@ fn sweep_spares_the_chunks_below_a_corrupt_root_page() {
     let server = content.holders[0].peer;
     let (repair, simulation) = (cluster.get_repair(server), &cluster.simulation);
     let page = simulation.block_on(repair.store.get(content.root.id)).unwrap();
-    for entry in std::fs::read_dir(cluster.directory.path().join(server.to_string())).unwrap() {
-        let path = entry.unwrap().path();
-        let mut bytes = std::fs::read(&path).unwrap();
-        if let Some(offset) = bytes.windows(page.len()).position(|window| window == page) {
-            bytes[offset] ^= 1;
-            std::fs::write(path, bytes).unwrap();
-        }
-    }
+    corrupt_object(&cluster, server, &page);
     simulation.isolate_peer(server);
     for _ in 0..2 {
         repair.request_sweep();

@@ -33,8 +33,7 @@ impl BlockService {
 impl Sweep<'_> {
     /// Marks the objects of `reference`. A subtree that several replica references share is read once.
     ///
-    /// It fails if a retained index page cannot be read. The sweep must then be dropped, because the children would look
-    /// unused.
+    /// It marks the rest and fails if a retained index page cannot be read. The children of that page then look unused.
     pub async fn mark_reference(&mut self, reference: &ReplicaReference) -> Result<(), ContentError> {
         for id in self.block_service.get_delta(reference.file_key, reference.root).unwrap_or_default() {
             self.marked.entry(id).or_default();
@@ -43,6 +42,7 @@ impl Sweep<'_> {
             return Ok(());
         }
         let (store, mut stack) = (&self.block_service.store, vec![reference.root]);
+        let mut result = Ok(());
         while let Some(object) = stack.pop() {
             if is_in_share(object, reference.stripes) {
                 let stripes = self.marked.entry(object.id).or_default();
@@ -51,14 +51,14 @@ impl Sweep<'_> {
                 if is_new && object.height > 0 {
                     match read_children(store, object).await {
                         Ok(children) => stack.extend(children),
-                        Err(error) if store.has_retention(Retention::Replica, object.id) => return Err(error),
+                        Err(error) if store.has_retention(Retention::Replica, object.id) => result = Err(error),
                         // No acquisition has completed. The next one retains all objects below this page again.
                         Err(_) => {}
                     }
                 }
             }
         }
-        Ok(())
+        result
     }
 
     /// Turns those of the replicas `ids` into cache entries that are neither marked, nor covered by a receipt or a

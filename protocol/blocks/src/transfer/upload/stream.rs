@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use event_listener::Event;
@@ -28,6 +29,9 @@ use crate::transfer::policy::window::Window;
 const MAX_WINDOW_BYTES: u64 = 24 << 20;
 /// The task, request and stream state of one object in flight.
 const OBJECT_OVERHEAD_BYTES: u64 = 16 << 10;
+
+/// Retries go on for this much longer while a holder answers late, because it has then not failed.
+const OVERLOAD_ALLOWANCE: Duration = Duration::from_secs(60);
 
 pub struct StreamState {
     /// Always valid: a failed server stays until it has a replacement.
@@ -197,7 +201,9 @@ impl UploadStream {
             }
             // An attempt may spend longer than the timeout behind other objects, so that time does not count.
             let failure_time = *first_failure_time.get_or_insert(environment.get_time());
-            let deadline = failure_time.max(self.state.lock().last_success_time) + self.options.timeout;
+            let is_overloaded = chain.iter().any(|&peer| self.block_service.is_overloaded(peer));
+            let timeout = self.options.timeout + if is_overloaded { OVERLOAD_ALLOWANCE } else { Duration::ZERO };
+            let deadline = failure_time.max(self.state.lock().last_success_time) + timeout;
             match self.replace_servers(&failures) {
                 Ok(()) if failures.len() < chain.len() => return Ok(()),
                 Ok(()) if environment.get_time() < deadline => {}

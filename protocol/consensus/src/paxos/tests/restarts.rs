@@ -31,6 +31,23 @@ fn cold_start_of_256_shards_waits_for_the_last_server_and_then_takes_few_message
 }
 
 #[test]
+fn first_start_of_256_shards_takes_few_messages_without_and_with_the_last_server() {
+    let mut cluster = Cluster::new(1, 5, 0, 256);
+    let servers = cluster.servers.clone();
+    for started in [&servers[1..], &servers[..1]] {
+        let message_count = cluster.get_message_count();
+        cluster.start_peers(started);
+        let ((), duration) = cluster.measure_duration(|| cluster.wait_for_catch_up());
+        let message_count = cluster.get_message_count() - message_count;
+        // The first four servers wait for the fifth, but not with a message for each shard.
+        let max_duration = if started.len() == 1 { ROUND_TRIP * 6 } else { TIMEOUT };
+        assert!(duration < max_duration && message_count < 256, "{message_count} messages in {duration:?}");
+        cluster.run_for(Duration::from_millis(12_345));
+    }
+    assert_eq!(cluster.append_version(servers[0], 1), 1);
+}
+
+#[test]
 fn cold_start_omits_one_server_that_has_never_started() {
     let mut cluster = Cluster::new(1, 5, 1, 1);
     let (servers, laptop) = (cluster.servers.clone(), cluster.laptops[0]);
