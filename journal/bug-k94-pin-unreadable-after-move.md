@@ -11,7 +11,7 @@ passed the visibility filter without any content.
 
 **Fix.**
 
-- The pin keeps a file that has left its name for 20 s, and until it has every file that may succeed it.
+- The pin keeps a file that was deleted, or moved within it, for 20 s, and until it has every file that may succeed it.
 - The visibility filter follows the moves to the file's present name. While that is unavailable, it shows the old name and not the new one.
 - The pin stores each directory once it has all files below it. When the directory's log gets another head, it copies its rows before any of them changes.
   A disconnected peer reads that previous tree until the new directory is whole, or until a client has read or saved in it.
@@ -25,4 +25,4 @@ A new file is still listed as unavailable until it is local. So are the remainin
 and one for each file below a moved directory. After the upgrade, a pin has previous trees once it has been complete again.
 
 **Tests.** In `tests/drive/pinned_versions.rs`: the two `replaced_directory_` tests, `previous_tree_ends_when_a_client_reads_or_saves_in_the_new_one`,
-`renamed_file_is_readable_offline_while_the_pin_is_busy` and the two `file_that_is_` tests.
+`renamed_file_is_readable_offline_while_the_pin_is_busy` and the three `file_that_is_` tests.

@@ -342,6 +342,21 @@ async fn file_that_is_deleted_and_saved_again_keeps_its_pinned_version_offline()
 }
 
 #[tokio::test]
+async fn file_that_is_saved_behind_a_backup_copy_keeps_its_pinned_version_offline() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    move_path(writer, "maps/a", "maps/a~").await?;
+    let backup = laptop.get_info(&parse_path("maps/a~"), build_read_options(Consistency::Latest)).await?;
+    save_file(writer, "maps/a", None, &build_content(1, 30 * DOWNLOAD_RATE)).await?;
+    writer.delete_file(&backup.path, WriteOptions { base_etag: Some(backup.etag), ..WriteOptions::default() }).await?;
+    wait_for_download(laptop).await?;
+    assert!(laptop.get_info(&backup.path, build_read_options(Consistency::Latest)).await.is_err());
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_first_tree(laptop, "maps").await
+}
+
+#[tokio::test]
 async fn listing_shows_a_file_set_with_a_deletion_only_when_it_is_local() -> Result<()> {
     let (_fleet, drives, [saved, deleted]) = launch_slow_pin().await?;
     let parts = [(saved, Default::default(), 100 * DOWNLOAD_RATE), (deleted, PartChange::Delete, 0)];
@@ -354,6 +369,24 @@ async fn listing_shows_a_file_set_with_a_deletion_only_when_it_is_local() -> Res
     for _ in 0..2 {
         assert_eq!(list_pinned_versions(&drives[4], "maps", Consistency::Local).await?, ["a 1", "b 1"]);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_that_has_moved_out_of_a_pin_into_a_deleted_directory_is_not_listed_offline() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    let build_options = |etag| WriteOptions { base_etag: Some(etag), ..WriteOptions::default() };
+    let directory = writer.create_directory(&parse_path("outside"), WriteOptions::default()).await?;
+    move_path(writer, "maps/a", "outside/a").await?;
+    wait_for_pinned_bytes(laptop, 5).await?;
+    let moved = writer.get_info(&parse_path("outside/a"), build_read_options(Consistency::Latest)).await?;
+    writer.delete_file(&moved.path, build_options(moved.etag)).await?;
+    writer.remove_directory(&directory.path, build_options(directory.etag)).await?;
+    assert!(laptop.get_info(&directory.path, build_read_options(Consistency::Latest)).await.is_err());
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await?, ["b 1"]);
     Ok(())
 }
 

@@ -107,6 +107,25 @@ async fn pin_completes_a_file_set_that_fits_only_once() -> Result<()> {
     wait_for_complete_pin(&laptop, LARGE_FILE_BYTES as u64 + 1005).await
 }
 
+#[tokio::test]
+#[ignore = "needs root, to mount a small file system"]
+async fn renamed_file_and_directory_keep_their_pinned_version_if_the_newest_does_not_fit() -> Result<()> {
+    let (fleet, writer, laptop) = launch_pin(1_000_000).await?;
+    let base = writer.get_info(&"job/first".parse()?, ReadOptions::default()).await?;
+    fleet.peers[0].client.overwrite("job/first", &base.etag, generate_bytes(3 * LARGE_FILE_BYTES)).await?;
+    retry_until_ok(LONG_TIMEOUT, async || laptop.list_pins().await?.remove(0).problem.context("the pin fits")).await?;
+    move_path(&writer, "job/first", "job/second").await?;
+    move_path(&writer, "job", "done").await?;
+    // The old pin ends after 60 s.
+    tokio::time::sleep(std::time::Duration::from_secs(70)).await;
+    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
+    let read_file = async || {
+        fleet.peers[4].client.read("done/first").with_consistency(meshdrive_testbed::Consistency::Offline).await
+    };
+    assert!(retry_until_ok(LONG_TIMEOUT, read_file).await?.bytes == generate_bytes(1_000_000));
+    Ok(())
+}
+
 async fn wait_for_complete_pin(drive: &HttpDrive, byte_count: u64) -> Result<()> {
     retry_until_ok(LONG_TIMEOUT, async || {
         let pin = drive.list_pins().await?.remove(0);

@@ -9,8 +9,9 @@ use meshdrive_core::ids::{KeyVersion, PathHash};
 use meshdrive_core::interface::{DriveError, DriveResult, PinStatus};
 use meshdrive_core::path::DrivePath;
 
+use crate::pins::pinned_trees::SweepGuard;
 use crate::pins::verification::VERIFIED_PINS;
-use crate::pins::{PINS, Pins, get_seal_position};
+use crate::pins::{ActivePin, PINS, Pins, get_seal_position};
 
 /// Each pin has a task and a subscription. A pin of a directory covers any number of files.
 const MAX_PIN_COUNT: usize = 256;
@@ -22,7 +23,12 @@ const KEY_DOMAIN: &str = "pinned paths";
 impl Pins {
     /// Pins `path` durably, and begins its download.
     pub async fn add_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<PinStatus> {
-        self.run_change(self.clone().store_pin(path.clone())).await
+        self.run_change(self.clone().store_pin(path.clone(), None)).await
+    }
+
+    /// Pins `path`, to which the files of the pin `predecessor` have moved. A new pin begins with their versions.
+    pub(super) async fn add_moved_pin(self: &Arc<Self>, path: &DrivePath, predecessor: PathHash) -> DriveResult<()> {
+        self.run_change(self.clone().store_pin(path.clone(), Some(predecessor))).await.map(drop)
     }
 
     /// Ends the pin of `path`.
@@ -34,7 +40,8 @@ impl Pins {
     pub(super) async fn remove_moved_pin(self: &Arc<Self>, path: &DrivePath) -> DriveResult<()> {
         let (pins, pin, path) = (self.clone(), self.hash_path(path)?, path.clone());
         self.run_change(async move {
-            let is_moved = pins.active.lock().get(&pin).is_some_and(|active| active.progress.lock().is_moved);
+            let is_moved =
+                pins.active.lock().get(&pin).is_some_and(|active| active.progress.lock().successor.is_some());
             if is_moved { pins.delete_pin(path).await } else { Ok(()) }
         })
         .await
@@ -53,7 +60,7 @@ impl Pins {
         receiver.await.unwrap_or(Err(DriveError::OutcomeUnknown))
     }
 
-    async fn store_pin(self: Arc<Self>, path: DrivePath) -> DriveResult<PinStatus> {
+    async fn store_pin(self: Arc<Self>, path: DrivePath, predecessor: Option<PathHash>) -> DriveResult<PinStatus> {
         let (pin, database) = (self.hash_path(&path)?, &self.environment.database);
         let is_new = database.get(PINS, &pin.0).is_none();
         let pin_count = database.scan_prefix::<(PathHash, SealedManifest)>(PINS, &[], None, MAX_PIN_COUNT).len();
@@ -67,6 +74,10 @@ impl Pins {
             }
             return Err(error.into());
         }
+        // The predecessor has the objects until its removal, which follows this change.
+        let files =
+            predecessor.filter(|_| is_new).into_iter().flat_map(|predecessor| self.trees.iterate_files(predecessor));
+        files.for_each(|file| self.trees.put_file(pin, &file, SweepGuard::default()));
         Ok(self.activate_pin(pin, path))
     }
 
@@ -89,6 +100,26 @@ impl Pins {
         if database.get(PINS, &pin.0).is_none() {
             return Err(DriveError::NotFound { detail: format!("{:?} is not pinned", path.as_str()), version: None });
         }
+        // A predecessor is not listed any more, but would pin `path` again after a restart.
+        let mut pins = vec![pin];
+        while let Some(predecessor) = self.find_predecessor(&pins) {
+            pins.push(predecessor);
+        }
+        for pin in pins.into_iter().rev() {
+            self.delete_rows(pin).await;
+        }
+        Ok(database.sync().await?)
+    }
+
+    /// Returns a pin outside `pins` that one of them succeeds.
+    fn find_predecessor(&self, pins: &[PathHash]) -> Option<PathHash> {
+        let is_predecessor = |(pin, active): &(&PathHash, &ActivePin)| {
+            !pins.contains(pin) && active.progress.lock().successor.is_some_and(|successor| pins.contains(&successor))
+        };
+        self.active.lock().iter().find(is_predecessor).map(|(&pin, _)| pin)
+    }
+
+    async fn delete_rows(&self, pin: PathHash) {
         // The follower must have stopped before its rows are deleted.
         if let Some(removed) = self.change_active_pins(|active| active.remove(&pin)) {
             removed.follower.cancel().await;
@@ -97,8 +128,7 @@ impl Pins {
         self.trees.iterate_files(pin).for_each(|file| self.release_file(file.file_key));
         self.trees.remove_pin(pin);
         for table in [VERIFIED_PINS, PINS] {
-            database.delete_value(table, pin.0);
+            self.environment.database.delete_value(table, pin.0);
         }
-        Ok(database.sync().await?)
     }
 }

@@ -105,9 +105,7 @@ impl PinDirectories {
                 preserved_bytes += byte_count;
             }
         }
-        let needed_bytes = progress.lock().blocked.values().copied().min().filter(|_| preserved_bytes > 0);
-        if needed_bytes.is_some_and(|needed| needed <= pins.space.get_available_bytes().saturating_add(preserved_bytes))
-        {
+        if preserved_bytes > 0 && pins.space.would_admit(&progress.lock().blocked, preserved_bytes) {
             trees.into_iter().for_each(|tree| _ = pins.end_previous_tree(tree));
         }
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::entry::EntryKind;
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, PathHash, Version};
 use meshdrive_core::interface::DriveError;
@@ -95,6 +95,18 @@ impl Pins {
             files.insert((pin, file_key), file);
         }
         Ok(files)
+    }
+
+    /// Makes the moves and file sets up to `tombstone` pass offline, unless a pin's download of another part will.
+    ///
+    /// Otherwise the visibility filter could need a server later, and the name would be listed as unavailable.
+    pub(super) fn record_tombstone(&self, file_key: FileKey, tombstone: &Entry) {
+        let parts = self.metadata_reader.list_unreturned_parts(file_key, tombstone);
+        if !parts.is_empty()
+            && parts.into_iter().all(|(key, version)| self.list_pins_without_part(key, version).is_empty())
+        {
+            self.metadata_reader.record_returned(file_key, tombstone.clone());
+        }
     }
 
     /// Returns the pins that cover `file_key`, and have neither `version` nor a later one.

@@ -52,6 +52,8 @@ pub(super) struct PinFollower {
     /// The existing directories below the pin whose files are tracked.
     tracked_directories: BTreeSet<DirectoryId>,
     directories: PinDirectories,
+    /// The pinned files whose entries must be fetched from their histories.
+    lost_entries: BTreeSet<FileKey>,
     /// The files of which a download was abandoned since their last complete one.
     abandoned: BTreeSet<FileKey>,
 }
@@ -71,6 +73,7 @@ impl PinFollower {
             listed_ancestors,
             tracked_directories,
             directories: PinDirectories::default(),
+            lost_entries: BTreeSet::new(),
             abandoned,
         }
     }
@@ -117,6 +120,7 @@ impl PinFollower {
                 () = &mut recheck => {
                     self.record_directories().await;
                     self.directories.release_previous_trees(&self.pins, self.pin, &self.progress);
+                    self.lost_entries = self.pins.fetch_lost_entries(self.pin, self.lost_entries.clone()).await;
                     self.queue_retries();
                     self.recheck_unannounced_files().await?;
                     self.release_retired_files();
@@ -207,6 +211,9 @@ impl PinFollower {
         if changes_subtree {
             return ControlFlow::Break(());
         }
+        if version.is_tombstone() {
+            self.pins.record_tombstone(version.file_key, &version.entry);
+        }
         self.track_version(version);
         ControlFlow::Continue(())
     }
@@ -245,6 +252,8 @@ impl PinFollower {
         tracked.extend(self.progress.lock().outdated.keys());
         tracked.extend(self.pins.trees.iterate_files(self.pin).map(|file| file.file_key));
         tracked.difference(&listed).for_each(|&file_key| self.retire_file(file_key));
+        let files = self.pins.trees.iterate_files(self.pin);
+        self.lost_entries = files.filter(|file| self.pins.lacks_entry(file)).map(|file| file.file_key).collect();
         self.directories.finish_listing(&self.pins, self.pin);
         self.progress.lock().is_listed = true;
         Ok(())
@@ -257,6 +266,9 @@ impl PinFollower {
             self.tracked_directories.insert(directory);
             unvisited.extend(page.next.map(|next| (directory, Some(next))));
             for entry in page.entries {
+                if entry.entry.kind == EntryKind::Tombstone && entry.is_available {
+                    self.pins.record_tombstone(entry.file_key, &entry.entry);
+                }
                 if entry.entry.kind == EntryKind::Tombstone && !self.has_newer_head(entry.file_key, entry.entry.version)
                 {
                     continue;
@@ -385,7 +397,8 @@ impl PinFollower {
         let parts =
             tombstone.iter().flat_map(|entry| &entry.transaction).flat_map(|transaction| &transaction.other_parts);
         let successors = Vec::from_iter(parts.map(|&(key, _)| key).filter(|&key| is_covered(key)));
-        let is_kept = !successors.is_empty() || tombstone.is_some() && is_covered(file_key);
+        let is_deleted = tombstone.is_some_and(|entry| entry.transaction.is_none());
+        let is_kept = !successors.is_empty() || is_deleted && is_covered(file_key);
         let mut progress = self.progress.lock();
         progress.pending.remove(&file_key);
         progress.outdated.remove(&file_key);
@@ -411,19 +424,20 @@ impl PinFollower {
 
     /// Gives up the retired files whose time is over, once the pin has every file that may succeed them.
     ///
-    /// It waits neither for a blocked file nor for the time while there is one, which may need their space. A file that was
-    /// only moved needs no space.
+    /// If their space would let a blocked file fit, it waits neither for that time nor for blocked files.
     fn release_retired_files(&mut self) {
         let (progress, now) = (self.progress.lock(), self.pins.environment.get_time());
         if progress.retired.is_empty() {
             return;
         }
+        let needs_space =
+            self.pins.space.would_admit(&progress.blocked, progress.retired.values().map(|file| file.size).sum());
         let is_awaited = |(file_key, file): (&FileKey, &PendingFile)| {
-            file.may_be_successor && !progress.blocked.contains_key(file_key)
+            file.may_be_successor && !(needs_space && progress.blocked.contains_key(file_key))
         };
         let lacks_successors = !progress.unannounced.is_empty() || progress.pending.iter().any(is_awaited);
         let is_released = |file: &RetiredFile| {
-            (now >= file.release_time || !progress.blocked.is_empty()) && !(file.has_successors && lacks_successors)
+            (now >= file.release_time || needs_space) && !(file.has_successors && lacks_successors)
         };
         let file_keys =
             Vec::from_iter(progress.retired.iter().filter(|(_, file)| is_released(file)).map(|(&key, _)| key));

@@ -5,6 +5,7 @@ mod coverage;
 mod directories;
 mod downloads;
 mod follower;
+mod lost_entries;
 mod own_saves;
 mod pinned_trees;
 mod previous_reads;
@@ -133,6 +134,7 @@ impl Pins {
                 if sealed.key_version != changes::LOCAL_KEY_VERSION {
                     self.environment.database.put_value(PINS, pin.0, &(pin, self.seal_path(pin, &path)));
                 }
+                self.restore_local_entries(pin);
                 self.activate_pin(pin, path);
             }
             None => tracing::warn!(%pin, "cannot decrypt the path of a pin"),
@@ -156,7 +158,7 @@ impl Pins {
             .active
             .lock()
             .values()
-            .filter(|pin| !pin.progress.lock().is_moved)
+            .filter(|pin| pin.progress.lock().successor.is_none())
             .map(|pin| pin.progress.lock().describe_pin(&pin.path, self.is_verified()))
             .collect();
         pins.sort_by(|left, right| left.path.cmp(&right.path));
@@ -186,7 +188,7 @@ impl Pins {
                 let follower = PinFollower::new(self.clone(), pin, path.clone(), progress.clone());
                 ActivePin { path, progress, follower: Task::spawn(&self.environment, follower.follow_pin()) }
             });
-            active_pin.progress.lock().is_moved = false;
+            active_pin.progress.lock().successor = None;
             active_pin.progress.lock().describe_pin(&active_pin.path, self.is_verified())
         })
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use meshdrive_core::environment::MonotonicTime;
-use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::ids::{FileKey, PathHash, Version};
 use meshdrive_core::interface::{PinStatus, Problem};
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::DeepestAncestor;
@@ -54,8 +54,8 @@ pub(super) struct PinProgress {
     pub damaged: BTreeMap<FileKey, u64>,
     /// The free space that each file needs before its download may start.
     pub blocked: BTreeMap<FileKey, u64>,
-    /// Whether a pin of the new path of its directory succeeds this one.
-    pub is_moved: bool,
+    /// The pin of the new path of its directory, which succeeds this one.
+    pub successor: Option<PathHash>,
     /// Why downloads are paused.
     pub write_error: Option<String>,
 }

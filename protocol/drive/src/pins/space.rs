@@ -1,10 +1,11 @@
 //! Starts only the downloads that fit on the disk, since the link may be paid by the byte.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use meshdrive_core::content_tree::Tree;
 use meshdrive_core::disk_mutex::DiskMutex;
+use meshdrive_core::ids::FileKey;
 use meshdrive_store::{ChunkStore, Retention};
 
 pub(super) struct PinSpace {
@@ -25,6 +26,11 @@ impl PinSpace {
 
     pub fn get_available_bytes(&self) -> u64 {
         self.store.get_health().available_bytes.saturating_sub(*self.reserved_bytes.lock())
+    }
+
+    /// Returns whether one of `blocked`, which has the bytes that each file needs, would fit with `freed_bytes` more.
+    pub fn would_admit(&self, blocked: &BTreeMap<FileKey, u64>, freed_bytes: u64) -> bool {
+        blocked.values().min().is_some_and(|&needed| needed <= self.get_available_bytes().saturating_add(freed_bytes))
     }
 
     /// Returns the further space that retaining `chunks` takes.

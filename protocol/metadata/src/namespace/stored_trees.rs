@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::{DirectoryPage, DriveResult, PageRequest, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
@@ -17,6 +17,16 @@ impl Namespace {
     /// Returns the log of `name` in `directory`.
     pub fn resolve_child(&self, directory: DirectoryId, name: &str) -> DriveResult<FileKey> {
         Ok(resolve_name(&self.get_naming_key()?, directory, name))
+    }
+
+    /// Reads `version` from the history of `file_key`. It is `None` if a recovery of the drive has lost it.
+    pub async fn read_past_entry(
+        &self,
+        file_key: FileKey,
+        version: Version,
+        timeout: Duration,
+    ) -> DriveResult<Option<Entry>> {
+        Ok(self.read_past_versions(file_key, version..=version, timeout).await?.pop().map(|version| version.entry))
     }
 
     /// Opens and describes `entry`, whose directory is at `parent`.

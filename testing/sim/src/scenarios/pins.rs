@@ -158,3 +158,63 @@ fn pinned_path_is_sealed_under_no_drive_key_also_after_an_upgrade() {
         }
     }
 }
+
+#[test]
+fn pin_follows_the_move_of_its_parent_whose_name_is_used_again() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(append_body(&cluster, SERVER, "jobs/north/file", WriteOptions::default())).unwrap();
+    simulation.block_on(cluster.get_services(LAPTOP).unwrap().pins.add_pin(&parse_path("jobs/north"))).unwrap();
+    assert_pinned_file_count(&simulation, &cluster, 1);
+    cluster.stop_peer(LAPTOP, World::crash_peer);
+    simulation.block_on(move_directory(&cluster, SERVER, "jobs", "done")).unwrap();
+    simulation.block_on(append_body(&cluster, SERVER, "jobs/other", WriteOptions::default())).unwrap();
+    cluster.start_peer(LAPTOP);
+    assert_pinned_file_count(&simulation, &cluster, 1);
+    assert_eq!(
+        list_pins_around_restart(&simulation, &cluster),
+        [[parse_path("done/north")], [parse_path("done/north")]]
+    );
+}
+
+#[test]
+fn removed_pin_that_has_followed_moves_does_not_return_at_a_restart() {
+    let simulation = Simulation::new(1);
+    let cluster = start_pinned_tree(&simulation, 1);
+    for (source, destination) in [("tree", "new"), ("new", "newer")] {
+        simulation.block_on(move_directory(&cluster, SERVER, source, destination)).unwrap();
+        simulation.run_for(DEFAULT_TIMEOUT);
+    }
+    simulation.block_on(cluster.get_services(LAPTOP).unwrap().pins.remove_pin(&parse_path("newer"))).unwrap();
+    assert_eq!(list_pins_around_restart(&simulation, &cluster), [[], []]);
+}
+
+#[test]
+fn pinned_version_without_its_entry_stays_readable_offline_while_a_newer_one_is_unavailable() {
+    // Release 0.1.0 had no table of pinned versions, and a salvage also discards the read watermarks.
+    for lost_tables in [&[79][..], &[79, 43]] {
+        let simulation = Simulation::new(1);
+        let cluster = start_pinned_tree(&simulation, 1);
+        let database = cluster.get_services(LAPTOP).unwrap().environment.database.clone();
+        for table in lost_tables.iter().map(|&table| meshdrive_core::environment::Table(table)) {
+            let rows = database.scan(table, std::ops::Bound::Unbounded, std::ops::Bound::Unbounded, usize::MAX);
+            rows.into_iter().for_each(|(key, _)| database.delete_value(table, key));
+        }
+        simulation.block_on(database.sync()).unwrap();
+        cluster.stop_peer(LAPTOP, World::crash_peer);
+        simulation.block_on(append_body(&cluster, SERVER, "tree/0/file", WriteOptions::default())).unwrap();
+        simulation.run_for(DEFAULT_TIMEOUT);
+        deliver_only(&simulation, |message| message.method != Method::FETCH_OBJECTS);
+        cluster.start_peer(LAPTOP);
+        simulation.run_for(DEFAULT_TIMEOUT);
+        let (services, path) = (cluster.get_services(LAPTOP).unwrap(), parse_path("tree/0/file"));
+        let read_version = |consistency| {
+            let read = services.namespace.get_info(&path, None, ReadPolicy::new(consistency, DEFAULT_TIMEOUT));
+            simulation.block_on(read).unwrap().version
+        };
+        assert_eq!(read_version(Consistency::Local), 2);
+        simulation.isolate_peer(LAPTOP);
+        simulation.run_for(DEFAULT_TIMEOUT * 2);
+        assert_eq!(read_version(Consistency::Offline), 1);
+    }
+}

@@ -216,6 +216,9 @@ impl VisibilityFilter {
             && (entry.kind == EntryKind::File || self.awaits_pinned_part(entry, read));
         let is_moved = entry.kind == EntryKind::Tombstone && entry.transaction.is_some();
         let pinned = pinned.as_ref().filter(|_| is_watermark_usable && (entry.kind == EntryKind::File || is_moved));
+        // A program has replaced the file by deleting or moving it first.
+        let is_recreated = entry.kind == EntryKind::File && pinned.is_some();
+        let returned = returned.filter(|returned| !is_recreated || returned.kind != EntryKind::Tombstone);
         let prefers_returned = || match read.policy.visibility {
             Visibility::Returned => true,
             Visibility::Pinned => self.get_pinned_entry(candidate.file_key).is_some(),
@@ -252,6 +255,13 @@ impl VisibilityFilter {
                 || self.find_permitted_pinned_entry(file_key, read).is_some_and(|old| old.version < entry.version);
             *result = match id.map_or(Readiness::Ready, |id| transaction_results[&id]) {
                 _ if blocked_indexes.contains(&index) => Err(Blocker::UnknownPart { is_available: result.is_ok() }),
+                // It was complete when it was returned, so a file that a pin still keeps must not return.
+                Readiness::Incomplete
+                    if entry.kind == EntryKind::Tombstone
+                        && self.transactions.find_unreturned_transaction(entry).is_none() =>
+                {
+                    *result
+                }
                 Readiness::Incomplete => Err(Blocker::UnknownPart { is_available: result.is_ok() }),
                 // The destination of a move is listed as unavailable, so its source must not be listed as well,
                 // unless a pin keeps the file under that name.

@@ -128,6 +128,11 @@ impl VisibilityFilter {
 }
 
 impl MetadataReader {
+    /// Returns the entry at the read watermark of `file_key`, if it is known.
+    pub fn get_returned_entry(&self, file_key: FileKey) -> Option<Entry> {
+        self.visibility_filter.watermarks.get_watermark(file_key).entry
+    }
+
     /// Returns the version of `file_key` that a pin keeps, and whether no client has got a newer one.
     pub fn get_pinned_version(&self, file_key: FileKey) -> Option<(Entry, bool)> {
         let PinnedVersion { entry, delivered_version } = self.visibility_filter.read_pinned_version(file_key)?;
