@@ -8,10 +8,8 @@ a restore were resolved before the key was looked up.
 
 **Fix.** One barrier for each move and log serves all keys, without a time limit. A call with a key confirms its path again before it proposes after a slot that
 it has not seen, and so does the batcher. The key is looked up before any directory is created, and a retry takes its parts from the saved transaction.
-A barrier in every empty log made each new file commit once for each past rotation, which independent testing showed with 365 of them. So an empty log gets one only for the last 32,
-and a slow creation is refused after 16. A creation that stalls between that check and its commit for so many rotations can still apply twice.
+[Only the first directories of a name](bug-k27-keys-below-rotated-names.md) are searched in that way.
 
-**Cost.** A write with a key reads each former directory of its path, and the first for each name commits a no-op there. The reads grow with the number of times
-that a directory name has been rotated. Such a write takes one more round trip when its file has changed since its peer last saw it.
+**Cost.** A write with a key reads those former directories of its path, and the first for each name commits a no-op there. Such a write takes one more round trip when its file has changed since its peer last saw it.
 
 **Test.** `testing/sim/src/scenarios/moved_directories.rs`.

@@ -10,6 +10,7 @@ mod listings;
 mod moved_directories;
 mod namespace;
 mod orphans;
+mod partial_moves;
 mod pins;
 mod roster_lease;
 mod round_trips;

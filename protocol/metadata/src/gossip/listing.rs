@@ -1,11 +1,14 @@
 //! Directory listings.
 
-use std::collections::BTreeMap;
+mod partial_moves;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Slot, Version};
+use meshdrive_core::interface::Consistency;
 use meshdrive_core::record::{Lease, LogId};
 
 use crate::gossip::context::Context;
@@ -49,6 +52,8 @@ struct Listing {
     positions: BTreeMap<FileKey, (Slot, Version)>,
     /// The versions that the transactions of the visible versions have added to other logs of the directory.
     required_versions: BTreeMap<FileKey, Version>,
+    /// The logs that are blocked because a part or the outcome of a transaction is unknown.
+    uncertain_keys: BTreeSet<FileKey>,
     has_tombstones: bool,
 }
 
@@ -134,6 +139,10 @@ impl MetadataReader {
             let read = Read::begin(&context.environment, ReadPolicy { min_version: 0, ..policy });
             context.check_acceptors(context.get_shard(directory), read).await?;
             let covered = self.source.refresh_page(directory, range.next, limit, read).await?;
+            // A page on a slow link may outlast the timeout, and its versions still need their checks.
+            let is_late = context.environment.get_time() >= read.deadline && policy.consistency == Consistency::Local;
+            let read =
+                if is_late && covered.end.is_some() { Read::begin(&context.environment, read.policy) } else { read };
             let page = HeadPage::read(context, directory, range.next, limit, covered.end);
             range.next = page.next;
             self.add_heads(&mut listing, &page.heads, covered.coverage, read).await;
@@ -150,6 +159,7 @@ impl MetadataReader {
                 }
             }
             self.complete_transactions(&mut listing, &range, covered.coverage, read).await?;
+            self.resolve_partial_moves(&mut listing, read)?;
             if listing.has_tombstones || !listing.entries.is_empty() || range.next.is_none() {
                 let mut entries = Vec::from_iter(listing.entries.into_values());
                 let is_truncated = entries.len() > limit;
@@ -183,6 +193,12 @@ impl MetadataReader {
                 Verdict::Absent => 0,
             };
             listing.positions.insert(file_key, (head.slot, version));
+            match verdict {
+                Verdict::Blocked(_, Blocker::UnknownPart { .. } | Blocker::Outcome) => {
+                    listing.uncertain_keys.insert(file_key)
+                }
+                _ => listing.uncertain_keys.remove(&file_key),
+            };
             let is_listed = |listed: &ListedEntry| {
                 listing.has_tombstones || !listed.is_available || listed.entry.kind != EntryKind::Tombstone
             };

@@ -85,7 +85,7 @@ pub(crate) struct ConfirmedPath {
     pub links: Vec<PathLink>,
     /// A slot of the log at `location` that was decided before that instant, or 0.
     pub known_slot: Slot,
-    /// A time before that instant.
+    /// When the path was confirmed.
     pub start_time: MonotonicTime,
 }
 
@@ -100,10 +100,9 @@ impl ConfirmedPath {
         self.components.iter().all(|component| component.get_directory_id().is_some())
     }
 
-    /// Returns by how many versions the last move in the log `file_key`, which is on the path, follows `version`.
-    pub fn get_version_age(&self, file_key: FileKey, version: Version) -> Version {
-        let link = self.links.iter().find(|link| link.file_key == file_key);
-        link.map_or(0, |link| link.last_part_version.saturating_sub(version))
+    /// Returns the last move of each component that has had one: its log, and the version before it.
+    pub fn list_last_moves(&self) -> impl Iterator<Item = (FileKey, Version)> {
+        self.links.iter().filter_map(|link| Some((link.file_key, link.last_part_version.checked_sub(1)?)))
     }
 
     /// Returns the component that is a file.
@@ -125,8 +124,7 @@ impl Namespace {
         paths: [&DrivePath; N],
         timeout: Duration,
     ) -> DriveResult<[ConfirmedPath; N]> {
-        let start_time = self.environment.get_time();
-        let deadline = start_time.saturating_add(timeout);
+        let deadline = self.environment.get_time().saturating_add(timeout);
         let predictions = join_all(paths.map(|path| self.predict_file_keys(path, timeout))).await;
         let get_slot = |&file_key: &FileKey| (file_key, self.heads.get_slot(LogId::File(file_key)));
         let known_slots = BTreeMap::from_iter(predictions.iter().filter_map(|keys| keys.last()).map(get_slot));
@@ -137,7 +135,7 @@ impl Namespace {
                 file_keys.truncate(parent.iterate_names().count());
                 let policy = ReadPolicy::new(Consistency::Latest, timeout);
                 let components = self.resolve_at_quorum(&parent, file_keys, policy, deadline).await?;
-                self.complete_path(path, components, known_slots, start_time)
+                self.complete_path(path, components, known_slots)
             }
         });
         let mut confirmed = try_join_all(confirmations).await?.into_iter();
@@ -150,7 +148,6 @@ impl Namespace {
         path: &DrivePath,
         components: Vec<Component>,
         known_slots: &BTreeMap<FileKey, Slot>,
-        start_time: MonotonicTime,
     ) -> DriveResult<ConfirmedPath> {
         let ((parent, name), mut directory, mut links) = (split_path(path)?, Directory::ROOT, Vec::new());
         for (index, name) in parent.iterate_names().enumerate() {
@@ -165,7 +162,7 @@ impl Namespace {
         }
         let location = self.locate_child(&directory, name)?;
         let known_slot = known_slots.get(&location.file_key).copied().unwrap_or(0);
-        Ok(ConfirmedPath { location, components, links, known_slot, start_time })
+        Ok(ConfirmedPath { location, components, links, known_slot, start_time: self.environment.get_time() })
     }
 
     /// Returns the components of `path` as they all were at one instant. `file_keys` predicts their logs, so that the
@@ -255,16 +252,8 @@ impl Namespace {
 
     /// Returns whether a quorum shows no move after any of `links`.
     pub(crate) async fn are_links_current(&self, links: &[PathLink], timeout: Duration) -> DriveResult<bool> {
-        Ok(self.measure_link_age(links, timeout).await? == 0)
-    }
-
-    /// Returns the most versions by which a quorum's last move in the log of one of `links` follows that link's.
-    pub(crate) async fn measure_link_age(&self, links: &[PathLink], timeout: Duration) -> DriveResult<Version> {
         let entries = try_join_all(links.iter().map(|link| self.read_directory_entry(link.file_key, timeout))).await?;
-        let get_age = |(link, entry): (&PathLink, Option<Entry>)| {
-            PathLink::new(link.file_key, entry.as_ref()).last_part_version.abs_diff(link.last_part_version)
-        };
-        Ok(links.iter().zip(entries).map(get_age).max().unwrap_or(0))
+        Ok(links.iter().zip(entries).all(|(link, entry)| PathLink::new(link.file_key, entry.as_ref()) == *link))
     }
 
     async fn read_component(&self, file_key: FileKey, policy: ReadPolicy) -> DriveResult<Option<Entry>> {

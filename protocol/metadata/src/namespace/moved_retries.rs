@@ -8,8 +8,8 @@
 //!
 //! So an earlier call's record either precedes the barrier and is found, or is never proposed.
 //!
-//! An empty log gets no barrier after [`MAX_BARRIER_AGE`], or each new file would add a record to every former directory.
-//! A slow call that creates a file therefore checks that its path is at most half as old before it proposes.
+//! A name can have had any number of directories, so only its first [`SEARCHED_DIRECTORY_COUNT`] are searched. A call that
+//! meets a name with that many *registers* its directory under its key, and searches those that earlier calls have registered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -20,7 +20,6 @@ use hashlink::LruCache;
 use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, LeaseClaim};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, RequestId, Slot, Version};
 use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -34,19 +33,30 @@ use crate::namespace::resolution::{Directory, Location};
 use crate::namespace::shared_calls::SharedCalls;
 use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
-/// In versions of a directory's log. A rotation adds 2.
-const MAX_BARRIER_AGE: Version = 64;
-/// A creation that takes longer checks the age of its path.
-const MAX_UNCHECKED_DURATION: Duration = Duration::from_secs(1);
+/// Stored registrations rely on it, so it may rise but not fall.
+const SEARCHED_DIRECTORY_COUNT: usize = 4;
 /// Distinguishes a barrier from other no-ops, such as the one that settles an intent.
 const BARRIER_ID_PREFIX: &[u8] = b"barrier";
 const MAX_CACHED_LOGS: usize = 256;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
-/// Each directory ID that a log has had, with the last version that has it.
+/// The first [`SEARCHED_DIRECTORY_COUNT`] directory IDs of a log, each with the last version that has it.
 type DirectoryIds = BTreeMap<DirectoryId, Version>;
 /// The moves that took a directory from a path. Each is a log and the version before the move.
 type Moves = BTreeSet<(FileKey, Version)>;
+
+/// The directories in which an earlier call for a path may write without having registered them.
+struct FormerDirectories {
+    moves_by_directory: BTreeMap<DirectoryId, Moves>,
+    /// Whether a name has had [`SEARCHED_DIRECTORY_COUNT`] directories, so that a call may write in a further one.
+    is_incomplete: bool,
+}
+
+fn add_directory_id(ids: &mut DirectoryIds, entry: &Entry) {
+    if let Some(id) = entry.directory_id.filter(|id| ids.len() < SEARCHED_DIRECTORY_COUNT || ids.contains_key(id)) {
+        ids.insert(id, entry.version);
+    }
+}
 
 /// What this peer's writes share of their work on former logs.
 pub(crate) struct MoveCache {
@@ -68,13 +78,11 @@ pub(crate) struct PathStatus {
     confirmed_slot: AtomicU64,
     /// Whether a confirmation has found a move.
     is_moved: AtomicBool,
-    /// A time before the first confirmation.
-    start_time: MonotonicTime,
 }
 
 impl PathStatus {
-    pub fn new(confirmed_slot: Slot, start_time: MonotonicTime) -> Self {
-        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into(), start_time }
+    pub fn new(confirmed_slot: Slot, _start_time: meshdrive_core::environment::MonotonicTime) -> Self {
+        Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into() }
     }
 }
 
@@ -94,7 +102,19 @@ impl Namespace {
         if options.idempotency_key.is_none() {
             return Ok(None);
         }
-        let mut directories = self.list_moved_directories(path, options.timeout).await?;
+        let FormerDirectories { moves_by_directory: mut directories, is_incomplete } =
+            self.list_moved_directories(path, options.timeout).await?;
+        if is_incomplete {
+            let registered =
+                self.register_directory(&path.location.path, options, path.location.file_key.directory).await?;
+            // A later call may have registered first, and then has not seen this one.
+            if !registered.is_empty() && !self.are_links_current(&path.links, options.timeout).await? {
+                return Err(build_moved_error(&path.location.path));
+            }
+            for directory in registered {
+                directories.entry(directory).or_default().extend(path.list_last_moves());
+            }
+        }
         if path.has_parent_id() && !path.has_parent() {
             // The retry of a saved write must not create the removed directory again.
             directories.insert(path.location.file_key.directory, Moves::new());
@@ -103,8 +123,7 @@ impl Namespace {
             let location =
                 Location { file_key: self.derive_child_key(directory, &path.location.name)?, ..path.location.clone() };
             let write = self.begin_write_at(location, BaseRule::Optional, options.clone());
-            let is_recent = moves.iter().any(|&(key, version)| path.get_version_age(key, version) <= MAX_BARRIER_AGE);
-            DriveResult::Ok(write.is_saved_before_barrier(&moves, is_recent).await?.then_some(write.location))
+            DriveResult::Ok(write.is_saved_before_barrier(&moves).await?.then_some(write.location))
         };
         let searches = stream::iter(directories).map(search_directory).buffered(MAX_CONCURRENT_LOOKUPS);
         Ok(searches.try_collect::<Vec<_>>().await?.into_iter().flatten().next())
@@ -118,28 +137,28 @@ impl Namespace {
     /// Example: `a` was moved to `b`. For `a/x/f` it returns `b/x`, or the ID that `b/x` would get.
     ///
     /// It sends no message unless a directory on `path` has been moved.
-    async fn list_moved_directories(
-        &self,
-        path: &ConfirmedPath,
-        timeout: Duration,
-    ) -> DriveResult<BTreeMap<DirectoryId, Moves>> {
-        let mut directories = BTreeMap::<DirectoryId, Moves>::new();
+    async fn list_moved_directories(&self, path: &ConfirmedPath, timeout: Duration) -> DriveResult<FormerDirectories> {
+        let (mut directories, mut is_incomplete) = (BTreeMap::<DirectoryId, Moves>::new(), false);
         for (index, name) in path.location.parent.iterate_names().enumerate() {
             let list_children = |(parent, moves): (DirectoryId, Moves)| async move {
                 let file_key = self.derive_child_key(parent, name)?;
                 let entry = self.read_directory_entry(file_key, timeout).await?;
                 let ids = self.list_directory_ids(file_key, entry.as_ref(), timeout).await?;
-                let ids = Vec::from_iter(ids.into_keys().chain([predict_directory_id(file_key, entry.as_ref())]));
-                DriveResult::Ok((ids, moves))
+                let is_full = ids.len() == SEARCHED_DIRECTORY_COUNT;
+                let next_id = (!is_full).then(|| predict_directory_id(file_key, entry.as_ref()));
+                DriveResult::Ok((Vec::from_iter(ids.into_keys().chain(next_id)), moves, is_full))
             };
             let children = stream::iter(std::mem::take(&mut directories)).map(list_children);
-            for (ids, moves) in children.buffered(MAX_CONCURRENT_LOOKUPS).try_collect::<Vec<_>>().await? {
+            for (ids, moves, is_full) in children.buffered(MAX_CONCURRENT_LOOKUPS).try_collect::<Vec<_>>().await? {
+                is_incomplete |= is_full;
                 ids.into_iter().for_each(|id| directories.entry(id).or_default().extend(&moves));
             }
             let Some(version) = path.components.get(index).and_then(|component| component.version.as_ref()) else {
                 continue;
             };
-            for (id, last_version) in self.list_directory_ids(version.file_key, Some(&version.entry), timeout).await? {
+            let ids = self.list_directory_ids(version.file_key, Some(&version.entry), timeout).await?;
+            is_incomplete |= ids.len() == SEARCHED_DIRECTORY_COUNT;
+            for (id, last_version) in ids {
                 let moves = directories.entry(id).or_default();
                 moves.extend((last_version < version.entry.version).then_some((version.file_key, last_version)));
             }
@@ -148,7 +167,7 @@ impl Namespace {
                 directories.remove(&current_id);
             }
         }
-        Ok(directories)
+        Ok(FormerDirectories { moves_by_directory: directories, is_incomplete })
     }
 
     /// Returns the directory IDs of the log `file_key` up to `entry`.
@@ -169,13 +188,13 @@ impl Namespace {
                 let mut ids = DirectoryIds::new();
                 for first_version in (1..last_move).step_by(MAX_PAGE_LENGTH) {
                     let page = self.read_past_versions(file_key, first_version..=last_move - 1, timeout).await?;
-                    ids.extend(page.iter().filter_map(|past| Some((past.entry.directory_id?, past.entry.version))));
+                    page.iter().for_each(|past| add_directory_id(&mut ids, &past.entry));
                 }
                 cache.lock().insert((file_key, last_move), ids.clone());
                 ids
             }
         };
-        ids.extend(entry.directory_id.map(|id| (id, entry.version)));
+        add_directory_id(&mut ids, entry);
         Ok(ids)
     }
 }
@@ -187,17 +206,20 @@ impl PendingWrite<'_> {
         if self.is_saved || self.options.idempotency_key.is_none() {
             return Ok(self.is_saved);
         }
-        let directories = self.namespace.list_moved_directories(other_path, self.options.timeout).await?;
+        let former = self.namespace.list_moved_directories(other_path, self.options.timeout).await?;
         let is_removed = other_path.has_parent_id() && !other_path.has_parent();
-        if directories.is_empty() && !is_removed {
+        if former.moves_by_directory.is_empty() && !is_removed {
             return Ok(false);
         }
-        self.is_saved_before_barrier(&directories.into_values().flatten().collect(), true).await
+        let unsearched_moves = other_path.list_last_moves().filter(|_| former.is_incomplete);
+        self.is_saved_before_barrier(
+            &former.moves_by_directory.into_values().flatten().chain(unsearched_moves).collect(),
+        )
+        .await
     }
 
-    /// Returns whether the log has this write. It first commits the barrier of `moves`, if there are any, unless
-    /// the log is empty and no move `is_recent`.
-    async fn is_saved_before_barrier(&self, moves: &Moves, is_recent: bool) -> DriveResult<bool> {
+    /// Returns whether the log has this write. It first commits the barrier of `moves`, if there are any.
+    async fn is_saved_before_barrier(&self, moves: &Moves) -> DriveResult<bool> {
         let mut barrier_id = RequestId(truncate_hash(hash_value("barrier", moves)));
         barrier_id.0[..BARRIER_ID_PREFIX.len()].copy_from_slice(BARRIER_ID_PREFIX);
         let request = CommitRequest { batched_request_ids: vec![barrier_id], ..self.build_request() };
@@ -206,8 +228,7 @@ impl PendingWrite<'_> {
             let records = namespace.consensus.proposer.find_requests(&request).await;
             let records = records.map_err(|error| namespace.convert_consensus_error(error))?;
             let is_saved = records.get(&self.request_id).is_some_and(|record| !is_fence(record));
-            let is_exempt = !is_recent && namespace.heads.get_slot(LogId::File(self.get_file_key())) == 0;
-            if is_saved || is_exempt || has_barrier || records.contains_key(&barrier_id) {
+            if is_saved || has_barrier || records.contains_key(&barrier_id) {
                 return Ok(is_saved);
             }
             let (key, commit) = ((self.get_file_key(), barrier_id), |timeout| self.commit_barrier(barrier_id, timeout));
@@ -236,19 +257,15 @@ impl PendingWrite<'_> {
 
     /// Fails if the slots up to `head_slot`, which are decided, may include a barrier that excludes this call.
     pub(crate) async fn check_path(&self, head_slot: Slot) -> DriveResult<()> {
-        let PathStatus { confirmed_slot, is_moved, start_time } = &*self.path_status;
+        let PathStatus { confirmed_slot, is_moved } = &*self.path_status;
         let head = self.namespace.heads.get_head(LogId::File(self.get_file_key()));
         if let Some(head) = head.filter(|head| head.slot > 1 && !head.request_id.0.starts_with(BARRIER_ID_PREFIX)) {
             _ = confirmed_slot.compare_exchange(head.slot - 1, head.slot, Ordering::SeqCst, Ordering::SeqCst);
         }
-        let max_age = if head_slot > confirmed_slot.load(Ordering::SeqCst) {
-            0
-        } else if head_slot == 0 && self.namespace.environment.get_time() > *start_time + MAX_UNCHECKED_DURATION {
-            MAX_BARRIER_AGE / 2
-        } else {
+        if head_slot <= confirmed_slot.load(Ordering::SeqCst) {
             return Ok(());
-        };
-        if self.namespace.measure_link_age(self.list_checked_links(), self.options.timeout).await? > max_age {
+        }
+        if !self.namespace.are_links_current(self.list_checked_links(), self.options.timeout).await? {
             is_moved.store(true, Ordering::SeqCst);
             return Err(build_moved_error(self.get_path()));
         }

@@ -142,7 +142,7 @@ fn retry_after_many_moves_applies_once_although_the_first_call_commits_late() ->
 }
 
 #[test]
-fn creation_applies_once_although_its_first_directory_is_too_old_for_a_barrier() -> DriveResult<()> {
+fn slow_creation_applies_once_after_many_rotations() -> DriveResult<()> {
     const ROTATION_COUNT: usize = 45;
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
@@ -402,6 +402,81 @@ fn restore_saves_no_version_of_the_directory_that_had_its_path_before() -> Drive
         let write = namespace.begin_write(&old.path, BaseRule::RequiredIfExists, WriteOptions::default()).await?;
         let result = write.check_restore_source(meshdrive_core::interface::parse_file_id(&old.file_id)?).await;
         assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn creation_applies_once_although_its_proposal_is_delayed_for_many_rotations() -> DriveResult<()> {
+    for earlier_rotation_count in [0, 3, 4, 10] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let rotate_directory = async |indexes: std::ops::Range<usize>| {
+            for index in indexes {
+                move_directory(&cluster, SERVER, "x", &format!("old-{index}")).await?;
+            }
+            cluster
+                .get_services(SERVER)
+                .unwrap()
+                .namespace
+                .create_directory(&parse_path("x"), WriteOptions::default())
+                .await
+        };
+        let directory = simulation.block_on(rotate_directory(0..earlier_rotation_count))?.directory_id.unwrap();
+        simulation.run_for(DEFAULT_TIMEOUT);
+        simulation.set_message_filter(move |message| {
+            let fast_log =
+                message.decode_request::<Envelope<FastAccept>>().map(|request| request.body.proposal.record.log);
+            let log = fast_log
+                .or(message.decode_request::<Envelope<Accept>>().map(|request| request.body.vote.proposal.record.log));
+            let is_creation = matches!(log, Some(LogId::File(file_key)) if file_key.directory.to_string() == directory);
+            if is_creation && message.source == LAPTOP { Verdict::Hold } else { Verdict::Deliver }
+        });
+        let create_file = async |services: Arc<Services>| {
+            services
+                .saver
+                .save_file(&parse_path("x/f"), WriteMode::Replace, Bytes::new().into(), build_keyed_options(None))
+                .await
+        };
+        let _first_call = cluster.world.spawn_on(LAPTOP, create_file(cluster.get_services(LAPTOP).unwrap()));
+        simulation.run_for(DEFAULT_TIMEOUT / 20);
+        simulation.pause_peer(LAPTOP);
+        simulation.block_on(rotate_directory(earlier_rotation_count..earlier_rotation_count + 40))?;
+        let count_logs = || cluster.checker.lock_model().list_file_keys().len();
+        let log_count = count_logs();
+        simulation.block_on(create_file(cluster.get_services(cluster.plan.topology.get_sibling(LAPTOP)).unwrap()))?;
+        assert!(count_logs() - log_count <= 6);
+        simulation.clear_message_filter();
+        simulation.release_held_messages();
+        simulation.resume_peer(LAPTOP);
+        simulation.run_for(DEFAULT_TIMEOUT * 2);
+        let count_files = |path: &str| simulation.block_on(list_etags(&cluster, path)).len();
+        assert_eq!(
+            count_files("x") + count_files(&format!("old-{earlier_rotation_count}")),
+            1,
+            "{earlier_rotation_count}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn retry_finds_its_result_in_any_of_many_former_directories() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let append = async |peer, index: usize| {
+        let options = WriteOptions { idempotency_key: Some(index.to_string()), ..WriteOptions::default() };
+        append_body(&cluster, peer, "x/y/f", options).await.map(|version| version.etag)
+    };
+    simulation.block_on(async {
+        let mut etags = Vec::new();
+        for index in 0..14 {
+            etags.push(append(LAPTOP, index).await?);
+            move_directory(&cluster, SERVER, if index % 7 == 6 { "x" } else { "x/y" }, &format!("old-{index}")).await?;
+        }
+        for (index, etag) in etags.into_iter().enumerate() {
+            assert_eq!(append(cluster.plan.topology.get_sibling(LAPTOP), index).await?, etag, "key {index}");
+        }
         Ok(())
     })
 }

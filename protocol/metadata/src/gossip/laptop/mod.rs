@@ -39,6 +39,8 @@ const MIN_PAGE_LENGTH: usize = 16;
 const PAGE_GROWTH_FACTOR: usize = 4;
 /// A page that takes longer, besides the round trips, is requested again in short pages. A `latest` one gets twice as long.
 const SLOW_PAGE_DURATION: Duration = Duration::from_secs(2);
+/// How long a laptop whose polls have not failed waits for any reply before it lists its stored heads.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 
 pub(crate) struct LaptopSource {
     context: Arc<Context>,
@@ -102,7 +104,11 @@ impl LaptopSource {
                 environment.sleep(RETRY_INTERVAL).await;
                 let is_connected = read.is_latest() || self.lookups.probe_servers().await || is_receiving();
                 is_reply_pending.store(is_connected, Ordering::Relaxed);
-                if !is_connected {
+                // The page itself can delay the probes, and its own first bytes, until the link's queue has drained.
+                let may_be_congested = !read.is_offline()
+                    && environment.get_time() < start_time + MAX_QUEUE_DELAY
+                    && !self.poller.attachments.lock().list_sessions().is_empty();
+                if !is_connected && !may_be_congested {
                     return None;
                 }
             }

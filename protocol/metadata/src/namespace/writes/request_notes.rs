@@ -1,4 +1,4 @@
-//! Stores the progress of a request that consists of many writes, so that its retry through any peer finds it.
+//! Stores what the retry of a request, through any peer, needs to know of its earlier calls.
 //!
 //! The idempotency key and the path select an internal log. Each note is a version whose sealed manifest has it as its name.
 
@@ -12,12 +12,16 @@ use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::resolution::Location;
 use crate::namespace::{BaseRule, LogState, Namespace};
 
+/// The hash contexts of the two logs that a request can have.
+const PROGRESS_LOG: &str = "request notes";
+const DIRECTORY_LOG: &str = "request directories";
+
 impl Namespace {
     /// Asks a quorum for the newest note of the request for `path` with the idempotency key in `options`.
     pub async fn read_request_note(&self, path: &DrivePath, options: &WriteOptions) -> DriveResult<Option<String>> {
         let policy =
             ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Latest, options.timeout) };
-        let version = self.read_version(self.locate_notes(path, options)?.file_key, policy).await?;
+        let version = self.read_version(self.locate_notes(PROGRESS_LOG, path, options)?.file_key, policy).await?;
         Ok(version.map(|version| version.manifest.name))
     }
 
@@ -31,7 +35,8 @@ impl Namespace {
     ) -> DriveResult<()> {
         self.check_writer_role(options.timeout).await?;
         let note_options = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
-        let write = self.begin_write_at(self.locate_notes(path, options)?, BaseRule::Optional, note_options);
+        let write =
+            self.begin_write_at(self.locate_notes(PROGRESS_LOG, path, options)?, BaseRule::Optional, note_options);
         let build_draft = |state: LogState| match state.get_version() < number {
             true => write.build_write_draft(&state, self.draft_version(&state, EntryKind::Tombstone, note)),
             false => Err(DriveError::StaleVersion(None)),
@@ -42,9 +47,44 @@ impl Namespace {
         }
     }
 
-    fn locate_notes(&self, path: &DrivePath, options: &WriteOptions) -> DriveResult<Location> {
+    /// Notes that a call of the write to `path` may commit in `directory`. Returns the other directories that its calls
+    /// have noted.
+    pub(crate) async fn register_directory(
+        &self,
+        path: &DrivePath,
+        options: &WriteOptions,
+        directory: DirectoryId,
+    ) -> DriveResult<Vec<DirectoryId>> {
+        let note_options = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
+        let write =
+            self.begin_write_at(self.locate_notes(DIRECTORY_LOG, path, options)?, BaseRule::Optional, note_options);
+        let mut directories = Vec::new();
+        let build_draft = |state: LogState| {
+            let note = state.current.as_ref().map_or("", |version| &version.manifest.name);
+            directories = note.split_whitespace().filter_map(|id| id.parse::<DirectoryId>().ok()).collect();
+            if directories.contains(&directory) {
+                return Err(DriveError::StaleVersion(None));
+            }
+            write.build_write_draft(
+                &state,
+                self.draft_version(&state, EntryKind::Tombstone, &format!("{note} {directory}")),
+            )
+        };
+        match write.commit_draft(write.build_request(), build_draft).await {
+            Ok(_) | Err(DriveError::StaleVersion(_)) => {
+                Ok(directories.into_iter().filter(|&id| id != directory).collect())
+            }
+            // The write itself has not been proposed, so its outcome is known.
+            Err(DriveError::OutcomeUnknown) => {
+                Err(DriveError::Unavailable(format!("no quorum recorded the directory of {:?}", path.as_str())))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn locate_notes(&self, kind: &'static str, path: &DrivePath, options: &WriteOptions) -> DriveResult<Location> {
         let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
-        let hash = self.get_naming_key()?.hash_value("request notes", &(member, &options.idempotency_key, path.fold()));
+        let hash = self.get_naming_key()?.hash_value(kind, &(member, &options.idempotency_key, path.fold()));
         let file_key = FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(truncate_hash(hash)) };
         Ok(Location { file_key, parent: DrivePath::ROOT, name: String::new(), path: path.clone() })
     }

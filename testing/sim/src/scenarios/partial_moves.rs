@@ -1,0 +1,59 @@
+//! Listings on a peer that has received only some records of a file's moves.
+
+use meshdrive_core::interface::{PageRequest, parse_file_id};
+
+use super::*;
+
+const READER: PeerId = PeerId(3);
+
+#[test]
+fn cut_off_server_never_lists_a_moved_file_under_two_names() -> DriveResult<()> {
+    const NAMES: [&str; 4] = ["d/a", "d/b", "d/c", "d/e"];
+    // Each bit says whether the newest record of the name with that index reaches the reader.
+    for arrivals in 0..1 << NAMES.len() {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let [writer, reader] = [SERVER, READER].map(|peer| cluster.get_services(peer).unwrap());
+        let mut file = simulation.block_on(append_body(&cluster, SERVER, NAMES[0], WriteOptions::default()))?;
+        // An earlier life of each name keeps it from being known as new.
+        for name in &NAMES[1..] {
+            simulation.block_on(async {
+                let options = WriteOptions {
+                    base_etag: Some(append_body(&cluster, SERVER, name, WriteOptions::default()).await?.etag),
+                    ..WriteOptions::default()
+                };
+                writer
+                    .namespace
+                    .begin_write(&parse_path(name), BaseRule::Required, options)
+                    .await?
+                    .commit_deletion()
+                    .await
+            })?;
+        }
+        simulation.run_for(DEFAULT_TIMEOUT);
+        let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+        simulation.block_on(reader.namespace.get_info(&file.path, None, policy))?;
+        simulation.isolate_peer(READER);
+        let mut logs = vec![LogId::File(parse_file_id(&file.file_id)?)];
+        for name in &NAMES[1..] {
+            let request =
+                MoveRequest { from: file.path, to: parse_path(name), from_etag: Some(file.etag), ..Default::default() };
+            file = simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default()))?;
+            logs.push(LogId::File(parse_file_id(&file.file_id)?));
+        }
+        simulation.run_for(DEFAULT_TIMEOUT);
+        for (_, &log) in logs.iter().enumerate().filter(|(index, _)| arrivals >> index & 1 == 1) {
+            reader.heads.add_verified_record(writer.heads.get_head(log).unwrap());
+        }
+        let result =
+            simulation.block_on(reader.namespace.list_directory(&parse_path("d"), &PageRequest::default(), policy));
+        match result.map(|page| Vec::from_iter(page.entries.into_iter().map(|entry| entry.name))) {
+            Ok(names) => assert_eq!(names.len(), 1, "arrivals {arrivals:04b}: {names:?}"),
+            Err(error) => {
+                let is_partial = (1..(1 << NAMES.len()) - 1).contains(&arrivals);
+                assert!(is_partial && matches!(error, DriveError::Unavailable(_)), "arrivals {arrivals:04b}: {error}");
+            }
+        }
+    }
+    Ok(())
+}
