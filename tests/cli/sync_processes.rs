@@ -168,3 +168,19 @@ async fn lease_is_released_after_a_rename_of_its_directory() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn save_that_renames_the_only_file_away_causes_no_pause() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir work; echo first > work/plan").await?;
+    let _process = start_sync(&ana).await?;
+    wait_for_status(&ana, "1 file saved, 0 pending").await?;
+    let start_time = std::time::Instant::now();
+    ana.run_script("mv work/plan work/plan~; sleep 0.3; echo second > work/plan").await?;
+    // A directory that stays empty for 1 s pauses.
+    if start_time.elapsed().as_millis() < 900 {
+        ana.retry_script("meshdrive cat north/plan | grep second || grep paused errors").await?;
+        assert_eq!(ana.run_script("meshdrive cat north/plan").await?, "second\n");
+    }
+    Ok(())
+}

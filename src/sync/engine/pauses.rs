@@ -115,6 +115,12 @@ impl Engine {
         }
         let is_empty = self.tree.get_recorded_file_count() > 0
             && self.tree.iterate_descendants("").all(|(_, node)| node.local.is_none());
+        // A rename or a save of the only entry leaves the directory empty until its next step is observed.
+        if is_empty && self.tree.iterate_unsettled().any(|(key, _)| self.delays.is_changing(key)) {
+            self.cancel_queued_jobs();
+            plan.actions.clear();
+            return Ok(());
+        }
         let is_complete = self.tree.get_unlisted_keys().is_empty();
         let mut identity = self.pauses.saved_state.identity;
         let mut is_outdated = false;
