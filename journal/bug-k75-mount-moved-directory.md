@@ -10,8 +10,7 @@ gives the new path. Changes share a lock that a directory's rename holds exclusi
 
 - Following inside the mount was not enough: `rsync` opens the path from `getcwd`, which the kernel answers alone. The mount now watches the working directories in `/proc` and has a child
   process look up the new path. A lookup by one of its own threads would keep a killed mount from exiting.
-- A quorum check before `mkdir` still misplaced 3 of about 160 directories at 3 renames a second. An entry that lands at the old path is now moved to the right one. A precondition
-  on the parent's ID in the API would avoid that second step, and was not built.
+- A quorum check before `mkdir` still misplaced 3 of about 160 directories at 3 renames a second. The parent's ID is now [a precondition](bug-mount-directory-races.md).
 
 **Cost.** Below the root, `mkdir`, `symlink`, `rmdir`, a rename into another directory and a change of a directory's attributes take one more round trip. Other changes and each failed lookup
 make one more request to the local peer. A directory's rename delays the mount's other changes.

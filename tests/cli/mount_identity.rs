@@ -106,3 +106,22 @@ async fn one_of_two_mounts_creates_a_directory_and_a_rename_replaces_a_colleague
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and perl"]
+async fn colleagues_append_between_stat_and_open_changes_the_inode_number_except_for_cp() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo 1 > drive/log").await?;
+    for (name, expected_exit_code) in [("cp", 0), ("tail", 1)] {
+        ana.run_script(&format!("ln -s /usr/bin/perl {name}")).await?;
+        let mut program = ana.spawn_command(&format!(
+            r#"./{name} -e '$| = 1; $number = (stat "drive/log")[1]; print "listed\n"; <STDIN>;
+                open F, "drive/log" or die; exit((stat F)[1] != $number)'"#
+        ))?;
+        program.read_until("listed").await?;
+        ben.run_script("echo 2 | meshdrive append log").await?;
+        ana.run_script("meshdrive cat --consistency latest log").await?;
+        assert_eq!(program.wait_for_exit_code().await?, Some(expected_exit_code), "{name}");
+    }
+    Ok(())
+}

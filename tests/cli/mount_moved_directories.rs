@@ -210,3 +210,54 @@ os.unlink("notes"); os.unlink("sites.gpkg")'"#,
     assert_eq!(list_names(&ben, "south/job").await?, "sites.gpkg\n");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn no_call_fails_or_reaches_a_replacement_during_a_colleagues_renames() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    // Each round begins with one rename, because a call gives up if its directory moves during each of its attempts.
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; mkdir "drive/job-0"; chdir "drive/job-0" or die; mkdir "done"; print "ready\n";
+            sub check { $_[0] or print "$_[1]: $!\n" }
+            until (-e "$ENV{HOME}/stop") {
+                check open(F, ">", "new"), "open"; print F ++$number; check close(F), "close"; check chmod(0600, "new"), "chmod";
+                check rename("new", $number % 2 ? "plan" : "done/plan"), "rename";
+                check mkdir("day"), "mkdir"; check symlink("plan", "day/link"), "symlink";
+                check unlink("day/link"), "unlink"; check rmdir("day"), "rmdir"; open G, ">", "$ENV{HOME}/round";
+            } print "ended\n"'"#,
+    )?;
+    program.read_until("ready").await?;
+    for index in 0..RENAME_COUNT {
+        ana.run_script("rm -f round; until [ -e round ]; do sleep 0.01; done").await?;
+        ben.retry_script(&format!("meshdrive mv job-{index} job-{}", index + 1)).await?;
+        if index % 2 == 0 {
+            ben.run_script(&format!("printf ben | meshdrive put - job-{index}/plan")).await?;
+        }
+    }
+    ana.run_script("touch stop").await?;
+    assert_eq!(program.read_until("ended").await?, "ended\n");
+    assert_eq!(list_names(&ben, "/").await?.lines().count(), RENAME_COUNT / 2 + 1);
+    for index in (0..RENAME_COUNT).step_by(2) {
+        let script = format!("meshdrive ls --consistency latest job-{index}; meshdrive cat job-{index}/plan");
+        assert_eq!(ben.run_script(&script).await?, "plan\nben");
+    }
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn edit_of_a_shapefile_opens_its_next_part_after_the_rename() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("mkdir drive/job; for part in shp shx dbf; do printf 1 > drive/job/sites.$part; done").await?;
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; chdir "drive/job"; open S, "+<", "sites.shp"; syswrite S, 2; print "opened\n"; <STDIN>;
+            open T, "+<", "sites.dbf" or die $!; syswrite T, 2; close S and close T or die $!'"#,
+    )?;
+    program.read_until("opened").await?;
+    ben.retry_script("meshdrive mv job final").await?;
+    ana.run_script("meshdrive ls --consistency latest final").await?;
+    assert_eq!(program.wait_for_exit_code().await?, Some(0));
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest final >&2; cat drive/final/*").await?, "221");
+    Ok(())
+}

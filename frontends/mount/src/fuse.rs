@@ -90,7 +90,11 @@ fn describe_inode(inode: &Inode) -> FileAttr {
 
 /// A reply to a lookup cannot carry a serial number, so the kernel must ask for the attributes of another spelling.
 fn select_attribute_ttl(inode: &Inode, ttl: Duration) -> Duration {
-    if inode.serial_number == inode.number { ttl } else { Duration::ZERO }
+    if inode.serial_number == inode.number && !inode.state.lock().has_other_serial_numbers {
+        ttl
+    } else {
+        Duration::ZERO
+    }
 }
 
 /// Returns whether the inode at the name of `inode` may depend on the caller.
@@ -111,7 +115,8 @@ impl FuseAdapter {
     /// `mv` sees two serial numbers for two spellings, because it refuses to rename a file to itself.
     async fn describe_attributes(&self, context: &Context, inode: &Inode) -> AttrResponse {
         let is_shared = inode.serial_number != inode.number && get_program_name(context.pid()).await != "mv";
-        let ino = if is_shared { inode.serial_number } else { inode.number };
+        let own_number = if is_shared { inode.serial_number } else { inode.number };
+        let ino = self.0.find_first_serial_number(context.pid(), inode).unwrap_or(own_number);
         let ttl = select_attribute_ttl(inode, self.0.kernel_entries.select_ttl(inode.number));
         AttrResponse::new(ttl, FileAttr { ino, ..describe_inode(inode) })
     }
@@ -152,7 +157,7 @@ impl FuseAdapter {
 
     /// Runs `change` of `paths`. No lookup during or after it uses an earlier listing, also when the kernel repeats it
     /// after `ESTALE`.
-    async fn run_change<T>(&self, paths: &[DrivePath], change: impl Future<Output = MountResult<T>>) -> Result<T> {
+    async fn run_change<T>(&self, paths: &[DrivePath], change: impl Future<Output = MountResult<T>>) -> MountResult<T> {
         let _call = self.0.kernel_entries.begin_directory_call();
         let invalidate_listings = || {
             self.0.listed_versions.lock().invalidate_all();
@@ -161,7 +166,7 @@ impl FuseAdapter {
         invalidate_listings();
         let result = change.await;
         invalidate_listings();
-        Ok(result?)
+        result
     }
 
     /// Runs `change`, which adds or removes the entry `name` of the directory `parent`.
@@ -169,7 +174,7 @@ impl FuseAdapter {
         &self,
         (parent, name): (INodeNo, &OsStr),
         consistency: Consistency,
-        change: impl FnOnce(DrivePath, RenameGuard) -> F,
+        change: impl Fn(Arc<Inode>, DrivePath, RenameGuard) -> F,
     ) -> Result<T>
     where
         F: Future<Output = MountResult<T>>,
@@ -178,34 +183,14 @@ impl FuseAdapter {
         let rename_guard = Arc::new(Arc::clone(&self.0.rename_lock).read_owned().await);
         let directory = self.0.get_inode(parent)?;
         self.0.update_directory_path(&directory, consistency).await?;
-        let (directory_path, path) = (directory.get_path(), self.0.get_child_path(parent, name)?);
-        let change = change(path.clone(), Arc::clone(&rename_guard));
-        let result = match self.run_change(std::slice::from_ref(&path), change).await {
-            Ok(result) => result,
-            Err(errno) => return Err(self.0.explain_missing_entry(errno, &directory, &directory_path).await),
+        let run_change = || async {
+            let path = self.0.get_child_path(parent, name)?;
+            let change = change(Arc::clone(&directory), path.clone(), Arc::clone(&rename_guard));
+            self.run_change(&[path], change).await
         };
+        let result = self.0.run_in_directories(std::slice::from_ref(&directory), run_change).await?;
         self.0.touch_directory(parent);
         Ok(result)
-    }
-
-    /// Runs `create`, which saves a directory or a link as the entry `name` of `parent`.
-    async fn create_entry<F>(
-        &self,
-        context: &Context,
-        (parent, name): (INodeNo, &OsStr),
-        create: impl FnOnce(DrivePath) -> F,
-    ) -> Result<EntryResponse>
-    where
-        F: Future<Output = MountResult<Arc<Inode>>>,
-    {
-        let directory = self.0.get_inode(parent)?;
-        let creation = self.change_entry((parent, name), Consistency::Latest, |path, _| async {
-            let request_time_ns = get_current_time();
-            let inode = create(path).await?;
-            let result = self.0.correct_parent(context.pid(), &inode, &directory, false, request_time_ns).await;
-            result.inspect_err(|_| self.0.inodes.lock().remove_references(inode.number, 1)).map(|()| inode)
-        });
-        Ok(self.describe_entry(&*creation.await?))
     }
 }
 
@@ -230,6 +215,9 @@ impl AsyncFilesystem for FuseAdapter {
         let result = self.0.look_up_child(context.pid(), parent, name).await;
         let inode = self.0.record_read_result(context.pid(), result).await?;
         self.0.creations.wait_for_acquisition(context.pid(), inode.number).await;
+        if !inode.is_directory() {
+            self.0.record_found_file(context.pid(), &inode).await;
+        }
         let is_second_spelling = |shared: Arc<Inode>| shared.number != inode.number;
         if inode.is_directory()
             && self.0.inodes.lock().find_directory(&inode.get_path()).is_some_and(is_second_spelling)
@@ -313,7 +301,7 @@ impl AsyncFilesystem for FuseAdapter {
 
     async fn mkdir(
         &self,
-        context: &Context,
+        _: &Context,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -321,7 +309,10 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        self.create_entry(context, (parent, name), |path| self.0.create_directory(path, mode.bits().into())).await
+        let create = |directory: Arc<Inode>, path, _| async move {
+            self.0.create_directory(&directory, path, mode.bits().into()).await
+        };
+        Ok(self.describe_entry(&*self.change_entry((parent, name), Consistency::Latest, create).await?))
     }
 
     async fn symlink(
@@ -334,7 +325,11 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        self.create_entry(context, (parent, name), |path| self.0.create_symlink(context.pid(), path, target)).await
+        let target = &target;
+        let create = |directory: Arc<Inode>, path, _| async move {
+            self.0.create_symlink(context.pid(), &directory, path, target.clone()).await
+        };
+        Ok(self.describe_entry(&*self.change_entry((parent, name), Consistency::Latest, create).await?))
     }
 
     async fn create(
@@ -350,7 +345,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         let flags = convert_flags(flags);
-        let create = |path, rename_guard| {
+        let create = |_, path, rename_guard| {
             self.0.create_file(context.pid(), parent, path, mode.bits().into(), flags, rename_guard)
         };
         let (inode, handle) = self.change_entry((parent, name), Consistency::Local, create).await?;
@@ -358,15 +353,14 @@ impl AsyncFilesystem for FuseAdapter {
     }
 
     async fn unlink(&self, context: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.change_entry((parent, name), Consistency::Local, |path, _| self.0.remove_file(context.pid(), path)).await
+        self.change_entry((parent, name), Consistency::Local, |_, path, _| self.0.remove_file(context.pid(), path))
+            .await
     }
 
     async fn rmdir(&self, _: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.change_entry(
-            (parent, name),
-            Consistency::Latest,
-            |path, _| async move { self.0.remove_directory(&path).await },
-        )
+        self.change_entry((parent, name), Consistency::Latest, |directory, path, _| async move {
+            self.0.remove_directory(&directory, &path).await
+        })
         .await
     }
 
@@ -390,28 +384,31 @@ impl AsyncFilesystem for FuseAdapter {
             true => (Some(self.0.rename_lock.read().await), None),
             false => (None, Some(self.0.acquire_exclusive_rename_lock().await)),
         };
-        self.0.update_directory_path(&self.0.get_inode(parent)?, Consistency::Local).await?;
-        if new_parent != parent {
-            self.0.update_directory_path(&self.0.get_inode(new_parent)?, Consistency::Latest).await?;
+        let directories = [self.0.get_inode(parent)?, self.0.get_inode(new_parent)?];
+        let get_paths =
+            || MountResult::Ok([self.0.get_child_path(parent, name)?, self.0.get_child_path(new_parent, new_name)?]);
+        let rename = || async {
+            self.0.update_directory_path(&directories[0], Consistency::Local).await?;
+            if new_parent != parent {
+                self.0.update_directory_path(&directories[1], Consistency::Latest).await?;
+            }
+            let paths = get_paths()?;
+            let [from, to] = paths.clone();
+            let source = self.0.inodes.lock().find_entry(&from);
+            let directory_id = directories[0].get_directory_id().unwrap_or_default();
+            if source.as_ref().is_some_and(|source| {
+                is_file && source.is_directory() || !source.state.lock().may_be_entry_of(&directory_id)
+            }) {
+                return Err(Errno::ESTALE.into());
+            }
+            let rename = self.0.rename_entry(context.pid(), from, (&directories[1], to), flags.is_empty());
+            self.run_change(&paths, rename).await.map(|()| source)
+        };
+        let result = self.0.run_in_directories(&directories, rename).await;
+        if let Some(error) = result.as_ref().err().filter(|_| flags.is_empty()) {
+            self.0.keep_renamed_file(context.pid(), &get_paths()?, error).await?;
         }
-        let paths = [self.0.get_child_path(parent, name)?, self.0.get_child_path(new_parent, new_name)?];
-        let [from, to] = paths.clone();
-        let source = self.0.inodes.lock().find_entry(&from);
-        let directory_id = self.0.get_inode(parent)?.get_directory_id().unwrap_or_default();
-        if source.as_ref().is_some_and(|source| {
-            is_file && source.is_directory() || !source.state.lock().may_be_entry_of(&directory_id)
-        }) {
-            return Err(Errno::ESTALE);
-        }
-        let (directory, new_directory) = (self.0.get_inode(parent)?, self.0.get_inode(new_parent)?);
-        let (directory_path, request_time_ns) = (from.split_last().unwrap_or_default().0, get_current_time());
-        let rename = self.0.rename_entry(context.pid(), from, to, flags.is_empty());
-        if let Err(errno) = self.run_change(&paths, rename).await {
-            return Err(self.0.explain_missing_entry(errno, &directory, &directory_path).await);
-        }
-        if let Some(source) = &source {
-            self.0.correct_parent(context.pid(), source, &new_directory, flags.is_empty(), request_time_ns).await?;
-        }
+        let source = result?;
         source.inspect(|source| self.0.kernel_entries.move_entry(source.number, new_parent, new_name.to_owned()));
         self.0.touch_directory(parent);
         self.0.touch_directory(new_parent);

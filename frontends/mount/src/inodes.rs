@@ -139,8 +139,12 @@ pub struct InodeState {
     pub is_detached: bool,
     /// Whether the lock of the writer is held only by an `open` that waits for the lease.
     pub is_awaiting_lease: bool,
-    /// The etag with which a failed rename kept this file as an unsaved edit, so that a repetition keeps no second copy.
-    pub kept_etag: Option<String>,
+    /// The unsaved edit as which a failed rename has kept this file. A repetition keeps no second copy.
+    pub kept_copy: Option<Arc<UnsavedEdit>>,
+    /// The file that the creator of this one was refused to remove. This one may have been meant to replace it.
+    pub refused_original: Option<Arc<(Caller, VersionInfo, DriveError)>>,
+    /// Whether `st_ino` depends on the caller, so that the kernel must not cache it.
+    pub has_other_serial_numbers: bool,
     pub database_role: Option<DatabaseRole>,
     /// The size that `stat` shows for a database with a write-ahead log.
     pub checkpointed_size: Option<u64>,
@@ -157,7 +161,9 @@ impl InodeState {
             metadata,
             is_detached: false,
             is_awaiting_lease: false,
-            kept_etag: None,
+            kept_copy: None,
+            refused_original: None,
+            has_other_serial_numbers: false,
             database_role: None,
             checkpointed_size: None,
             shapefile_key: None,
@@ -244,6 +250,10 @@ impl Inode {
             Ok(writer) => writer.as_ref().is_some_and(|writer| writer.is_active()),
             Err(_) => !self.state.lock().is_awaiting_lease,
         }
+    }
+
+    pub fn has_pending_changes(&self) -> bool {
+        self.writer.try_read().is_ok_and(|writer| writer.as_ref().is_some_and(|writer| writer.has_changes()))
     }
 
     /// Returns whether the file has pending changes that no lease protects from a colleague's save.

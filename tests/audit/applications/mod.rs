@@ -2,6 +2,7 @@
 //! killed, and the testbed injects its faults into the peers.
 
 mod check;
+mod disruptions;
 mod programs;
 mod record;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use check::{Evidence, MOUNT_KILL, Rule};
+use disruptions::{RENAMED_DIRECTORY, prepare_outage, test_outage, test_renames};
 use futures::future::{LocalBoxFuture, try_join_all};
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{Drive, ReadOptions};
@@ -65,6 +67,11 @@ impl User {
         let (client, path) = (mount.peer.client.clone(), format!("{directory}/{}", format.get_path()));
         let drive = HttpDrive::from_data_directory(&mount.peer.data_directory).expect("the peer has a data directory");
         Self { peer: mount.peer.spec.name.clone(), client, drive, path, document, rng: StdRng::from_rng(rng) }
+    }
+
+    /// Makes the programs run inside the user's directory, whatever its name is then.
+    fn enter_directory(self) -> Self {
+        Self { document: self.document.enter_directory(), ..self }
     }
 
     async fn run_operation(&mut self, is_edit: bool) -> Result<Operation> {
@@ -124,8 +131,8 @@ struct Phase {
 }
 
 impl Phase {
-    async fn create_documents(directory: &'static str, mount: &Mount<'_>) -> Result<Self> {
-        let creations = Format::ALL.map(async |format| {
+    async fn create_documents(directory: &'static str, formats: &[Format], mount: &Mount<'_>) -> Result<Self> {
+        let creations = formats.iter().map(async |&format| {
             let document = Document::new(format, &mount.mount_point.join(directory), &mount.directory);
             document.create_document(allocate_edit_id()).await?;
             sleep(TURN_INTERVAL).await;
@@ -148,9 +155,9 @@ impl Phase {
         unsaved_edits: &[(String, String)],
     ) -> Result<Vec<(Rule, String)>> {
         let lines = self.operations.iter().map(|operation| Ok(serde_json::to_string(operation)? + "\n"));
-        let record_path = auditor.directory.with_file_name(self.directory).with_extension("jsonl");
+        let record_path = auditor.directory.with_file_name(self.directory.replace('/', "-")).with_extension("jsonl");
         fs::write(record_path, lines.collect::<Result<String>>()?)?;
-        let audits = Format::ALL.map(async |format| {
+        let audits = self.first_versions.keys().map(async |&format| {
             let document = Document::new(format, &auditor.mount_point.join(self.directory), &auditor.directory);
             let path = format!("{}/{}", self.directory, format.get_path());
             let stem = path.rsplit_once('.').map_or(&*path, |(stem, _)| stem);
@@ -182,7 +189,10 @@ impl Phase {
                 evidence.copied_edits = copies.map(|(_, id)| id).collect();
             }
             print_outcome_counts(&path, &evidence);
-            let is_in_turns = self.directory == TURNS_DIRECTORY;
+            // As on a local disk, SQLite fails if the path that it has resolved leads to its database no longer.
+            // The `open` of a shapefile can fail at the instant of a rename, which is a known issue.
+            let is_in_turns =
+                self.directory == TURNS_DIRECTORY || self.directory == RENAMED_DIRECTORY && format.is_text();
             let violations = if is_in_turns { evidence.list_turn_violations() } else { evidence.list_violations() };
             anyhow::Ok(Vec::from_iter(
                 violations.into_iter().map(|(rule, message)| (rule, format!("{path}: {message}"))),
@@ -204,20 +214,16 @@ pub async fn test_applications(
     let mut mounts = try_join_all(laptops.map(|peer| Mount::start(fleet, peer))).await?;
     ensure!(mounts.len() >= 2, "the test needs at least 2 laptops");
 
-    let mut turns = Phase::create_documents(TURNS_DIRECTORY, &mounts[0]).await?;
-    let turns_by_format = Format::ALL.map(|format| {
-        take_turns(
-            mounts
-                .iter()
-                .take(TURN_COUNT / 2)
-                .map(|mount| User::new(mount, TURNS_DIRECTORY, format, &mut rng))
-                .collect(),
-        )
-    });
-    turns.operations = try_join_all(turns_by_format).await?.concat();
-    let mut violations = turns.audit_documents(&mounts[0], &[], &[]).await?;
+    let turn_mounts = &mounts[..mounts.len().min(TURN_COUNT / 2)];
+    let [turn_rng, rename_rng] = [(); 2].map(|()| StdRng::from_rng(&mut rng));
+    let (turn_violations, rename_violations, outage, mut shared) = tokio::try_join!(
+        test_turns(turn_mounts, turn_rng),
+        test_renames(turn_mounts, &mounts[mounts.len() - 1].peer.client, rename_rng),
+        prepare_outage(&mounts[0], &mut rng),
+        Phase::create_documents(SHARED_DIRECTORY, &Format::ALL, &mounts[0]),
+    )?;
+    let mut violations = [turn_violations, rename_violations, test_outage(outage, &mounts, &mut rng).await?].concat();
 
-    let mut shared = Phase::create_documents(SHARED_DIRECTORY, &mounts[0]).await?;
     let end = Timestamp::now() + duration;
     let users = mounts.iter().flat_map(|mount| Format::ALL.map(|format| (mount, format)));
     let users = users.map(|(mount, format)| User::new(mount, SHARED_DIRECTORY, format, &mut rng));
@@ -244,6 +250,15 @@ pub async fn test_applications(
     http_result?;
     ensure!(violations.is_empty(), "the checker of the applications found violations");
     Ok(())
+}
+
+async fn test_turns(mounts: &[Mount<'_>], mut rng: StdRng) -> Result<Vec<(Rule, String)>> {
+    let mut phase = Phase::create_documents(TURNS_DIRECTORY, &Format::ALL, &mounts[0]).await?;
+    let turns = Format::ALL.map(|format| {
+        take_turns(mounts.iter().map(|mount| User::new(mount, TURNS_DIRECTORY, format, &mut rng)).collect())
+    });
+    phase.operations = try_join_all(turns).await?.concat();
+    phase.audit_documents(&mounts[0], &[], &[]).await
 }
 
 /// Lets each of `users` in turn read the document and then edit it. Except for a text, two of them then race.

@@ -53,18 +53,36 @@ pub struct Document {
     pub path: PathBuf,
     /// A local directory for the user's own files.
     pub scratch_directory: PathBuf,
+    /// The directory whose only entry is the programs' working directory, if `path` is relative.
+    parent_directory: Option<PathBuf>,
 }
 
 impl Document {
     pub fn new(format: Format, directory: &Path, scratch_directory: &Path) -> Self {
-        Self { format, path: directory.join(format.get_path()), scratch_directory: scratch_directory.to_owned() }
+        let (path, scratch_directory) = (directory.join(format.get_path()), scratch_directory.to_owned());
+        Self { format, path, scratch_directory, parent_directory: None }
+    }
+
+    /// Makes the programs run inside the directory that [`Self::new`] got, which may be renamed in its parent.
+    pub fn enter_directory(self) -> Self {
+        let path = PathBuf::from(self.format.get_path());
+        let parent_directory = self.path.ancestors().nth(path.components().count() + 1).map(Path::to_owned);
+        Self { path, parent_directory, ..self }
     }
 
     /// Runs the shell command `script` with the document's path as `$1`, and the path of a scratch file as `$2`.
     async fn run_script(&self, script: &str, inputs: &[(Duration, String)]) -> Result<Output> {
-        let scratch_path = self.scratch_directory.join(format!("{:?}", self.format));
+        let scratch_directory = tempfile::tempdir_in(&self.scratch_directory)?;
         let mut command = Command::new("sh");
-        run_with_input(command.args(["-ec", script, "sh"]).arg(&self.path).arg(scratch_path), inputs).await
+        let script = match &self.parent_directory {
+            Some(parent) => format!("until cd -P '{}'/* 2> /dev/null; do sleep 0.1; done\n{script}", parent.display()),
+            None => script.to_owned(),
+        };
+        command
+            .args(["-ec", &script, "sh"])
+            .arg(&self.path)
+            .arg(scratch_directory.path().join(format!("{:?}", self.format)));
+        run_with_input(&mut command, inputs).await
     }
 
     /// Creates the document and its directory, with the edit `id`.
@@ -113,7 +131,12 @@ impl Document {
     }
 
     /// Keeps one connection open before and after its commit.
-    async fn edit_database(&self, id: EditId, delays: [Duration; 2], rng: &mut StdRng) -> Result<(String, Outcome)> {
+    pub async fn edit_database(
+        &self,
+        id: EditId,
+        delays: [Duration; 2],
+        rng: &mut StdRng,
+    ) -> Result<(String, Outcome)> {
         let synchronous = ["FULL", "FULL", "NORMAL", "OFF"][rng.random_range(0..4)];
         let inputs = [
             (Duration::ZERO, format!("PRAGMA synchronous={synchronous}; SELECT count(*) FROM samples;\n")),

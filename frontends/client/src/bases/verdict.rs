@@ -10,7 +10,7 @@ use meshdrive_core::path::DrivePath;
 
 use super::comparison::{Ancestry, infer_ancestry};
 use super::versions::VersionSource;
-use super::{ConflictCopy, FileBases, parse_etag_version};
+use super::{Bases, ConflictCopy, FileBases, parse_etag_version};
 use crate::lock_files::is_lock_file;
 use crate::sqlite_files::is_other_lineage;
 
@@ -28,7 +28,7 @@ pub struct Verdict {
     possible_etags: Vec<String>,
     /// Older content on which the edit is presumed not to rest, unless the new content shows that it does.
     unlikely_etags: Vec<String>,
-    /// The one of `unlikely_etags` that the saving program itself saved last, if it has not read `displaced`.
+    /// The one of `unlikely_etags` that the saving program, or else the user, saved last without reading the file since.
     own_etag: Option<String>,
     /// Whether the saving program has loaded `displaced` as a document.
     is_loaded: bool,
@@ -84,8 +84,11 @@ impl FileBases {
             parse_etag_version(etag).is_some_and(|version| version + MAX_SUPERSEDED_DISTANCE >= displaced.version)
         };
         unlikely_etags.extend(self.user.superseded_etag.clone().filter(is_recent));
-        let own_etag =
-            self.program.held_etag.clone().filter(|_| current.is_some() && self.program.read_etags.is_empty());
+        let get_unread_save = |bases: &Bases| bases.held_etag.clone().filter(|_| bases.read_etags.is_empty());
+        let is_replacement = current.is_some() || self.user.removed_etag.as_ref() == Some(&displaced.etag);
+        let users_etag =
+            get_unread_save(&self.user).filter(|_| is_replacement && !is_temporary(path) && !is_lock_file(path));
+        let own_etag = get_unread_save(&self.program).filter(|_| current.is_some()).or(users_etag);
         Ok(Verdict { own_etag, ..Verdict::new(displaced, possible_etags, unlikely_etags) })
     }
 
@@ -225,8 +228,9 @@ impl Verdict {
         };
         // A shell writes a file again that another program has read. An editor that has stayed open does the same, and
         // only in text can the comparison tell them apart.
-        let is_text =
-            |(newest, edited): &(Bytes, Bytes)| [newest, edited].iter().all(|bytes| str::from_utf8(bytes).is_ok());
+        let is_text = |(newest, edited): &(Bytes, Bytes)| {
+            [newest, edited].iter().all(|bytes| str::from_utf8(bytes).is_ok() && !bytes.contains(&0))
+        };
         let uncomparable_etag = self.own_etag.as_ref().filter(|_| !contents.as_ref().is_some_and(is_text));
         for etag in self.possible_etags.iter().chain(&self.unlikely_etags) {
             let is_conflict = match compare_with_version(source, etag, contents.clone()).await {

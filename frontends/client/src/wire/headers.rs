@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Attributes, DriveError, DriveResult, WriteOptions};
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue, IF_MATCH};
 use utoipa::IntoParams;
@@ -15,6 +16,7 @@ pub const FILE_ID_HEADER: HeaderName = HeaderName::from_static("meshdrive-file-i
 /// The epoch of the lease that the client holds.
 pub const LEASE_EPOCH_HEADER: HeaderName = HeaderName::from_static("meshdrive-lease-epoch");
 const RELEASE_LEASE_HEADER: HeaderName = HeaderName::from_static("meshdrive-release-lease");
+const PARENT_ID_HEADER: HeaderName = HeaderName::from_static("meshdrive-parent-id");
 /// Modification time in nanoseconds since 1970.
 pub const MODIFIED_HEADER: HeaderName = HeaderName::from_static("meshdrive-modified-ns");
 const MODE_HEADER: HeaderName = HeaderName::from_static("meshdrive-mode");
@@ -37,6 +39,9 @@ pub struct WriteHeaders {
     /// Whether a successful save or deletion of a file also ends that lease.
     #[param(rename = "Meshdrive-Release-Lease", nullable = false)]
     pub releases_lease: Option<bool>,
+    /// The `directory_id` of the directory that the path must be an entry of.
+    #[param(rename = "Meshdrive-Parent-Id", value_type = Option<String>, nullable = false)]
+    pub parent_id: Option<DirectoryId>,
     /// A retry with the same key, through any peer of the same member, returns the first result.
     #[param(rename = "Idempotency-Key", min_length = 1, nullable = false)]
     pub idempotency_key: Option<String>,
@@ -58,6 +63,7 @@ impl WriteHeaders {
             base_etag: parse_header(headers, &IF_MATCH, "the etag of one version", parse_etag)?,
             lease_epoch: parse_header(headers, &LEASE_EPOCH_HEADER, "an unsigned integer", |text| text.parse().ok())?,
             releases_lease: parse_header(headers, &RELEASE_LEASE_HEADER, "true or false", |text| text.parse().ok())?,
+            parent_id: parse_header(headers, &PARENT_ID_HEADER, "a directory ID", |text| text.parse().ok())?,
             idempotency_key: parse_header(headers, &IDEMPOTENCY_KEY_HEADER, "non-empty text", |text| {
                 (!text.is_empty()).then(|| text.to_owned())
             })?,
@@ -75,6 +81,7 @@ impl WriteHeaders {
             (IF_MATCH, self.base_etag),
             (LEASE_EPOCH_HEADER, self.lease_epoch.map(|epoch| epoch.to_string())),
             (RELEASE_LEASE_HEADER, self.releases_lease.map(|releases_lease| releases_lease.to_string())),
+            (PARENT_ID_HEADER, self.parent_id.map(|id| id.to_string())),
             (IDEMPOTENCY_KEY_HEADER, self.idempotency_key),
             (MODIFIED_HEADER, self.modified_ns.map(|time| time.to_string())),
             (MODE_HEADER, self.mode.map(|mode| format!("{mode:o}"))),
@@ -92,13 +99,15 @@ impl WriteHeaders {
 
     /// Returns the options of the write, which may take `timeout`.
     pub fn into_options(self, timeout: Duration) -> WriteOptions {
-        let Self { base_etag, lease_epoch, releases_lease, idempotency_key, modified_ns, mode, symlink } = self;
+        let Self { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, modified_ns, mode, symlink } =
+            self;
         let attributes = Attributes { modified_ns, mode, symlink };
         let releases_lease = releases_lease.unwrap_or(false);
         WriteOptions {
             base_etag,
             lease_epoch,
             releases_lease,
+            parent_id,
             idempotency_key,
             attributes,
             timeout,
@@ -109,10 +118,11 @@ impl WriteHeaders {
 
 impl From<WriteOptions> for WriteHeaders {
     fn from(options: WriteOptions) -> Self {
-        let WriteOptions { base_etag, lease_epoch, releases_lease, idempotency_key, attributes, .. } = options;
+        let WriteOptions { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, attributes, .. } =
+            options;
         let Attributes { modified_ns, mode, symlink } = attributes;
         let releases_lease = releases_lease.then_some(true);
-        Self { base_etag, lease_epoch, releases_lease, idempotency_key, modified_ns, mode, symlink }
+        Self { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, modified_ns, mode, symlink }
     }
 }
 
@@ -150,6 +160,7 @@ mod tests {
             base_etag: Some("\"abc\"".into()),
             lease_epoch: Some(3),
             releases_lease: Some(true),
+            parent_id: Some(DirectoryId::ROOT),
             idempotency_key: Some("clé".into()),
             modified_ns: Some(-1),
             mode: Some(0o755),

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use fuser::Errno;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Attributes, Drive, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions};
+use meshdrive_core::interface::{
+    Attributes, Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::Mode;
 
@@ -82,8 +84,17 @@ impl Volume {
             let mut writer = Writer::new(self.create_draft(metadata.size)?);
             self.save_with_draft(identify_caller(thread_id).await, inode, &mut writer, changes).await
         } else {
-            self.advance_inode(inode, self.save_mode_and_time(&path, saved.as_deref(), None, changes).await?);
-            Ok(())
+            let (mut path, file_id) = (path, saved.as_ref().map(|saved| saved.file_id.clone()));
+            loop {
+                match self.save_mode_and_time(&path, saved.as_deref(), None, changes).await {
+                    Err(DriveError::NotFound { .. } | DriveError::StaleVersion(_))
+                        if self.follow_move(&mut path, file_id.clone()).await =>
+                    {
+                        self.update_path(inode, path.clone());
+                    }
+                    result => return Ok(result.map(|version| self.advance_inode(inode, version))?),
+                }
+            }
         }
     }
 

@@ -11,16 +11,16 @@ use std::time::{Duration, Instant};
 use fuser::{Errno, FileHandle, INodeNo};
 use hashlink::LruCache;
 use meshdrive_client::shapefile::PartName;
-use meshdrive_core::interface::{DEFAULT_LEASE_TTL, FileKind};
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, DriveError, FileKind};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
-use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata, get_current_time};
+use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Writer};
 use crate::lease_records::RecordedLease;
-use crate::processes::{Caller, identify_caller};
+use crate::processes::{Caller, has_loaded_library, identify_caller};
 use crate::sqlite::Sidecar;
 
 pub(super) const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -91,7 +91,11 @@ impl Volume {
             }
             drop((guard, rename_guard));
             tokio::time::sleep(UNCLAIMED_LEASE_TIMEOUT).await;
-            acquisition.lock().await.take();
+            // A late creation waits for the release, since its own acquisition would meet this lease.
+            let mut guard = acquisition.lock().await;
+            if let Some(Ok(lease)) = guard.take() {
+                lease.release_lease().await;
+            }
             let mut acquisitions = volume.creations.acquisitions.lock();
             if acquisitions.get(&key).is_some_and(|current| Arc::ptr_eq(current, &acquisition)) {
                 acquisitions.remove(&key);
@@ -134,6 +138,25 @@ impl Volume {
         }
     }
 
+    /// GDAL updates some formats by renaming the file to a backup, and a new one to its name. Another GDAL process that
+    /// finds no file in between must not create a new dataset.
+    async fn check_gdal_backup(&self, caller: Caller, path: &DrivePath) -> MountResult<()> {
+        let Ok(backup_path) = format!("{path}.ogr_bak").parse::<DrivePath>() else { return Ok(()) };
+        let is_remover =
+            self.removed_files.lock().get(&path.fold()).is_some_and(|removal| removal.process == caller.process);
+        if is_remover || !has_loaded_library(caller.process, "libgdal").await {
+            return Ok(());
+        }
+        match self.read_latest_info(&backup_path).await {
+            Ok(_) => {
+                tracing::warn!("{:?} is not created, because {backup_path} has its dataset", path.as_str());
+                Err(Errno::EBUSY.into())
+            }
+            Err(DriveError::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Creates a file that other peers see from its first save. Until then its lease reserves the name.
     pub async fn create_file(
         &self,
@@ -165,9 +188,17 @@ impl Volume {
             }
             None => return Err(self.begin_acquisition(thread_id, opener, directory, path, rename_guard)),
         };
-        let lease = self.check_lease_directory(lease, Some(directory), get_current_time()).await?;
+        if !lease.grant.file_id.starts_with(&directory.get_directory_id().unwrap_or_default()) {
+            lease.release_lease().await;
+            return Err(Errno::ESTALE.into());
+        }
+        let path = directory.get_path().join(path.iterate_names().next_back().unwrap_or_default())?;
         let mut writer = Box::new(Writer::new(self.create_draft(0)?));
         let exists = lease.grant.etag.is_some();
+        if !exists && let Err(error) = self.check_gdal_backup(opener, &path).await {
+            lease.release_lease().await;
+            return Err(error);
+        }
         if exists && !flags.contains(OFlags::EXCL) {
             self.creations.record_repetition(thread_id);
             return Err(self.request_reopening(thread_id, Some(lease)));

@@ -19,10 +19,10 @@ use crate::sqlite::DATABASE_MAGIC;
 const READ_FAILURE_DURATION_IN_TIMEOUTS: u32 = 3;
 
 impl Volume {
-    pub async fn create_directory(&self, path: DrivePath, mode: u32) -> MountResult<Arc<Inode>> {
+    pub async fn create_directory(&self, parent: &Inode, path: DrivePath, mode: u32) -> MountResult<Arc<Inode>> {
         let modified_ns = get_current_time();
         let attributes = Attributes { mode: Some(mode), modified_ns: Some(modified_ns), symlink: None };
-        let options = WriteOptions { attributes, ..self.create_write_options(None) };
+        let options = WriteOptions { attributes, ..self.create_entry_options(Some(parent)) };
         let version = retry_write(options, |options| self.drive.create_directory(&path, options)).await?;
         // The drive returns a directory that exists already, and that has another time.
         if version.modified_ns != modified_ns {
@@ -32,9 +32,15 @@ impl Volume {
         Ok(self.inodes.lock().resolve_version(path, version))
     }
 
-    pub async fn create_symlink(&self, thread_id: u32, path: DrivePath, target: Bytes) -> MountResult<Arc<Inode>> {
+    pub async fn create_symlink(
+        &self,
+        thread_id: u32,
+        parent: &Inode,
+        path: DrivePath,
+        target: Bytes,
+    ) -> MountResult<Arc<Inode>> {
         let attributes = Attributes { mode: Some(0o777), symlink: Some(true), modified_ns: None };
-        let options = WriteOptions { attributes, ..self.create_write_options(None) };
+        let options = WriteOptions { attributes, ..self.create_entry_options(Some(parent)) };
         let write = |options| self.drive.write_file(&path, WriteMode::Replace, target.clone().into(), options);
         let version = retry_write(options, write).await?;
         self.record_save(identify_caller(thread_id).await, None, &version, true);
@@ -93,6 +99,11 @@ impl Volume {
         let mut writer_slot = inode.writer.write().await;
         if let Some(saved) = inode.get_saved_version() {
             self.check_removal(caller, &saved).await?;
+            if let Some((creator, original, error)) = inode.get_state().refused_original.as_deref()
+                && creator.process == caller.process
+            {
+                self.keep_temporary_file(caller, &inode, original, error)?;
+            }
             let lease_epoch = writer_slot.as_ref().and_then(|writer| writer.get_lease_epoch());
             let options = WriteOptions { lease_epoch, releases_lease: true, ..self.create_write_options(Some(&saved)) };
             retry_write(options, |options| self.drive.delete_file(&path, options)).await?;
@@ -109,12 +120,14 @@ impl Volume {
         Ok(())
     }
 
-    pub async fn remove_directory(&self, path: &DrivePath) -> MountResult<()> {
+    pub async fn remove_directory(&self, parent: &Inode, path: &DrivePath) -> MountResult<()> {
         let directory = self.inodes.lock().find_entry(path);
         if directory.is_some_and(|directory| !self.list_new_files(&directory).is_empty()) {
             return Err(Errno::ENOTEMPTY.into());
         }
-        match retry_write(self.create_write_options(None), |options| self.drive.remove_directory(path, options)).await {
+        match retry_write(self.create_entry_options(Some(parent)), |options| self.drive.remove_directory(path, options))
+            .await
+        {
             Err(DriveError::PathConflict(_)) => return Err(Errno::ENOTEMPTY.into()),
             result => result?,
         };

@@ -16,6 +16,7 @@ mod opening;
 mod qgis;
 mod renaming;
 mod saving;
+mod serial_numbers;
 mod shapefiles;
 mod watching;
 mod working_directories;
@@ -168,6 +169,8 @@ pub struct Volume {
     directory_move_times: Mutex<LruCache<String, Instant>>,
     /// For the next save of a file that a process has emptied, by file ID.
     truncation_verdicts: Mutex<LruCache<(ProcessKey, String), Verdict>>,
+    /// By thread and path.
+    first_serial_numbers: Mutex<LruCache<(u32, DrivePath), INodeNo>>,
     pub listed_versions: Mutex<ListedVersions>,
     /// It is locked after `inodes`.
     pub metadata_cache: Mutex<MetadataCache>,
@@ -230,6 +233,7 @@ impl Volume {
             traced_etags: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             directory_move_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             truncation_verdicts: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            first_serial_numbers: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             listed_versions: Mutex::new(ListedVersions::new()),
             open_files: Mutex::default(),
             open_directories: Mutex::new(OpenDirectories::new()),

@@ -1,23 +1,21 @@
 //! Keeps each call in the directory that the kernel names, after that directory was moved.
 //!
 //! A working directory or a descriptor names a directory by its inode, while the drive is addressed by paths. So a
-//! directory's inode has the directory's ID, and each answer is checked against that ID. After a mismatch the inode gets
+//! directory's inode has the directory's ID, and each answer and each change is checked against that ID. After a mismatch the inode gets
 //! the directory's new path, or the call fails.
 
 use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
-use meshdrive_client::retry_write;
 use meshdrive_core::interface::{
-    Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo,
+    Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
-use super::{Volume, get_current_time};
+use super::Volume;
 use crate::error::{MountError, MountResult};
 use crate::inodes::Inode;
-use crate::lease_records::RecordedLease;
 
 /// A call fails with `ESTALE` if its directory is at another path after each of these attempts.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -130,82 +128,41 @@ impl Volume {
         let mut inodes = self.inodes.lock();
         if directory.get_path() == *old_path && path.fold() != old_path.fold() {
             inodes.move_tree(directory, &path);
+            self.shapefile_edits.move_directory(old_path, &path);
             self.directory_move_times.lock().insert(path.fold(), std::time::Instant::now());
             self.trigger_lookup(&path);
         }
         Ok(())
     }
 
-    /// Returns `lease`, unless a move that this peer had not seen has put it in another directory than `directory`.
-    /// The kernel repeats the call after `ESTALE`.
-    pub(super) async fn check_lease_directory(
-        &self,
-        lease: RecordedLease,
-        directory: Option<Arc<Inode>>,
-        request_time_ns: i64,
-    ) -> MountResult<RecordedLease> {
-        let is_other_directory = |directory: &Arc<Inode>| {
-            directory.get_directory_id().is_some_and(|directory_id| !lease.grant.file_id.starts_with(&directory_id))
-        };
-        let Some(directory) = directory.filter(is_other_directory) else { return Ok(lease) };
-        lease.release_lease().await;
-        self.remove_created_parents(lease.path.clone(), request_time_ns..=get_current_time()).await;
-        self.locate_directory(&directory, &directory.get_path()).await?;
-        Err(Errno::ESTALE.into())
-    }
-
-    /// Moves `inode` into `directory`, if a call that began at `request_time_ns` has put it at the old path of that
-    /// directory because a colleague's move came between the check of the path and the commit.
-    pub async fn correct_parent(
-        &self,
-        thread_id: u32,
-        inode: &Inode,
-        directory: &Arc<Inode>,
-        may_replace: bool,
-        request_time_ns: i64,
-    ) -> MountResult<()> {
-        let directory_id = directory.get_directory_id().unwrap_or_default();
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let state = inode.get_state();
-            if state.is_detached || state.may_be_entry_of(&directory_id) {
-                return Ok(());
+    /// Runs `change`, which derives its paths from `directories`, again while it is refused because one has moved.
+    pub async fn run_in_directories<T, F>(&self, directories: &[Arc<Inode>], change: impl Fn() -> F) -> MountResult<T>
+    where
+        F: Future<Output = MountResult<T>>,
+    {
+        use DriveError::{NotFound, PathConflict, PreconditionRequired, StaleVersion};
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            let paths = Vec::from_iter(directories.iter().map(|directory| directory.get_path()));
+            let result = change().await;
+            let mut has_moved = false;
+            if let Err(MountError::Drive(
+                NotFound { .. } | PathConflict(_) | PreconditionRequired(_) | StaleVersion(_),
+            )) = &result
+            {
+                for (directory, path) in directories.iter().zip(&paths) {
+                    has_moved |= self.follow_directory(directory, path).await?;
+                }
             }
-            self.locate_directory(directory, &directory.get_path()).await?;
-            let directory_path = directory.get_path();
-            let path = directory_path.join(state.path.iterate_names().next_back().unwrap_or_default())?;
-            let result = self.rename_entry(thread_id, state.path.clone(), path, may_replace).await;
-            if result.is_err() && self.follow_directory(directory, &directory_path).await? {
-                continue;
+            if !has_moved {
+                return result;
             }
-            result.map_err(MountError::forbid_repetition)?;
-            self.remove_created_parents(state.path, request_time_ns..=get_current_time()).await;
         }
-        Err(Errno::EIO.into())
+        change().await
     }
 
-    /// Replaces the `ENOENT` of a change by `ESTALE` if `directory` has just left `path`, so that the kernel repeats it.
-    pub async fn explain_missing_entry(&self, errno: Errno, directory: &Arc<Inode>, path: &DrivePath) -> Errno {
-        if errno != Errno::ENOENT {
-            return errno;
-        }
-        match self.follow_directory(directory, path).await {
-            Ok(false) => errno,
-            Ok(true) => Errno::ESTALE,
-            Err(error) => error.into(),
-        }
-    }
-
-    /// Removes the directories above `path` that a call has created during `time_range`, if they are empty.
-    async fn remove_created_parents(&self, mut path: DrivePath, time_range: std::ops::RangeInclusive<i64>) {
-        while let Some((parent, _)) = path.split_last()
-            && let Ok(info) = self.read_latest_info(&parent).await
-            && info.peer == self.lease_records.own_peer
-            && time_range.contains(&info.saved_ns)
-            && retry_write(self.create_write_options(None), |options| self.drive.remove_directory(&parent, options))
-                .await
-                .is_ok()
-        {
-            path = parent;
-        }
+    /// Returns the options of a change that the drive refuses unless its path leads into `directory`.
+    pub(super) fn create_entry_options(&self, directory: Option<&Inode>) -> WriteOptions {
+        let parent_id = directory.and_then(|directory| directory.get_directory_id()?.parse().ok());
+        WriteOptions { parent_id, ..self.create_write_options(None) }
     }
 }

@@ -12,7 +12,7 @@ use rustix::fs::OFlags;
 
 use super::leases::is_lease_on_version;
 use super::qgis::is_layer_opening;
-use super::{OpenFile, Volume, get_current_time};
+use super::{OpenFile, Volume};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState, Writer};
 use crate::lease_records::RecordedLease;
@@ -94,6 +94,7 @@ impl Volume {
             self.open_for_writing(thread_id, &file).await?;
         } else if !self.is_current_file(thread_id, &file).await? {
             self.invalidate_listing_of(&inode.get_path());
+            self.record_found_file(thread_id, &inode).await;
             return Err(self.request_reopening(thread_id, None));
         }
         // The kernel answers each cached read of an empty file itself. A stale writer must be seen to read it.
@@ -247,16 +248,24 @@ impl Volume {
         path: &DrivePath,
         directory: Option<Arc<Inode>>,
     ) -> MountResult<RecordedLease> {
-        let request_time_ns = get_current_time();
-        let lease = self.acquire_lease(path, None).await.map_err(|error| {
-            let errno = match error {
-                DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::OutcomeUnknown => Errno::EROFS,
-                DriveError::LeaseHeld(_) => Errno::EBUSY,
-                error => return error.into(),
+        let acquire_lease = || async {
+            let path = match directory.as_ref().zip(path.split_last()) {
+                Some((directory, (_, name))) => directory.get_path().join(name)?,
+                None => path.clone(),
+            };
+            let acquisition = self.lease_records.acquire_lease(&path, self.create_entry_options(directory.as_deref()));
+            Ok(self.peer_view.run_online(acquisition).await?)
+        };
+        self.run_in_directories(directory.as_slice(), acquire_lease).await.map_err(|error| {
+            let errno = match &error {
+                MountError::Drive(
+                    DriveError::Unavailable(_) | DriveError::CatchingUp(_) | DriveError::OutcomeUnknown,
+                ) => Errno::EROFS,
+                MountError::Drive(DriveError::LeaseHeld(_)) => Errno::EBUSY,
+                _ => return error,
             };
             tracing::warn!("{:?} cannot be opened for writing: {error}", path.as_str());
             MountError::from(errno)
-        })?;
-        self.check_lease_directory(lease, directory, request_time_ns).await
+        })
     }
 }

@@ -3,6 +3,7 @@
 //! Programs save by renaming a temporary file over the original, or by first renaming or deleting the original. Each
 //! way is refused at the first step that touches an original which a colleague saved after the program read it.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use super::Volume;
 use super::qgis::is_layer;
 use super::saving::{NewContent, convert_metadata, describe_edit};
 use crate::UnsavedEdit;
-use crate::error::MountResult;
+use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState};
 use crate::processes::{Caller, identify_caller};
 
@@ -43,7 +44,7 @@ impl Volume {
         &self,
         thread_id: u32,
         from: DrivePath,
-        to: DrivePath,
+        (new_parent, to): (&Inode, DrivePath),
         may_replace: bool,
     ) -> MountResult<()> {
         self.resolve_edit(&from).await?;
@@ -56,35 +57,64 @@ impl Volume {
             return Err(Errno::EINVAL.into());
         }
         let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await } else { None };
+        let parent_id = new_parent.get_directory_id().unwrap_or_default();
+        if target.as_ref().is_some_and(|target| !target.state.lock().may_be_entry_of(&parent_id)) {
+            return Err(DriveError::StaleVersion(None).into());
+        }
         let kind = source.state.lock().metadata.kind;
         if kind == FileKind::File {
             let caller = identify_caller(thread_id).await;
             for path in [&from, &to] {
                 self.remove_snapshot(caller.process, path);
             }
-            if may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await? {
-                return Ok(());
+            let moved = source.get_saved_version();
+            if !(may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await?) {
+                self.rename_file(caller, &source, (new_parent, to.clone()), target.as_deref(), may_replace).await?;
             }
-            return self.rename_file(caller, &source, to, target.as_deref(), may_replace).await;
+            let is_saved = |edit: &mut Arc<UnsavedEdit>| {
+                edit.path.iterate_names().next_back() == to.iterate_names().next_back()
+                    && edit.source.as_ref().zip(moved).is_some_and(|(kept, moved)| kept.etag == moved.etag)
+            };
+            let _ = source.state.lock().kept_copy.take_if(is_saved).map(|edit| self.unsaved.remove_edit(&edit.id));
+            return Ok(());
         }
         let info = self.peer_view.get_info(&source.get_path(), false).await?;
         if info.directory_id != source.get_directory_id() {
-            return Err(Errno::ESTALE.into());
+            return Err(DriveError::StaleVersion(None).into());
         }
         // A move cannot replace a directory, so the empty target is removed first, and created again after a failure.
-        let Some(target) = target else { return self.rename_directory(&source, info.etag, to).await };
-        self.remove_directory(&to).await?;
-        let result = self.rename_directory(&source, info.etag, to).await;
+        let Some(target) = target else { return self.rename_directory(&source, info.etag, new_parent, to).await };
+        self.remove_directory(new_parent, &to).await?;
+        let result = self.rename_directory(&source, info.etag, new_parent, to).await;
         if result.is_err() {
-            self.restore_directory(&target).await;
+            self.restore_directory(new_parent, &target).await;
         }
         result
     }
 
-    async fn restore_directory(&self, directory: &Arc<Inode>) {
+    /// Keeps the file `from`, whose rename over `to` has failed with `error`, whichever step that came from.
+    pub async fn keep_renamed_file(
+        &self,
+        thread_id: u32,
+        [from, to]: &[DrivePath; 2],
+        error: &MountError,
+    ) -> MountResult<()> {
+        let [source, target] =
+            [from, to].map(|path| self.inodes.lock().find_inode(path).filter(|inode| !inode.is_directory()));
+        let original = target.and_then(|target| target.get_saved_version()).filter(|_| from.fold() != to.fold());
+        // The pending changes of a file are kept by their own save.
+        match source.filter(|source| !source.has_pending_changes()).zip(original) {
+            Some((source, original)) => {
+                self.keep_temporary_file(identify_caller(thread_id).await, &source, &original, error)
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn restore_directory(&self, parent: &Inode, directory: &Arc<Inode>) {
         let InodeState { path, metadata, .. } = directory.get_state();
         let attributes = Attributes { symlink: None, ..convert_metadata(metadata) };
-        let options = WriteOptions { attributes, ..self.create_write_options(None) };
+        let options = WriteOptions { attributes, ..self.create_entry_options(Some(parent)) };
         match retry_write(options, |options| self.drive.create_directory(&path, options)).await {
             Ok(_) => self.inodes.lock().move_inode(directory, path),
             Err(error) => {
@@ -127,7 +157,7 @@ impl Volume {
         &self,
         caller: Caller,
         source: &Arc<Inode>,
-        to: DrivePath,
+        (new_parent, to): (&Inode, DrivePath),
         target: Option<&Inode>,
         may_replace: bool,
     ) -> MountResult<()> {
@@ -152,23 +182,18 @@ impl Volume {
             from_lease_epoch: source_slot.as_ref().and_then(|writer| writer.get_lease_epoch()),
             to_lease_epoch: target_writer.as_ref().and_then(|writer| writer.get_lease_epoch()),
         };
-        let version = match (self.move_file(caller, &moved, &request, replaced.as_deref()).await, &replaced) {
-            (Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)), _)
+        let result = self.move_file(caller, &moved, (new_parent, &request), replaced.as_deref()).await;
+        let version = match result {
+            Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current))
                 if may_replace && current.file_id != moved.file_id =>
             {
                 self.peer_view.record_version(&current);
-                // Unless the edit is stale, the kernel's repetition after `ESTALE` succeeds.
+                // Unless the edit is stale, the kernel's repetition after `ESTALE` succeeds, and removes the kept copy.
                 let error = DriveError::StaleVersion(Some(current.clone()));
-                if self.check_replacement(caller, &current).await.is_err() {
-                    self.keep_temporary_file(caller, source, &current, &error)?;
-                }
+                self.keep_temporary_file(caller, source, &current, &error)?;
                 return Err(error.into());
             }
-            (Err(error), Some(replaced)) if !matches!(error, DriveError::StaleVersion(Some(_))) => {
-                self.keep_temporary_file(caller, source, replaced, &error)?;
-                return Err(error.into());
-            }
-            (result, _) => result?,
+            result => result?,
         };
         self.record_move(caller, &moved, replaced.as_deref(), &version).await;
         self.peer_view.record_version(&version);
@@ -189,7 +214,7 @@ impl Volume {
         &self,
         caller: Caller,
         moved: &Arc<VersionInfo>,
-        request: &MoveRequest,
+        (new_parent, request): (&Inode, &MoveRequest),
         replaced: Option<&VersionInfo>,
     ) -> Result<VersionInfo, DriveError> {
         if let Some(replaced) = replaced {
@@ -198,12 +223,18 @@ impl Volume {
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
         match self.judge_save(caller, &request.to, replaced, &content).await? {
             Some(copy) => copy.save_with_move(&self.drive, request, moved, self.timeout).await,
-            None => self.commit_move(request).await,
+            None => self.commit_move(new_parent, request).await,
         }
     }
 
     /// Reads, saves and leases go by path, so those of the files below the directory pause during the move.
-    async fn rename_directory(&self, source: &Arc<Inode>, etag: String, to: DrivePath) -> MountResult<()> {
+    async fn rename_directory(
+        &self,
+        source: &Arc<Inode>,
+        etag: String,
+        new_parent: &Inode,
+        to: DrivePath,
+    ) -> MountResult<()> {
         let from = source.get_path();
         let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from));
         let mut writer_slots = Vec::new();
@@ -215,7 +246,7 @@ impl Volume {
             writer_slots.push(writer_slot);
         }
         let request = MoveRequest { from, to, from_etag: Some(etag), ..MoveRequest::default() };
-        let result = self.commit_move(&request).await.map(|version| {
+        let result = self.commit_move(new_parent, &request).await.map(|version| {
             self.record_directory_move(&request.from, &request.to, &version.etag);
             source.set_saved_version(version);
             let mut inodes = self.inodes.lock();
@@ -230,8 +261,11 @@ impl Volume {
         Ok(result?)
     }
 
-    async fn commit_move(&self, request: &MoveRequest) -> Result<VersionInfo, DriveError> {
-        retry_write(self.create_write_options(None), |options| self.drive.move_entry(request.clone(), options)).await
+    async fn commit_move(&self, new_parent: &Inode, request: &MoveRequest) -> Result<VersionInfo, DriveError> {
+        retry_write(self.create_entry_options(Some(new_parent)), |options| {
+            self.drive.move_entry(request.clone(), options)
+        })
+        .await
     }
 
     /// Refuses to let a process delete `current` or rename it away, if that process has read only older content.
@@ -240,14 +274,20 @@ impl Volume {
         let Err(error) = bases.check_removal(&self.drive, current, self.timeout).await else { return Ok(()) };
         let last_created = self.last_created_files.lock().get(&caller.process).and_then(|inode| inode.upgrade());
         let get_directory = |path: &DrivePath| path.split_last().map(|(directory, _)| directory.fold());
-        let temporary_file = last_created.filter(|inode| {
-            let state = inode.get_state();
+        let is_sibling = |state: InodeState| {
             !state.is_detached
+                && state.path != current.path
                 && get_directory(&state.path) == get_directory(&current.path)
-                && may_be_temporary_file(&state.path, &current.path)
-        });
-        if let Some(temporary_file) = temporary_file {
-            self.keep_temporary_file(caller, &temporary_file, current, &error)?;
+        };
+        match last_created.filter(|inode| is_sibling(inode.get_state())) {
+            Some(inode) if may_be_temporary_file(&inode.get_path(), &current.path) => {
+                self.keep_temporary_file(caller, &inode, current, &error)?
+            }
+            // With another name, only its deletion by the same process shows that.
+            Some(inode) => {
+                inode.state.lock().refused_original = Some(Arc::new((caller, current.clone(), error.clone())))
+            }
+            None => {}
         }
         Err(error.into())
     }
@@ -258,10 +298,12 @@ impl Volume {
         caller: Caller,
         temporary_file: &Inode,
         original: &VersionInfo,
-        error: &DriveError,
+        error: &dyn Display,
     ) -> MountResult<()> {
         let state = temporary_file.get_state();
-        let Some(content) = state.saved.clone().filter(|saved| state.kept_etag.as_ref() != Some(&saved.etag)) else {
+        let kept_etag =
+            state.kept_copy.as_ref().and_then(|edit| edit.source.as_ref()).map(|source| source.etag.clone());
+        let Some(content) = state.saved.clone().filter(|saved| kept_etag.as_ref() != Some(&saved.etag)) else {
             return Ok(());
         };
         let reason = format!("{error} (written as {})", state.path);
@@ -271,7 +313,7 @@ impl Volume {
         let edit = UnsavedEdit { path: original.path.clone(), file_id, base_etag, size: content.size, ..edit };
         let recent_draft = self.recent_drafts.remove_draft(temporary_file.number);
         self.keep_edit(&edit, &recent_draft.map_or_else(|| self.create_draft(content.size), Ok)?)?;
-        temporary_file.state.lock().kept_etag = Some(content.etag.clone());
+        temporary_file.state.lock().kept_copy = Some(Arc::new(edit));
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ids::FileKey;
+use crate::ids::{DirectoryId, FileKey};
 use crate::interface::{DriveError, DriveResult, DriveStream};
 use crate::path::DrivePath;
 
@@ -122,6 +122,8 @@ pub struct WriteOptions {
     pub releases_lease: bool,
     /// Whether the creation of a directory is refused if it exists, as that of a file always is without `base_etag`.
     pub must_create: bool,
+    /// The directory that the path, the destination of a move or the first part of a file set must be an entry of.
+    pub parent_id: Option<DirectoryId>,
     /// A retry with the same key, through any peer of the same member, returns the first result.
     pub idempotency_key: Option<String>,
     /// Metadata of the new version.
@@ -137,6 +139,7 @@ impl Default for WriteOptions {
             lease_epoch: None,
             releases_lease: false,
             must_create: false,
+            parent_id: None,
             idempotency_key: None,
             attributes: Attributes::default(),
             timeout: DEFAULT_TIMEOUT,

@@ -20,7 +20,7 @@ impl FileSaver {
         mut parts: DriveStream<FileSetPart>,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let WriteOptions { mut idempotency_key, releases_lease, timeout, .. } = options;
+        let WriteOptions { mut idempotency_key, releases_lease, parent_id, timeout, .. } = options;
         let _permit = self.acquire_permit(timeout).await?;
         let has_key = idempotency_key.is_some();
         let (mut writes, mut contents, mut total_length) = (Vec::new(), Vec::new(), 0_u64);
@@ -58,6 +58,7 @@ impl FileSaver {
                 lease_epoch,
                 idempotency_key: idempotency_key.take(),
                 releases_lease: releases_lease && writes.is_empty(),
+                parent_id: parent_id.filter(|_| writes.is_empty()),
                 attributes,
                 timeout,
                 must_create: false,

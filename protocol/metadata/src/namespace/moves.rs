@@ -38,8 +38,9 @@ impl Namespace {
         };
         let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
-        let idempotency_key = options.idempotency_key;
-        let options = WriteOptions { base_etag: to_etag, lease_epoch: to_lease_epoch, idempotency_key, ..defaults };
+        let WriteOptions { idempotency_key, parent_id, .. } = options;
+        let options =
+            WriteOptions { base_etag: to_etag, lease_epoch: to_lease_epoch, idempotency_key, parent_id, ..defaults };
         self.check_writer_role(options.timeout).await?;
         let (mut deadline, mut creation) = (None, DirectoryCreation::Awaited);
         loop {

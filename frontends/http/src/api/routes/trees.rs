@@ -211,8 +211,8 @@ async fn change_tree(
 
 /// No etag or lease covers a tree, and ignoring the header would change what the client has not seen.
 fn reject_preconditions(options: &WriteOptions) -> ApiResult<()> {
-    if options.base_etag.is_some() || options.lease_epoch.is_some() {
-        let detail = "a request for a tree takes neither If-Match nor Meshdrive-Lease-Epoch";
+    if options.base_etag.is_some() || options.lease_epoch.is_some() || options.parent_id.is_some() {
+        let detail = "a request for a tree takes neither If-Match nor Meshdrive-Lease-Epoch nor Meshdrive-Parent-Id";
         return Err(DriveError::InvalidRequest(detail.to_owned()).into());
     }
     Ok(())

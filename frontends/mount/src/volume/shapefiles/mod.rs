@@ -17,7 +17,7 @@ use futures::TryStreamExt;
 use meshdrive_client::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
 use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::OFlags;
 use tokio::sync::OwnedMutexGuard;
 
@@ -37,7 +37,11 @@ type EditGuard = OwnedMutexGuard<Option<ShapefileEdit>>;
 
 /// The edits in progress, by [`PartName::key`]. An edit is locked before the writers of its inodes.
 #[derive(Default)]
-pub struct ShapefileEdits(Mutex<HashMap<String, EditSlot>>);
+pub struct ShapefileEdits {
+    slots: Mutex<HashMap<String, EditSlot>>,
+    /// The key under which an edit began, by its key after the move of a directory above it.
+    original_keys: Mutex<HashMap<String, String>>,
+}
 
 pub struct ShapefileEdit {
     key: String,
@@ -69,16 +73,43 @@ fn is_in_use(slot: &EditSlot) -> bool {
 }
 
 impl ShapefileEdits {
+    /// Lets the edits below the directory `old_path` continue at `path`.
+    pub fn move_directory(&self, old_path: &DrivePath, path: &DrivePath) {
+        let (slots, mut original_keys) = (self.slots.lock(), self.original_keys.lock());
+        let unmoved_keys = slots.keys().map(|key| (key.clone(), key.clone()));
+        for (key, original_key) in Vec::from_iter(unmoved_keys.chain(original_keys.clone())) {
+            if let Some(suffix) = key.strip_prefix(&(old_path.fold() + "/")) {
+                original_keys.insert(format!("{}/{suffix}", path.fold()), original_key);
+            }
+        }
+    }
+
+    /// Removes the slots that nobody uses, and returns the others with the key of the one for `key`.
+    fn resolve_key(&self, key: &str) -> (String, MutexGuard<'_, HashMap<String, EditSlot>>) {
+        let (mut slots, mut original_keys) = (self.slots.lock(), self.original_keys.lock());
+        slots.retain(|_, slot| is_in_use(slot));
+        original_keys.retain(|_, original_key| slots.contains_key(original_key));
+        let original_key = original_keys.get(key).filter(|_| !slots.contains_key(key));
+        (original_key.map_or(key, String::as_str).to_owned(), slots)
+    }
+
+    fn has_slot(&self, key: &str) -> bool {
+        let (key, slots) = self.resolve_key(key);
+        slots.contains_key(&key)
+    }
+
     async fn lock_existing(&self, key: &str) -> Option<EditGuard> {
-        let slot = self.0.lock().get(key).cloned()?;
+        let slot = {
+            let (key, slots) = self.resolve_key(key);
+            slots.get(&key).cloned()?
+        };
         Some(slot.lock_owned().await).filter(|guard| guard.is_some())
     }
 
     async fn lock_slot(&self, key: &str) -> EditGuard {
         let slot = {
-            let mut slots = self.0.lock();
-            slots.retain(|_, slot| is_in_use(slot));
-            Arc::clone(slots.entry(key.to_owned()).or_default())
+            let (key, mut slots) = self.resolve_key(key);
+            Arc::clone(slots.entry(key).or_default())
         };
         slot.lock_owned().await
     }
@@ -293,7 +324,7 @@ impl Volume {
 
     /// Prevents the save of each edit of `process`. After a failed read, GDAL would go on without that part.
     pub(super) async fn fail_edits_of(&self, process: ProcessKey) {
-        let keys = Vec::from_iter(self.shapefile_edits.0.lock().keys().cloned());
+        let keys = Vec::from_iter(self.shapefile_edits.slots.lock().keys().cloned());
         for key in keys {
             if let Some(mut guard) = self.shapefile_edits.lock_existing(&key).await
                 && let Some(edit) = guard.as_mut().filter(|edit| edit.members.contains(&process))

@@ -9,7 +9,7 @@ use meshdrive_client::shapefile::{FIRST_INDEX_PART, HEADER_BYTES, MAIN_PART, PAR
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
-use super::{PartVersions, is_in_use};
+use super::PartVersions;
 use crate::error::MountResult;
 use crate::inodes::{Inode, Metadata};
 use crate::processes::{ProcessKey, identify_caller};
@@ -114,7 +114,7 @@ impl Volume {
         let saved = inode.get_saved_version();
         let is_same =
             |snapshot: &Snapshot| get_etag(snapshot.versions[name.index].as_ref()) == get_etag(saved.as_deref());
-        !self.shapefile_edits.0.lock().get(&name.key).is_some_and(is_in_use)
+        !self.shapefile_edits.has_slot(&name.key)
             && self.shapefile_snapshots.lock().iter().all(|((_, key), snapshot)| *key != name.key || is_same(snapshot))
     }
 

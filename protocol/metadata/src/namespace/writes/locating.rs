@@ -162,6 +162,10 @@ impl Namespace {
         options: &WriteOptions,
         creation: DirectoryCreation,
     ) -> DriveResult<Option<PendingWrite<'_>>> {
+        if let Some(parent_id) = options.parent_id.filter(|parent_id| *parent_id != path.location.file_key.directory) {
+            let detail = format!("{:?} is not the directory {parent_id}", path.location.parent.as_str());
+            return Err(DriveError::NotFound { detail, version: None });
+        }
         let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
             (Some(lease_epoch), ..) => Some(DriveError::StaleLease(lease_epoch)),
             (None, BaseRule::Required | BaseRule::OptionalButExists, _) => {

@@ -1,0 +1,33 @@
+//! Shows a copying program one `st_ino` for all versions of a file.
+//!
+//! `cp` skips a file if `open` finds another serial number than `stat` did, which a colleague's append causes. Other
+//! programs need that change: `tail -F` opens the file again only then.
+
+use fuser::INodeNo;
+
+use super::Volume;
+use crate::inodes::Inode;
+use crate::processes::get_program_name;
+
+const COPYING_PROGRAMS: [&str; 3] = ["cp", "install", "mv"];
+
+impl Volume {
+    /// Records that the thread has found the file `inode` at its path.
+    pub async fn record_found_file(&self, thread_id: u32, inode: &Inode) {
+        let key = (thread_id, inode.get_path());
+        let first_number = self.first_serial_numbers.lock().get(&key).copied();
+        if first_number.is_some_and(|number| number != inode.serial_number)
+            && COPYING_PROGRAMS.contains(&get_program_name(thread_id).await.as_str())
+        {
+            inode.state.lock().has_other_serial_numbers = true;
+        } else {
+            self.first_serial_numbers.lock().insert(key, inode.serial_number);
+        }
+    }
+
+    /// Returns the serial number of the first version that the thread has found at the path of `inode`.
+    pub fn find_first_serial_number(&self, thread_id: u32, inode: &Inode) -> Option<INodeNo> {
+        let key = Some((thread_id, inode.get_path())).filter(|_| inode.state.lock().has_other_serial_numbers)?;
+        self.first_serial_numbers.lock().get(&key).copied()
+    }
+}
