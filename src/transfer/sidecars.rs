@@ -52,6 +52,11 @@ fn read_prefix(path: &Path, length: usize) -> Vec<u8> {
 
 /// Returns the paths of the spatial indexes on both sides, if `remote_path` is the `.shp` of a shapefile.
 pub fn list_spatial_indexes(remote_path: &DrivePath, local_path: &Path) -> Vec<(DrivePath, PathBuf)> {
+    list_shapefile_parts(remote_path, local_path).into_iter().skip(FIRST_INDEX_PART).collect()
+}
+
+/// As [`list_spatial_indexes`], for all parts.
+pub fn list_shapefile_parts(remote_path: &DrivePath, local_path: &Path) -> Vec<(DrivePath, PathBuf)> {
     let Some(name) = PartName::parse(remote_path).filter(|name| name.index == MAIN_PART) else { return Vec::new() };
     let create_paths = |index| {
         let remote_path = name.create_path(index);
@@ -60,5 +65,5 @@ pub fn list_spatial_indexes(remote_path: &DrivePath, local_path: &Path) -> Vec<(
         let local_path = uppercase_path.unwrap_or_else(|| local_path.with_extension(extension));
         (remote_path, local_path)
     };
-    (FIRST_INDEX_PART..PART_COUNT).map(create_paths).collect()
+    (0..PART_COUNT).map(create_paths).collect()
 }

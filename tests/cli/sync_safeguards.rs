@@ -33,6 +33,8 @@ async fn files_of_an_unmounted_or_exchanged_disk_stay_on_the_drive() -> Result<(
     ana.run_script(&format!("{}; test -e second/scan", format_mounted_pass("second"))).await?;
     ana.run_script(&format!("{SYNC} --restore; test -e work/job/disk/scan; {SYNC}")).await?;
     assert_eq!(list_drive_files(&ben).await?, "a\nb\njob/disk/scan\n");
+    ana.run_script(&format!("{}; rm -r work/job/disk", format_mounted_pass("second"))).await?;
+    ana.run_script(&format!("meshdrive rm -r north/job/disk; {SYNC}; test -e second/scan")).await?;
     Ok(())
 }
 

@@ -307,11 +307,11 @@ async fn get_keeps_an_edited_unit_apart_from_a_colleagues_parts() -> Result<()> 
     let script = "meshdrive get -r --consistency latest job; echo ben | tee -a job/roads.dbf job/db-wal
         chmod 600 job/own.dbf; meshdrive put -r job";
     ben.run_script(script).await?;
-    let script = "echo ana | tee -a job/roads.shp job/roads.shx job/own.shp job/db
+    let script = "echo ana | tee -a job/roads.shp job/roads.shx job/roads.prj job/own.shp job/db
         meshdrive get -r --consistency latest job";
     ana.run_script(script).await?;
     let edited_names = ana.run_script("cd job; grep -l ana * | LC_ALL=C sort").await?;
-    assert_eq!(edited_names, "db.local-1\nown.shp\nroads.local-1.shp\nroads.local-1.shx\n");
+    assert_eq!(edited_names, "db.local-1\nown.shp\nroads.local-1.prj\nroads.local-1.shp\nroads.local-1.shx\n");
     let contents = ana.run_script("cd job; test -e db.local-1-wal; cat roads.local-1.dbf roads.sh? roads.dbf").await?;
     assert_eq!(contents, "base\nbase\nbase\nbase\nben\n");
     Ok(())

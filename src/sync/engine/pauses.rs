@@ -167,7 +167,7 @@ impl Engine {
     /// Returns what the user can do about a file system that is no longer mounted.
     pub(super) fn describe_unmounted_directory(&self) -> String {
         format!(
-            "its file system is not mounted. Mount it again, or fetch its files into the directory: {} --restore",
+            "its file system is not mounted. Mount it again, delete the directory on the drive, or fetch its files into it: {} --restore",
             self.format_command()
         )
     }

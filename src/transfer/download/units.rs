@@ -15,7 +15,7 @@ use super::{Downloader, create_backup_path, hash_existing_copy};
 use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
 use crate::transfer::batch::Outcome;
-use crate::transfer::sidecars::{add_suffix, is_database, list_sidecars, list_spatial_indexes};
+use crate::transfer::sidecars::{add_suffix, is_database, list_shapefile_parts, list_sidecars, list_spatial_indexes};
 use crate::transfer::units::group_by_unit;
 use crate::tree::TreeEntry;
 
@@ -153,7 +153,11 @@ impl Downloader<'_> {
             let rename_part =
                 |(listed, path): &DownloadItem| (listed.path.clone(), path.clone(), create_backup_path(path, number));
             if PartName::parse(&main.path).is_some() {
-                return items.iter().map(rename_part).collect();
+                let is_unlisted = |path: &DrivePath| items.iter().all(|(listed, _)| listed.path.fold() != path.fold());
+                let unlisted_parts = (list_shapefile_parts(&main.path, main_path).into_iter())
+                    .filter(|(remote_path, _)| is_unlisted(remote_path))
+                    .map(|(remote_path, path)| (remote_path, path.clone(), create_backup_path(&path, number)));
+                return items.iter().map(rename_part).chain(unlisted_parts).collect();
             }
             let backup_path = create_backup_path(main_path, number);
             let sidecars = (list_sidecars(&main.path, main_path).into_iter())
