@@ -6,7 +6,7 @@
 
 **Cause.** One file had a base under each name.
 
-**Fix.** A `get` through a link ends the target's bases, and `put` ignores a link's base after a later `get` of other content to its target.
+**Fix.** A `get` through a link ends the target's bases, and `put` ignores a link's base after a later `get` of another version to its target. A `get` of another path does not count, so that a mirror goes on working.
 
 **Cost.** None.
 

@@ -212,3 +212,11 @@ async fn get_under_one_name_of_a_file_ends_the_base_of_its_other_name() -> Resul
         .await
         .map(drop)
 }
+
+#[tokio::test]
+async fn one_source_is_mirrored_repeatedly_through_a_link() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "ln -s target link; for text in 1 2 3; do
+        echo $text | meshdrive append source; meshdrive get source target; meshdrive put link mirror; done";
+    ana.run_script(script).await.map(drop)
+}

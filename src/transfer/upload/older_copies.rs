@@ -37,7 +37,7 @@ impl Uploader<'_> {
     }
 
     /// Returns whether `item` is a symbolic link to a file that `get` has replaced under its own name since the last
-    /// transfer through the link, with content that the link has no base for.
+    /// transfer through the link, with another version than the base of the link.
     pub(super) fn is_link_outdated(
         &self,
         UploadItem { local_path, remote_path, is_symlink }: &UploadItem,
@@ -46,8 +46,9 @@ impl Uploader<'_> {
             return Ok(false);
         }
         let target_path = local_path.canonicalize()?;
-        let fetched_hash =
-            self.records.get_origin(&target_path)?.and_then(|origin| origin.list_content_hashes().next());
+        let source_hash = self.records.hash_source(remote_path);
+        let origin = self.records.get_origin(&target_path)?.filter(|origin| origin.source_hash == source_hash);
+        let fetched_hash = origin.and_then(|origin| origin.list_content_hashes().next());
         Ok(fetched_hash.is_some()
             && fetched_hash != self.bases.get_base(remote_path, local_path)?.map(|base| base.content_hash)
             && self.records.get_presence_time(&target_path)? > self.records.get_presence_time(local_path)?)
