@@ -15,6 +15,9 @@ A stream also went on after an `error` event.
 A prompt version outside every prefix first waits 0.5 s for a move that it may have overtaken, and one from before a stream's start does not end it.
 A wrong guess within that only ends a stream. Larger clock errors can still hide an omission.
 
+Independent testing of the first fix found two faults. A task could record a location just after the task of the move had looked, so each now records before it looks. And two moves
+in a row ended unrelated streams, so the chain is traced back.
+
 **Rejected.** Delivering under the old path would leave a file in a consumer's mirror after the event of its directory's move. Ending at every move of a directory would make `sync`
 list its tree each time. A quorum sync after each move orders the two without clocks only in one direction.
 

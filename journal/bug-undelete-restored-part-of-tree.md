@@ -6,7 +6,7 @@ move of a directory above the tree, and refused to finish its own interrupted ru
 **Cause.** It derived one past time, and resolved paths at that time.
 
 **Fix.** It walks the deleted directories by their IDs, and gives each entry the version before its own deletion. Only the deleting member's other changes end the
-run of deletions. A root that a restore has created again has its old modification time, by which a repetition recognizes it and does the rest.
+run of deletions, and not a version with unchanged bytes: independent testing showed that the mount saves one of a `.shp` with each deleted part. A root that a restore has created again has its old modification time, by which a repetition recognizes it and does the rest.
 
 **Cost.** One history request for each deleted entry, as before.
 

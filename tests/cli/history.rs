@@ -233,3 +233,12 @@ async fn log_has_a_deleted_directory_whose_name_a_file_has_taken() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn deletion_is_undone_whole_although_it_saved_a_version_with_the_same_content() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir job; echo 1 | tee job/first job/main; meshdrive put -r job; meshdrive rm job/first").await?;
+    ana.run_script("meshdrive restore job/main 1; meshdrive rm -r job; meshdrive restore -r job").await?;
+    assert_eq!(list_lines(&ana, "meshdrive ls job").await?, ["first", "main"]);
+    Ok(())
+}

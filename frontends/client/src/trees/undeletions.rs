@@ -30,6 +30,9 @@ struct Deletion {
     removed: VersionInfo,
     /// The newest version, unless that is `tombstone`.
     successor: Option<VersionInfo>,
+    /// Whether `removed` is a file with the bytes of the version before it. A `.shp` gets such a version with the
+    /// deletion of each other part.
+    is_content_unchanged: bool,
 }
 
 impl Deletion {
@@ -67,7 +70,7 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     let start_ns = find_start_time(&deletion.tombstone, &deletions);
     let mut directory_ids = HashSet::from([deletion.removed.directory_id.clone().unwrap_or_default()]);
     let mut versions = Vec::from_iter(newest.deleted.then_some(deletion.removed));
-    for Deletion { tombstone, removed, successor } in deletions {
+    for Deletion { tombstone, removed, successor, .. } in deletions {
         let directory_id = parse_file_id(&removed.file_id)?.directory.to_string();
         if tombstone.saved_ns >= start_ns && tombstone.moved_to.is_none() && directory_ids.contains(&directory_id) {
             directory_ids.extend(removed.directory_id.clone());
@@ -109,7 +112,13 @@ async fn find_deletion(
     let (mut versions, mut successor) = (stream_history(drive, path, options), None);
     while let Some(version) = versions.try_next().await?.filter(|version| version.saved_ns >= period_ns.start) {
         if version.deleted && period_ns.contains(&version.saved_ns) {
-            return Ok(versions.try_next().await?.map(|removed| Deletion { tombstone: version, removed, successor }));
+            let Some(removed) = versions.try_next().await? else { break };
+            let is_content_unchanged = versions.try_next().await?.is_some_and(|earlier| {
+                let is_encrypted_again = earlier.key_version != removed.key_version && earlier.size == removed.size;
+                let are_files = !earlier.deleted && [earlier.kind, removed.kind] == [FileKind::File; 2];
+                are_files && (earlier.content_id == removed.content_id || is_encrypted_again)
+            });
+            return Ok(Some(Deletion { tombstone: version, removed, successor, is_content_unchanged }));
         }
         successor.get_or_insert(version);
     }
@@ -157,7 +166,9 @@ async fn list_deletions(
 
 /// Returns the start of the run of deletions that ends with `tombstone`. It follows that member's last other change.
 fn find_start_time(tombstone: &VersionInfo, deletions: &[Deletion]) -> i64 {
-    let versions = deletions.iter().flat_map(|deletion| [&deletion.tombstone, &deletion.removed]);
+    let versions = deletions.iter().flat_map(|deletion| {
+        [&deletion.tombstone].into_iter().chain((!deletion.is_content_unchanged).then_some(&deletion.removed))
+    });
     let is_earlier =
         |version: &&VersionInfo| version.member == tombstone.member && version.saved_ns <= tombstone.saved_ns;
     let mut versions = Vec::from_iter(versions.filter(is_earlier));

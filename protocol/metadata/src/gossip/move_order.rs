@@ -63,8 +63,45 @@ impl Context {
     }
 }
 
+/// Maps a directory, and the time of its entry at one location, to what was handled there.
+type LocationMap<V> = BTreeMap<(DirectoryId, i64), V>;
+
+/// Drops the older half of a full `map`.
+fn limit_length<V>(map: &mut LocationMap<V>, get_time_ns: impl Fn(&V) -> i64) {
+    if map.len() >= MAX_LOCATION_COUNT {
+        let median_ns = *Vec::from_iter(map.values().map(&get_time_ns)).select_nth_unstable(MAX_LOCATION_COUNT / 2).1;
+        map.retain(|_, value| get_time_ns(value) > median_ns);
+    }
+}
+
+/// The handled moves of directories, each with the time of its handling and a description `T` of its destination.
+///
+/// A task may read a location before a move and record it afterwards. So it first calls [`RecentVersions::record_version`] and
+/// then [`Self::list_destinations`], and the task of a move first calls [`Self::record_move`]. One of them sees the other.
+pub(crate) struct RecentMoves<T>(Mutex<LocationMap<(SaveTime, i64, T)>>);
+
+impl<T: Clone> RecentMoves<T> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    pub fn record_move(&self, directory: DirectoryId, time: SaveTime, now_ns: i64, destination: T) {
+        let mut moves = self.0.lock();
+        limit_length(&mut moves, |(time, ..)| time.saved_ns);
+        moves.insert((directory, time.saved_ns), (time, now_ns, destination));
+    }
+
+    /// Returns where `directory` may have been moved after its entry of `location_time`, and before a version of `time`.
+    pub fn list_destinations(&self, directory: DirectoryId, location_time: SaveTime, time: SaveTime) -> Vec<T> {
+        let moves = self.0.lock();
+        let later = moves.range((directory, location_time.saved_ns.saturating_add(1))..=(directory, i64::MAX));
+        let earlier = later.filter(|(_, (move_time, handled_ns, _))| move_time.may_precede(time, *handled_ns));
+        earlier.map(|(_, (.., destination))| destination.clone()).collect()
+    }
+}
+
 /// The newest version that was handled below each directory at each of its locations, with a description `T` of that.
-pub(crate) struct RecentVersions<T>(Mutex<BTreeMap<(DirectoryId, i64), (SaveTime, T)>>);
+pub(crate) struct RecentVersions<T>(Mutex<LocationMap<(SaveTime, T)>>);
 
 impl<T: Clone> RecentVersions<T> {
     pub fn new() -> Self {
@@ -74,11 +111,7 @@ impl<T: Clone> RecentVersions<T> {
     /// Records a version of `time` below `directory`, whose own entry is of `location_time`.
     pub fn record_version(&self, directory: DirectoryId, location_time: SaveTime, time: SaveTime, location: &T) {
         let mut versions = self.0.lock();
-        if versions.len() >= MAX_LOCATION_COUNT {
-            let mut times = Vec::from_iter(versions.values().map(|(time, _)| time.saved_ns));
-            let median_ns = *times.select_nth_unstable(MAX_LOCATION_COUNT / 2).1;
-            versions.retain(|_, (time, _)| time.saved_ns > median_ns);
-        }
+        limit_length(&mut versions, |(time, _)| time.saved_ns);
         let newest = versions.entry((directory, location_time.saved_ns)).or_insert_with(|| (time, location.clone()));
         if newest.0.saved_ns < time.saved_ns {
             *newest = (time, location.clone());
@@ -100,5 +133,20 @@ impl<T: Clone> RecentVersions<T> {
         let earlier =
             versions.range((directory, i64::MIN)..(directory, move_time.saved_ns)).map(|(_, version)| version);
         earlier.filter(|(time, _)| move_time.may_precede(*time, now_ns)).map(|(_, location)| location.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_that_is_recorded_at_an_old_location_finds_the_move_before_it() {
+        let (moves, build_time) = (RecentMoves::new(), |saved_ns| SaveTime { saved_ns, author: PeerId(0) });
+        moves.record_move(DirectoryId::ROOT, build_time(20), 20, "inbox");
+        let list = |location_ns, saved_ns| {
+            moves.list_destinations(DirectoryId::ROOT, build_time(location_ns), build_time(saved_ns))
+        };
+        assert_eq!([list(10, 30), list(10, 15), list(20, 30)], [vec!["inbox"], vec![], vec![]]);
     }
 }

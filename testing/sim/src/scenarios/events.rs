@@ -89,6 +89,19 @@ fn stream_does_not_omit_a_version_whose_directory_left_its_prefix() -> DriveResu
 }
 
 #[test]
+fn chain_of_moves_ends_only_the_streams_whose_prefix_it_left() -> DriveResult<()> {
+    check_lagging_stream("inbox/", true, async |cluster| {
+        let versions = append_files(cluster, "inbox/job").await?;
+        for (from, to) in
+            [("inbox/job", "staging/job"), ("staging", "first"), ("first/job", "second"), ("second", "third")]
+        {
+            move_directory(cluster, SERVER, from, to).await?;
+        }
+        Ok(versions)
+    })
+}
+
+#[test]
 fn stream_does_not_omit_a_version_whose_directory_had_entered_its_prefix() -> DriveResult<()> {
     check_lagging_stream("inbox/", true, async |cluster| {
         move_directory(cluster, SERVER, "staging", "inbox/new").await?;

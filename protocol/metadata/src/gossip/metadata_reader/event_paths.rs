@@ -8,8 +8,11 @@ use meshdrive_core::ids::{DirectoryId, FileKey, Version};
 use meshdrive_core::path::fold_name;
 
 use crate::gossip::change_feed::{EventScope, is_concerned};
-use crate::gossip::move_order::{RecentVersions, SaveTime, get_moved_directory};
+use crate::gossip::move_order::{RecentMoves, RecentVersions, SaveTime, get_moved_directory};
 use crate::gossip::{MetadataReader, ReadPolicy};
+
+/// A version that more moves have overtaken counts as having been below every prefix.
+const MAX_TRACED_MOVES: usize = 64;
 
 /// A directory above a file.
 struct Ancestor {
@@ -35,11 +38,12 @@ pub(super) struct EventPaths {
     policy: ReadPolicy,
     /// Describes each location by its folded path.
     recent_versions: RecentVersions<Arc<str>>,
+    recent_moves: RecentMoves<Arc<str>>,
 }
 
 impl EventPaths {
     pub fn new(metadata_reader: Arc<MetadataReader>, policy: ReadPolicy) -> Self {
-        Self { metadata_reader, policy, recent_versions: RecentVersions::new() }
+        Self { metadata_reader, policy, recent_versions: RecentVersions::new(), recent_moves: RecentMoves::new() }
     }
 
     /// Returns `None` until all directories above `file_key` pass the visibility filter. `entry` gives the file's name.
@@ -70,22 +74,25 @@ impl EventPaths {
     /// streams that have missed a later version below that directory.
     pub fn record_entries<'a>(&self, file_key: FileKey, path: &EventPath, entries: impl Iterator<Item = &'a Entry>) {
         let MetadataReader { context, feed, .. } = &*self.metadata_reader;
+        let end_streams = |old_path: &str, new_path: &str| {
+            let old_start = format!("{old_path}/");
+            feed.end_event_streams(u64::MAX, |prefix| is_concerned(prefix, new_path) && !old_start.starts_with(prefix));
+        };
         for entry in entries {
             let Some(time) = context.read_save_time(file_key, entry) else { continue };
             for Ancestor { id, location, .. } in &path.ancestors {
-                if let Some((path, location_time)) = location {
-                    self.recent_versions.record_version(*id, *location_time, time, path);
+                let Some((old_path, location_time)) = location else { continue };
+                self.recent_versions.record_version(*id, *location_time, time, old_path);
+                for new_path in self.recent_moves.list_destinations(*id, *location_time, time) {
+                    end_streams(old_path, &new_path);
                 }
             }
-            let Some((directory, new_path)) = get_moved_directory(entry).zip(path.scope.path.as_ref()) else {
-                continue;
-            };
-            let now_ns = context.environment.runtime.get_wall_time_ns();
-            for old_path in self.recent_versions.list_outdated_locations(directory, time, now_ns) {
-                let old_start = format!("{old_path}/");
-                feed.end_event_streams(u64::MAX, |prefix| {
-                    is_concerned(prefix, new_path) && !old_start.starts_with(prefix)
-                });
+            if let Some((directory, new_path)) = get_moved_directory(entry).zip(path.scope.path.as_ref()) {
+                let now_ns = context.environment.runtime.get_wall_time_ns();
+                self.recent_moves.record_move(directory, time, now_ns, new_path.clone());
+                for old_path in self.recent_versions.list_outdated_locations(directory, time, now_ns) {
+                    end_streams(&old_path, new_path);
+                }
             }
         }
     }
@@ -108,12 +115,10 @@ impl EventPaths {
         }
         let entry = self.read_entry(file_key, first_version, entry).await?;
         let Some(time) = context.read_save_time(file_key, &entry) else { return Ok(()) };
-        let source = match &self.list_later_moves(path, time).await?[..] {
-            [] => return Ok(()),
-            [only_move] => self.find_source(only_move, time).await?,
-            _ => None,
+        let sources = self.list_sources(self.list_later_moves(path, time).await?, time).await?;
+        let was_included = |prefix: &str| {
+            sources.as_ref().is_none_or(|sources| sources.iter().any(|source| is_concerned(prefix, source)))
         };
-        let was_included = |prefix: &str| source.as_ref().is_none_or(|source| is_concerned(prefix, source));
         feed.end_event_streams(added_count, |prefix| is_excluded(prefix) && was_included(prefix));
         Ok(())
     }
@@ -147,22 +152,27 @@ impl EventPaths {
         Ok(Some(part).filter(|part| get_moved_directory(part) == Some(directory) && is_later(part)))
     }
 
-    /// Returns the folded path from which the version `destination` moved a directory, unless further moves may have
-    /// changed that path after `time`.
-    async fn find_source(&self, destination: &Entry, time: SaveTime) -> Result<Option<Arc<str>>, Unanswered> {
-        let parts = destination.transaction.iter().flat_map(|transaction| &transaction.other_parts);
-        let Some((&(file_key, version), directory)) = parts.last().zip(destination.directory_id) else {
-            return Ok(None);
-        };
-        let entry = self.read_entry(file_key, version.saturating_sub(1).max(1), None).await?;
-        let Some(path) = self.find_path(file_key, Some(&entry)).await else { return Ok(None) };
-        let source = Ancestor { id: directory, file_key, entry, location: None };
-        for Ancestor { id, file_key, entry, .. } in path.ancestors.iter().chain([&source]) {
-            if self.find_later_move(*id, *file_key, entry, time).await?.is_some() {
-                return Ok(None);
+    /// Returns the folded paths from which `moves`, and the earlier moves after `time` on those paths, took a directory.
+    /// At `time` the moved files were below one of them. It returns `None` if one is unknown, or they are too many.
+    async fn list_sources(&self, mut moves: Vec<Entry>, time: SaveTime) -> Result<Option<Vec<Arc<str>>>, Unanswered> {
+        let (mut sources, mut visited_parts) = (Vec::new(), BTreeSet::new());
+        while let Some(destination) = moves.pop() {
+            let part = destination.transaction.as_ref().and_then(|transaction| transaction.other_parts.last());
+            let Some((&(file_key, version), directory)) = part.zip(destination.directory_id) else { return Ok(None) };
+            if !visited_parts.insert((file_key, version)) {
+                continue;
             }
+            let entry = self.read_entry(file_key, version.saturating_sub(1).max(1), None).await?;
+            let path = self.find_path(file_key, Some(&entry)).await.filter(|_| sources.len() < MAX_TRACED_MOVES);
+            let Some((path, source)) = path.and_then(|path| path.scope.path.clone().map(|source| (path, source)))
+            else {
+                return Ok(None);
+            };
+            moves.extend(self.list_later_moves(&path, time).await?);
+            moves.extend(self.find_later_move(directory, file_key, &entry, time).await?);
+            sources.push(source);
         }
-        Ok(path.scope.path)
+        Ok(Some(sources))
     }
 
     /// Returns `version` of `file_key`, from the acceptors unless it is `known`.
