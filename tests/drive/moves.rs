@@ -125,8 +125,16 @@ async fn crossing_directory_moves_form_no_cycle() -> Result<()> {
             move_entry(&drives[2], &south, &destinations[1])
         );
         assert!(results.0.is_ok() || results.1.is_ok(), "{results:?}");
-        for moved in [results.0, results.1].into_iter().flatten() {
-            assert_eq!(read_latest(&drives[3], &format!("{}/file", moved.path)).await?, b"content");
+        // A move that begins after the other has ended creates its parent again, and takes the other directory along.
+        let is_north_last = read_latest(&drives[3], &format!("{round}/south/north/file")).await.is_ok();
+        let expected_directories = match (results.0.is_ok(), results.1.is_ok()) {
+            (true, false) => ["south", "south/north"],
+            (false, _) => ["north", "north/south"],
+            (true, true) if is_north_last => ["south/north", "south/north/south"],
+            (true, true) => ["north/south", "north/south/north"],
+        };
+        for directory in expected_directories {
+            assert_eq!(read_latest(&drives[3], &format!("{round}/{directory}/file")).await?, b"content");
         }
     }
     Ok(())

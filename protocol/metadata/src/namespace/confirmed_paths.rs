@@ -85,8 +85,6 @@ pub(crate) struct ConfirmedPath {
     pub links: Vec<PathLink>,
     /// A slot of the log at `location` that was decided before that instant, or 0.
     pub known_slot: Slot,
-    /// When the path was confirmed.
-    pub start_time: MonotonicTime,
 }
 
 impl ConfirmedPath {
@@ -162,7 +160,7 @@ impl Namespace {
         }
         let location = self.locate_child(&directory, name)?;
         let known_slot = known_slots.get(&location.file_key).copied().unwrap_or(0);
-        Ok(ConfirmedPath { location, components, links, known_slot, start_time: self.environment.get_time() })
+        Ok(ConfirmedPath { location, components, links, known_slot })
     }
 
     /// Returns the components of `path` as they all were at one instant. `file_keys` predicts their logs, so that the

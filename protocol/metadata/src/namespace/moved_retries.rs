@@ -81,7 +81,7 @@ pub(crate) struct PathStatus {
 }
 
 impl PathStatus {
-    pub fn new(confirmed_slot: Slot, _start_time: meshdrive_core::environment::MonotonicTime) -> Self {
+    pub fn new(confirmed_slot: Slot) -> Self {
         Self { confirmed_slot: confirmed_slot.into(), is_moved: false.into() }
     }
 }

@@ -203,7 +203,7 @@ impl Namespace {
         {
             return Ok(None);
         }
-        let (links, path_status) = (path.links, Arc::new(PathStatus::new(path.known_slot, path.start_time)));
+        let (links, path_status) = (path.links, Arc::new(PathStatus::new(path.known_slot)));
         let write =
             PendingWrite { parent, links, path_status, ..self.begin_write_at(location, base_rule, options.clone()) };
         Ok((write.get_file_key() == path.location.file_key).then_some(write))
