@@ -8,9 +8,11 @@ Found by model-run independent testing.
 
 **First fix.** A quorum confirmed the source's version and lease before the deletion. That left the other two triggers, and a test even expected 20 deleted files after a refused `MOVE`.
 
-**Fix.** Nothing is deleted before the transfer has succeeded. The members' bases and leases are checked, the destination is renamed to `NAME (replaced version N)`, and it is
-deleted afterwards, or renamed back after a failure. One transaction for both renames would need a new kind of directory move. So an outage between them leaves both directories whole, the old one under that name.
+**Fix.** The leases and bases of all members are checked before the first deletion. An outage during the deletion still leaves the destination partly deleted, with its files in the history.
 
-**Cost.** One quorum read for each member, and one move. The replaced files' histories are under the new name, or under the old one with `--at`.
+**An attempt that was undone (ef91385).** The destination was renamed aside, and deleted after the transfer. Model-run independent testing showed worse results: colleagues' working directories followed the rename, so a save
+during a `COPY` was deleted with the old directory, later saves went to the temporary name, and the histories moved there. A real fix needs one commit that replaces a directory and deletes its entries.
 
-**Tests.** `refused_move_keeps_the_directory_that_it_would_replace`, `failed_member_is_reported_with_207_after_the_last_deletion` and `move_over_a_directory_takes_effect_before_it_deletes_a_file`.
+**Cost.** One quorum read for each member.
+
+**Tests.** `refused_move_keeps_the_directory_that_it_would_replace` and `failed_member_is_reported_with_207_after_the_last_deletion`. `webdav_interrupted_move_deletes_destination.py` is expected to fail.

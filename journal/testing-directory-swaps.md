@@ -9,3 +9,6 @@ The `directories` workload gave each move a new name, so it could not show a cal
 
 The first form passed on 5faf64b, which has K71: too few calls met a peer that had missed a move. With more moves, and calls right after each, 5faf64b violates PathResolution
 (2 appends in 30 s, seed 1, `fibre`), and 7e1bf71 passes. The first form also found a file set that was refused as naming one file twice, in both builds.
+
+A model-run independent review planted wrong answers in a real record, and the first checker passed false 404s, wrong content, stale bases and epochs, and too few replicas. It now judges those.
+It still accepts a 404 below a complete pin, and does not ask whether a refusal was justified.

@@ -87,7 +87,7 @@ async fn list_latest(drive: &TestDrive, directory: &str) -> Vec<String> {
 }
 
 #[tokio::test]
-async fn transfer_replaces_each_kind_of_destination_and_leaves_no_other_name() {
+async fn transfer_replaces_each_kind_of_destination_and_keeps_its_history() {
     let drive = TestDrive::start_fleet().await;
     let client = drive.create_client("explorer");
     for method in ["COPY", "MOVE"] {
@@ -99,33 +99,18 @@ async fn transfer_replaces_each_kind_of_destination_and_leaves_no_other_name() {
             let header = [("destination", &*format!("/dav/{destination}"))];
             client.expect_status(204, &format!("{method} {source}"), &header, "").await;
             assert_eq!(drive.read_latest(&format!("{destination}{source_suffix}")).await.unwrap().1, "new");
+            let history = drive.get_colleague().get_history(&format!("{destination}{destination_suffix}"));
+            assert!(
+                history
+                    .with_consistency(Consistency::Latest)
+                    .collect_pages()
+                    .await
+                    .unwrap()
+                    .iter()
+                    .any(|version| version.deleted)
+            );
             assert_eq!(list_latest(&drive, &directory).await.len(), if method == "COPY" { 2 } else { 1 });
         }
-    }
-}
-
-#[tokio::test]
-async fn move_over_a_directory_takes_effect_before_it_deletes_a_file() {
-    let drive = TestDrive::start_fleet().await;
-    drive.append_as_colleague("next/plan", "new").await;
-    for index in 0..3 {
-        drive.append_as_colleague(&format!("current/{index}"), "old").await;
-    }
-    drive.create_client("explorer").expect_status(204, "MOVE next", &[("destination", "/dav/current")], "").await;
-    let get_save_time = async |path: &str| {
-        let call = drive.get_colleague().build_call::<serde_json::Value>("GET".parse().unwrap(), path);
-        let history = call.with_consistency(Consistency::Latest).await.unwrap();
-        history["versions"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .map(|version| version["saved_ns"].as_i64().unwrap())
-            .max()
-            .unwrap()
-    };
-    let move_time = get_save_time("/v1/history/current").await;
-    for index in 0..3 {
-        assert!(get_save_time(&format!("/v1/history/current (replaced version 1)/{index}")).await > move_time);
     }
 }
 

@@ -22,7 +22,7 @@ pub(super) fn check_durability(index: &Index<'_>, requirements: Requirements, vi
 }
 
 /// If the write was sent through several peers before a success, any of them can be its writer.
-fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: &mut Violations) {
+pub(super) fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: &mut Violations) {
     for &call in &log.attempts {
         let Reply::Versions(versions) = &call.reply else { continue };
         let possible_writers =

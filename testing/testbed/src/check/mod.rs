@@ -18,6 +18,7 @@ mod pins;
 mod progress;
 mod removal;
 mod retention;
+mod swap_versions;
 mod swaps;
 #[cfg(test)]
 mod tests;

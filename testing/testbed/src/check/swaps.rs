@@ -7,9 +7,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::directories::{check_file_write, check_retries};
 use super::index::{Index, WriteLog};
+use super::swap_versions::check_versions;
 use super::{Rule, Violations};
 use crate::content::WriteId;
 use crate::record::{Call, Change, ReadMode, Reply, Request, Timestamp, WritePart};
+
+/// Fewer directory moves can all be refused because writes have created their targets.
+const MIN_MOVES_FOR_A_SUCCESS: usize = 8;
 
 /// A directory move that was applied between `start` and `end`.
 struct DirectoryMove<'a> {
@@ -107,8 +111,38 @@ pub(super) fn check_swaps(index: &Index<'_>, violations: &mut Violations) {
             _ => {}
         }
     }
+    check_versions(index, &file_logs, violations);
+    check_absences(index, &file_logs, &moves, violations);
+    if moves.is_empty() && move_logs.len() >= MIN_MOVES_FOR_A_SUCCESS {
+        violations.add(Rule::Progress, format!("none of {} directory moves succeeded", move_logs.len()), []);
+    }
     check_cells(index, &file_logs, &final_paths, violations);
     index.writes.values().for_each(|log| check_retries(log, violations));
+}
+
+/// Checks that no `latest` read denies a file that was saved before it, unless a move or a deletion can explain that.
+fn check_absences(index: &Index<'_>, logs: &[&WriteLog<'_>], moves: &[DirectoryMove<'_>], violations: &mut Violations) {
+    let is_deletion = |part: &WritePart| matches!(part.change, Change::Delete);
+    for &call in index.calls.iter().filter(|call| call.reply.get_code() == "not_found") {
+        let Request::Read { path, mode: ReadMode::Latest, .. } = &call.request else { continue };
+        let (directory, name) = split_directory(path);
+        let saves =
+            logs.iter().filter(|log| log.write.parts.iter().any(|part| part.path == *path && !is_deletion(part)));
+        let saves =
+            saves.filter_map(|log| Some((log.get_start(), log.find_success().filter(|save| save.end < call.start)?)));
+        let Some((start, save)) = saves.max_by_key(|(start, _)| *start) else { continue };
+        let is_moved =
+            moves.iter().any(|other| other.source == directory && other.start <= call.end && start <= other.end);
+        // A deletion that named the other directory can have been moved along with it.
+        let may_be_deleted = logs.iter().any(|log| {
+            log.write.parts.iter().any(|part| is_deletion(part) && split_directory(&part.path).1 == name)
+                && log.get_start() <= call.end
+                && log.find_success().map_or(log.is_indeterminate(), |success| start <= success.end)
+        });
+        if !is_moved && !may_be_deleted {
+            violations.add(Rule::RequestedVersion, format!("{path}: a latest read denies a saved file"), [save, call]);
+        }
+    }
 }
 
 /// Checks that the content of each write is in one file's history if it was saved, and in none if it was refused.

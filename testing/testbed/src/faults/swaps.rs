@@ -168,7 +168,7 @@ impl SwapWorkload {
     async fn build_restore(&self, rng: &mut SmallRng, endpoint: &Endpoint, path: String) -> Option<Write> {
         let (known, _) = self.read_file(endpoint, &path, ReadMode::Local).await;
         let base = Some(known.to_base()?);
-        // The checker finds the restored cells in the audit's reads.
+        // The checker takes the content from the audit's read of that version.
         let change = Change::Restore(rng.random_range(1..=known.version), Content::default());
         let parts = vec![WritePart { path, base, change }];
         Some(Write { id: self.recorder.allocate_write_id(), parts, lease_epoch: None })

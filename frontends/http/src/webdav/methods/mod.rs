@@ -4,6 +4,5 @@ mod files;
 mod locking;
 mod propfind;
 mod proppatch;
-mod replacement;
 mod transfers;
 mod trees;

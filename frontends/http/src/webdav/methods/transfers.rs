@@ -19,48 +19,26 @@ use crate::webdav::saving::record_last_save;
 struct Transfer {
     source: Resource,
     destination: Resource,
-    /// What is at the destination's path, if the transfer cannot overwrite it in one step. `destination` is then absent.
-    replaced: Option<Resource>,
     success_status: StatusCode,
 }
 
 impl WebDav {
     pub(crate) async fn copy_resource(&self, request: &DavRequest) -> DavResult<Response> {
         let is_recursive = request.is_recursive()?;
-        let transfer = self.prepare_transfer(request, false).await?;
-        let Transfer { source, destination, .. } = &transfer;
-        let copy = async {
-            match source.is_directory() {
-                true => self.copy_tree(request, &source.path, &destination.path, is_recursive).await,
-                false => Ok(self.copy_file(request, &source.path, destination).await?),
-            }
-        };
-        self.run_transfer(request, &transfer, copy).await
-    }
-
-    async fn run_transfer(
-        &self,
-        request: &DavRequest,
-        transfer: &Transfer,
-        operation: impl Future<Output = DavResult<()>>,
-    ) -> DavResult<Response> {
-        match &transfer.replaced {
-            Some(replaced) => self.replace_resource(request, replaced, operation).await?,
-            None => operation.await?,
+        let Transfer { source, destination, success_status } = self.prepare_transfer(request, false).await?;
+        if source.is_directory() {
+            self.copy_tree(request, &source.path, &destination.path, is_recursive).await?;
+        } else {
+            self.copy_file(request, &source.path, &destination).await?;
         }
-        Ok(transfer.success_status.into_response())
+        Ok(success_status.into_response())
     }
 
     /// A file replaces a file in one atomic step, as the next version of the destination.
     pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
-        let transfer = self.prepare_transfer(request, true).await?;
-        self.run_transfer(request, &transfer, self.apply_move(request, &transfer)).await
-    }
-
-    async fn apply_move(&self, request: &DavRequest, transfer: &Transfer) -> DavResult<()> {
-        let Transfer { source, destination, .. } = transfer;
+        let Transfer { source, destination, success_status } = self.prepare_transfer(request, true).await?;
         let (from_options, to_options) =
-            (self.create_write_options(request, source), self.create_write_options(request, destination));
+            (self.create_write_options(request, &source), self.create_write_options(request, &destination));
         let move_request = MoveRequest {
             from: source.path.clone(),
             to: destination.path.clone(),
@@ -71,15 +49,15 @@ impl WebDav {
         };
         let is_new_file = !source.is_directory() && source.path.fold() != destination.path.fold();
         let saved = match is_new_file {
-            true => self.move_file(request, source, destination, move_request).await,
+            true => self.move_file(request, &source, &destination, move_request).await,
             false => self.drive.move_entry(move_request, WriteOptions::default()).await,
         };
         let saved = saved.inspect_err(|error| self.record_refusal(request, error))?;
         if destination.info.is_some() {
             self.dead_properties.delete_row(&destination.path, &[]);
         }
-        let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, source).bases);
-        self.move_local_state(request, source, Some(&destination.path)).await;
+        let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, &source).bases);
+        self.move_local_state(request, &source, Some(&destination.path)).await;
         if !source.is_directory() {
             self.update_durably(request, &saved, |known| {
                 known.is_reported_missing = false;
@@ -93,7 +71,7 @@ impl WebDav {
             })
             .await;
         }
-        Ok(())
+        Ok(success_status.into_response())
     }
 
     async fn move_file(
@@ -136,7 +114,7 @@ impl WebDav {
         Body { stream: stream::once(open).try_flatten().boxed(), length: Some(size) }
     }
 
-    /// Asks a quorum whether the transfer of `source` would be refused, which should be known before the destination is renamed.
+    /// Asks a quorum whether the transfer of `source` would be refused, which must not happen after a deletion.
     async fn confirm_source(&self, request: &DavRequest, source: &Resource, is_move: bool) -> DriveResult<()> {
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
         let current = self.drive.get_info(&source.path, options).await?;
@@ -156,7 +134,7 @@ impl WebDav {
         Ok(())
     }
 
-    /// Checks every precondition.
+    /// Checks every precondition, then deletes a destination that the transfer cannot replace in one step.
     async fn prepare_transfer(&self, request: &DavRequest, is_move: bool) -> DavResult<Transfer> {
         let path = request.get_destination()?;
         let parse_flag = |text: &str| ["f", "t"].iter().position(|flag| text.eq_ignore_ascii_case(flag));
@@ -185,11 +163,15 @@ impl WebDav {
         }
         self.check_writable(request, &destination).await?;
         let success_status = destination.get_write_status();
-        let mut replaced = None;
         if destination.info.is_some() && (source.is_directory() || destination.is_directory()) {
             self.confirm_source(request, &source, is_move).await?;
-            replaced = Some(Resource { path, info: destination.info.take(), ..destination });
+            if destination.is_directory() {
+                self.locks.check_membership_change(&destination.path, &request.if_header)?;
+                self.check_tree_removal(request, &destination.path).await?;
+            }
+            self.remove_resource(request, &destination).await?;
+            destination.info = None;
         }
-        Ok(Transfer { source, destination, replaced, success_status })
+        Ok(Transfer { source, destination, success_status })
     }
 }

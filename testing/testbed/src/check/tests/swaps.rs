@@ -66,8 +66,9 @@ fn write_must_be_applied_as_often_as_its_reply_says() {
     let success = || Reply::Versions(vec![build_version(1, 1)]);
     let cases = [
         (success(), &[1][..], &[][..]),
-        (success(), &[2], &[Rule::Reachability]),
-        (success(), &[1, 1], &[Rule::ExactlyOnce]),
+        (success(), &[2], &[Rule::Reachability, Rule::Integrity]),
+        (success(), &[1, 1], &[Rule::ExactlyOnce, Rule::Integrity]),
+        (Reply::Versions(vec![Version { replicas: Vec::new(), ..build_version(1, 1) }]), &[1], &[Rule::Replication]),
         (Reply::Versions(vec![build_version(2, 1)]), &[1], &[Rule::Reachability]),
         (build_problem(412, "stale_version"), &[1], &[Rule::ExactlyOnce]),
     ];
@@ -75,5 +76,36 @@ fn write_must_be_applied_as_often_as_its_reply_says() {
         let mut record = create_record();
         add_append(&mut record, reply);
         add_audit(&mut record, "left", writes).assert_violations(expected);
+    }
+}
+
+#[test]
+fn version_must_follow_the_base_and_the_lease_of_its_write() {
+    for (base_version, lease_epoch, expected) in
+        [(None, Some(10), &[][..]), (Some(1), None, &[Rule::Succession]), (None, Some(9), &[Rule::Fencing])]
+    {
+        let (mut record, mut write) = (create_record(), build_put(1, base_version));
+        (write.parts[0].path, write.lease_epoch) = ("run/left/file".to_owned(), lease_epoch);
+        add_audit(record.add_save(write, build_version(1, 1)), "left", &[1]).assert_violations(expected);
+    }
+}
+
+#[test]
+fn latest_read_must_return_a_saved_file_unless_its_directory_has_moved() {
+    let cases = [
+        (false, build_file(1, &[1]), &[][..]),
+        (false, build_file(1, &[2]), &[Rule::Integrity]),
+        (false, build_problem(404, "not_found"), &[Rule::RequestedVersion]),
+        (true, build_problem(404, "not_found"), &[]),
+    ];
+    for (is_moved, reply, expected) in cases {
+        let mut record = create_record();
+        add_append(&mut record, Reply::Versions(vec![build_version(1, 1)]));
+        if is_moved {
+            add_move(&mut record, 10, "left", "archive");
+        }
+        let read = Request::Read { path: "run/left/file".to_owned(), mode: ReadMode::Latest, part: ReadPart::Whole };
+        let directory = if is_moved { "archive" } else { "left" };
+        add_audit(record.add_call("reader", read, reply), directory, &[1]).assert_violations(expected);
     }
 }
