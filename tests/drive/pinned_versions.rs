@@ -5,7 +5,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
-    Consistency, Drive, FileSetPart, MoveRequest, PartChange, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Consistency, Drive, DriveError, FileSetPart, MoveRequest, PartChange, ReadOptions, VersionInfo, WriteMode,
+    WriteOptions,
 };
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
@@ -276,7 +277,8 @@ async fn previous_tree_ends_when_a_client_reads_or_saves_in_the_new_one() -> Res
             false => assert_eq!(read_file(laptop, "maps/a", build_read_options(Consistency::Latest)).await?, b"second"),
         }
         restart_laptop_offline(&fleet, laptop).await?;
-        assert!(read_file(laptop, "maps/b", offline).await.is_err());
+        assert!(matches!(read_file(laptop, "maps/b", offline).await, Err(DriveError::Unavailable(_))));
+        assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await?.len(), 2 + usize::from(is_save));
     }
     Ok(())
 }
@@ -289,20 +291,20 @@ async fn replaced_directory_within_a_pin_is_readable_offline_until_the_new_one_i
         save_file(writer, path, None, b"first").await?;
     }
     wait_for_pinned_bytes(laptop, 20).await?;
-    let content = build_content(1, 10 * DOWNLOAD_RATE);
+    let content = build_content(1, 1000);
     save_file(writer, "staging/c", None, &content).await?;
+    let large = save_file(writer, "staging/large", None, &build_content(2, 100 * DOWNLOAD_RATE)).await?;
     move_path(writer, "maps/tiles", "archive").await?;
     move_path(writer, "staging", "maps/tiles").await?;
     wait_for_download(laptop).await?;
     restart_laptop_offline(&fleet, laptop).await?;
     let offline = build_read_options(Consistency::Offline);
-    // A slow test may have let the download finish.
-    if read_file(laptop, "maps/tiles/c", offline).await.is_err() {
-        assert_first_tree(laptop, "maps/tiles").await?;
-    }
+    assert_first_tree(laptop, "maps/tiles").await?;
 
     fleet.kill_all()?;
     fleet.start_all().await?;
+    let options = WriteOptions { base_etag: Some(large.etag), timeout: LONG_TIMEOUT, ..WriteOptions::default() };
+    writer.delete_file(&parse_path("maps/tiles/large"), options).await?;
     wait_for_pinned_bytes(laptop, 10 + content.len() as u64).await?;
     restart_laptop_offline(&fleet, laptop).await?;
     assert_eq!(list_pinned_versions(laptop, "maps/tiles", Consistency::Offline).await?, ["c 1"]);
@@ -333,7 +335,7 @@ async fn file_that_is_deleted_and_saved_again_keeps_its_pinned_version_offline()
     let (writer, laptop) = (&drives[0], &drives[4]);
     writer.delete_file(&base.path, WriteOptions { base_etag: Some(base.etag), ..WriteOptions::default() }).await?;
     wait_for_pinned_bytes(laptop, 5).await?;
-    save_file(writer, "maps/a", None, &build_content(1, 30 * DOWNLOAD_RATE)).await?;
+    save_file(writer, "maps/a", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
     wait_for_download(laptop).await?;
     assert_eq!(list_names(laptop, "maps").await?, ["a", "b"]);
 
@@ -347,7 +349,7 @@ async fn file_that_is_saved_behind_a_backup_copy_keeps_its_pinned_version_offlin
     let (writer, laptop) = (&drives[0], &drives[4]);
     move_path(writer, "maps/a", "maps/a~").await?;
     let backup = laptop.get_info(&parse_path("maps/a~"), build_read_options(Consistency::Latest)).await?;
-    save_file(writer, "maps/a", None, &build_content(1, 30 * DOWNLOAD_RATE)).await?;
+    save_file(writer, "maps/a", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
     writer.delete_file(&backup.path, WriteOptions { base_etag: Some(backup.etag), ..WriteOptions::default() }).await?;
     wait_for_download(laptop).await?;
     assert!(laptop.get_info(&backup.path, build_read_options(Consistency::Latest)).await.is_err());
@@ -387,6 +389,46 @@ async fn file_that_has_moved_out_of_a_pin_into_a_deleted_directory_is_not_listed
 
     restart_laptop_offline(&fleet, laptop).await?;
     assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await?, ["b 1"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn previous_tree_ends_when_a_client_leases_a_file_of_the_new_one() -> Result<()> {
+    let (fleet, drives) = launch_replaced_pin().await?;
+    let laptop = &drives[4];
+    laptop.acquire_lease(&parse_path("maps/a"), LONG_TIMEOUT, WriteOptions::default()).await?;
+    restart_laptop_offline(&fleet, laptop).await?;
+    let result = read_file(laptop, "maps/b", build_read_options(Consistency::Offline)).await;
+    assert!(matches!(result, Err(DriveError::Unavailable(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_whose_read_has_found_nothing_does_not_return_offline() -> Result<()> {
+    for is_directory_replaced in [false, true] {
+        let (fleet, drives, _) = launch_slow_pin().await?;
+        let (writer, laptop, content) = (&drives[0], &drives[4], build_content(1, 100 * DOWNLOAD_RATE));
+        fleet.peers[4].kill()?;
+        if is_directory_replaced {
+            save_file(writer, "staging/b", None, &content).await?;
+            move_path(writer, "maps", "archive").await?;
+            move_path(writer, "staging", "maps").await?;
+        } else {
+            move_path(writer, "maps/a", "maps/final").await?;
+            let moved = writer.get_info(&parse_path("maps/final"), build_read_options(Consistency::Latest)).await?;
+            save_file(writer, "maps/final", Some(&moved), &content).await?;
+        }
+        fleet.peers[4].start()?;
+        wait_for_download(laptop).await?;
+        let read = fleet.peers[4].client.read("maps/a").with_consistency(meshdrive_testbed::Consistency::Latest);
+        assert_eq!(read.await.err().as_ref().and_then(|error| error.get_code()), Some("not_found"));
+
+        restart_laptop_offline(&fleet, laptop).await?;
+        let offline = build_read_options(Consistency::Offline);
+        assert!(matches!(read_file(laptop, "maps/a", offline).await, Err(DriveError::NotFound { .. })));
+        assert_eq!(read_file(laptop, "maps/b", offline).await?, b"first");
+        assert!(!list_pinned_versions(laptop, "maps", Consistency::Offline).await?.contains(&"a 1".to_owned()));
+    }
     Ok(())
 }
 

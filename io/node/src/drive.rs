@@ -150,7 +150,11 @@ impl Drive for Node {
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
-        self.finish_reply(self.namespace.acquire_lease(path, ttl, options).await, LOCK_OUTCOME).await
+        let result = self.namespace.acquire_lease(path, ttl, options).await;
+        if result.is_ok() {
+            self.pins.record_write(path).await;
+        }
+        self.finish_reply(result, LOCK_OUTCOME).await
     }
 
     async fn renew_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<LeaseGrant> {

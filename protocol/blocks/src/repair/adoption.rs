@@ -1,9 +1,12 @@
-//! Restores the replica references of a server that has lost its database, but not its packs.
+//! Restores the replica references of a server that has lost its database or has an old one, but still has the objects.
 //!
 //! A tree that a version names, and whose objects the store retains, gets a replica reference as if for a receipt. The
 //! passes then find its version and its other holders.
 
-use meshdrive_core::content::{StripeSet, TreeRoot};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::FileKey;
@@ -13,7 +16,31 @@ use meshdrive_store::Retention;
 use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
 use crate::transfer::{Placement, TreeWalk};
 
+/// Logs whose histories are read at once.
+const CONCURRENT_LOGS: usize = 16;
+
 impl Repair {
+    /// Adopts `content`, which a new head has, if that names this server as a holder.
+    ///
+    /// A disk from before a move has the tree only for the old name, and would release it after the retention period.
+    pub(crate) fn adopt_named_tree(self: &Arc<Self>, file_key: FileKey, content: &Content) {
+        let (own_id, root) = (self.environment.peer_id, content.root);
+        let is_earlier_holder = |holder: &Holder| holder.peer == own_id && holder.boot_id != self.environment.boot_id;
+        if !content.has_delta() && content.holders.iter().any(is_earlier_holder) && self.can_adopt(file_key, root) {
+            let repair = self.clone();
+            self.environment.spawn(async move {
+                if let Err(error) = repair.adopt_tree(file_key, root).await {
+                    tracing::warn!(%file_key, %error, "cannot keep a tree for the version that names this server");
+                }
+            });
+        }
+    }
+
+    fn can_adopt(&self, file_key: FileKey, root: TreeRoot) -> bool {
+        self.block_service.get_reference(file_key, root).is_none()
+            && self.store.is_retained(Retention::Replica, root.id)
+    }
+
     /// Adopts the trees of all versions, and then lets a sweep release the other objects. The heads must have caught up.
     pub async fn adopt_imported_replicas(&self) {
         // The newest versions come first, because a history can be long or unreadable.
@@ -33,9 +60,9 @@ impl Repair {
             let mut cursor = None;
             while let heads @ [.., last_head] = &self.heads.list_shard(shard, cursor, PAGE_LENGTH)[..] {
                 cursor = Some(last_head.log);
-                for head in heads {
-                    is_complete &= self.adopt_log(head, includes_history).await.is_some();
-                }
+                let adoptions = Vec::from_iter(heads.iter().map(|head| self.adopt_log(head, includes_history)));
+                let results: Vec<_> = stream::iter(adoptions).buffer_unordered(CONCURRENT_LOGS).collect().await;
+                is_complete &= !results.contains(&None);
                 self.yield_to_clients().await;
             }
         }
@@ -60,12 +87,9 @@ impl Repair {
         }
     }
 
-    /// Gives `root` a replica reference for the stripes that the store retains completely, during an import.
+    /// Gives `root` a replica reference for the stripes that the store retains completely.
     pub(crate) async fn adopt_tree(&self, file_key: FileKey, root: TreeRoot) -> Result<(), ContentError> {
-        if !self.store.has_imported_replicas()
-            || !self.store.is_retained(Retention::Replica, root.id)
-            || self.block_service.get_reference(file_key, root).is_some()
-        {
+        if !self.can_adopt(file_key, root) {
             return Ok(());
         }
         // Without all index pages, this server was no holder of the tree.

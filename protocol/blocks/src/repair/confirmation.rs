@@ -50,8 +50,10 @@ impl Repair {
 
     /// Returns the stripes of `root` that this server retains, and will retain for as long as `version` needs them.
     pub(crate) async fn confirm_tree(&self, file_key: FileKey, root: TreeRoot, version: Version) -> StripeSet {
-        // A failure leaves the tree to the search of all versions.
-        self.adopt_tree(file_key, root).await.ok();
+        if self.store.has_imported_replicas() {
+            // A failure leaves the tree to the search of all versions.
+            self.adopt_tree(file_key, root).await.ok();
+        }
         if self.store.has_unverified_packs()
             && let Ok(objects) = TreeWalk::new(root, None).list_objects(&self.store).await
         {

@@ -95,6 +95,7 @@ pub(crate) struct ServerReport {
     /// The files of its shards or replica references that no live server holds, if it has checked that under the current servers.
     lost_file_count: Option<u64>,
     unstarted_servers: BTreeSet<PeerId>,
+    /// It includes the verification and the import of packs, for which no removal waits.
     is_catching_up: bool,
     servers_digest: ServersDigest,
     roster_version: RosterVersion,
@@ -156,9 +157,9 @@ impl Repair {
             lost_file_count,
             unstarted_servers: self.list_unstarted_servers(&view),
             last_pass: last_pass.as_ref().map(|pass| pass.report.clone()).unwrap_or_default(),
-            is_current: is_verified && last_pass.as_ref().is_some_and(is_current),
+            is_current: last_pass.as_ref().is_some_and(is_current),
             pending_reference_count: self.replica_reports.pending_reference_count.load(Ordering::Relaxed),
-            is_catching_up: !self.consensus.recovery.list_catching_up_shards().is_empty(),
+            is_catching_up: !is_verified || !self.consensus.recovery.list_catching_up_shards().is_empty(),
             servers_digest: view.hash_servers(),
             roster_version,
             suspect_laptops: self.list_suspect_laptops(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{DirectoryId, FileKey, PathHash};
+use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
 use meshdrive_core::interface::{
     Consistency, DirectoryPage, DriveError, DriveResult, DriveStream, FileReader, PageRequest, ReadOptions, VersionInfo,
 };
@@ -77,6 +77,7 @@ impl Pins {
             let file_key =
                 self.namespace.resolve_child(version.get_directory_id().ok_or_else(build_not_found)?, name)?;
             let row = match self.get_previous_entry(tree, file_key) {
+                Some(row) if row.entry.kind == EntryKind::Tombstone => return Err(build_not_found()),
                 Some(row) if row.is_available => row,
                 // A client may have seen a file that the pin did not have yet.
                 None if self.metadata_reader.get_watermark_version(file_key) == 0 => return Err(build_not_found()),
@@ -90,7 +91,29 @@ impl Pins {
         Ok(PreviousVersion { tree, version, info })
     }
 
-    /// Ends the previous trees on `path`, where a client has saved something. No later read may show what preceded that.
+    /// Records that a read has found no file at `path`, or the tombstone `version`. No pin may then serve an earlier one.
+    async fn record_absence(&self, path: &DrivePath, version: Option<Version>) {
+        if self.list_pins_where(|pinned| path.starts_with(pinned)).is_empty() {
+            return;
+        }
+        let link = self.list_local_links(path).into_iter().nth(path.iterate_names().count().saturating_sub(1));
+        if let Some((link, version)) = link.zip(version)
+            && self.metadata_reader.get_pinned_entry(link).is_some_and(|pinned| pinned.version < version)
+            && self.get_newest_entry(link).is_some_and(|newest| newest.version >= version)
+        {
+            self.metadata_reader.raise_watermark(link, version);
+            self.namespace.sync_watermarks().await;
+        }
+        // The top of a tree is no entry of it, and still exists.
+        if let Some(Ok(PreviousVersion { tree, version, .. })) = self.resolve_previous_path(path)
+            && self.withdraw_previous_entry(tree, version.file_key)
+            && let Err(error) = self.environment.database.sync().await
+        {
+            tracing::debug!(%error, "cannot sync the change of a previous tree");
+        }
+    }
+
+    /// Ends the previous trees on `path`, where a client has saved or leased something. No later read may show what preceded that.
     pub async fn record_write(&self, path: &DrivePath) {
         self.end_previous_trees(path, None).await;
     }
@@ -180,8 +203,12 @@ impl Services {
     /// Like [`Services::open_file`], but a previous tree may answer, and a read of its successor ends it.
     pub async fn open_pinned_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
         let Some(previous) = self.find_previous_version(path, options) else {
-            let (reader, pins, path) = (self.open_file(path, options).await?, self.pins.clone(), path.clone());
-            return Ok(Arc::new(ObservedReader { reader, pins, path }));
+            let result = self.open_file(path, options).await;
+            let is_newest = options.version.is_none() && options.at.is_none();
+            if is_newest && let Err(DriveError::NotFound { version, .. }) = &result {
+                self.pins.record_absence(path, *version).await;
+            }
+            return Ok(Arc::new(ObservedReader { reader: result?, pins: self.pins.clone(), path: path.clone() }));
         };
         let PreviousVersion { version, info, .. } = previous?;
         if !version.is_file() {

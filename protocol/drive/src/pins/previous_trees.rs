@@ -112,6 +112,16 @@ impl Pins {
         self.environment.database.get_value(PREVIOUS_ENTRIES, &[&build_key(tree)[..], &file_key.to_bytes()].concat())
     }
 
+    /// Replaces the entry of `file_key` in `tree` by a tombstone, which no listing shows. Returns whether there was one.
+    pub(super) fn withdraw_previous_entry(&self, tree: TreeId, file_key: FileKey) -> bool {
+        let _guard = self.previous_trees.departed.lock();
+        let Some(mut row) = self.get_previous_entry(tree, file_key) else { return false };
+        (row.entry.kind, row.is_available) = (EntryKind::Tombstone, true);
+        let key = [&build_key(tree)[..], &file_key.to_bytes()].concat();
+        self.environment.database.put_value(PREVIOUS_ENTRIES, key, &row);
+        true
+    }
+
     /// Returns the first `limit` entries of `directory` in `tree` that follow `after`.
     pub(super) fn list_previous_entries(
         &self,

@@ -39,6 +39,8 @@ pub struct Cluster {
     pub simulation: Simulation,
     genesis: Genesis,
     pub directory: TempDir,
+    /// A server without objects that starts as after a salvage, and never finishes its import.
+    pub importing_server: Option<PeerId>,
 }
 
 impl Cluster {
@@ -55,8 +57,13 @@ impl Cluster {
         let mut spec = DriveSpec { chunk_size: CHUNK_SIZE, repair_delay_seconds: 1, ..spec };
         adjust_spec(&mut spec);
         let genesis = create_test_genesis(&spec);
-        let mut cluster =
-            Self { peers: Vec::new(), simulation: Simulation::new(1), genesis, directory: TempDir::new().unwrap() };
+        let mut cluster = Self {
+            peers: Vec::new(),
+            simulation: Simulation::new(1),
+            genesis,
+            directory: TempDir::new().unwrap(),
+            importing_server: None,
+        };
         cluster.peers = (0..=WRITER.0).map(|id| cluster.start_peer(PeerId(id))).collect();
         cluster.simulation.run_for(STEP_TIMEOUT);
         cluster
@@ -69,7 +76,13 @@ impl Cluster {
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
         let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
         let directory = self.directory.path().join(peer.to_string());
-        let store = ChunkStore::open_synchronous(&directory, environment.database.clone(), options).unwrap();
+        let database = environment.database.clone();
+        let store = if self.importing_server == Some(peer) {
+            ChunkStore::rebuild_index(&directory, &[], database.clone()).unwrap();
+            ChunkStore::open_for_replicas(&directory, &[], database, options).unwrap()
+        } else {
+            ChunkStore::open_synchronous(&directory, database, options).unwrap()
+        };
         let block_service = BlockService::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
         let holder = Arc::new(VoteHolder(block_service.clone()));
         let consensus = Consensus::start(environment.clone(), roster.clone(), heads.clone(), holder, |_| false);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use meshdrive_core::content::{Availability, Content, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::list_children;
 use meshdrive_core::ids::{ObjectId, PeerId};
+use meshdrive_core::record::LogId;
 use meshdrive_store::Retention;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
@@ -65,6 +66,22 @@ fn sweep_spares_the_chunks_below_a_corrupt_root_page() {
     cluster.wait_for_clean_status();
     simulation.run_for(STEP_TIMEOUT);
     assert!(cluster.list_retaining_servers(content.root).contains(&server));
+}
+
+#[test]
+fn restarted_holder_without_its_reference_adopts_the_tree_of_a_new_head() {
+    let mut cluster = Cluster::start();
+    let (file_key, content) = cluster.save_file("file");
+    let server = content.holders[0].peer;
+    cluster.restart_peer(server);
+    cluster.wait_for_clean_status();
+    let (repair, simulation) = (cluster.get_repair(server), &cluster.simulation);
+    simulation.isolate_peer(server);
+    let reference = repair.block_service.get_reference(file_key, content.root).unwrap();
+    assert!(simulation.block_on(repair.block_service.release_reference(&reference)));
+    repair.observe_head(&repair.heads.get_head(LogId::File(file_key)).unwrap());
+    simulation.run_for(Duration::from_secs(1));
+    assert_eq!(simulation.block_on(repair.block_service.find_retained_stripes(file_key, content.root)), StripeSet::ALL);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshdrive_consensus::membership::ReplicaReporter;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::Method;
 use meshdrive_core::ids::PeerId;
@@ -71,6 +72,21 @@ fn server_in_a_restart_loop_is_named_and_replaced() {
     let roster = cluster.get_repair(observer).roster.get_roster();
     assert_eq!(meshdrive_roster::list_served_shards(&roster, server), []);
     cluster.wait_for_clean_status();
+}
+
+#[test]
+fn removal_does_not_wait_for_a_server_that_imports_its_packs() {
+    let mut cluster = Cluster::start();
+    let server = PeerId(1);
+    cluster.importing_server = Some(server);
+    cluster.restart_peer(server);
+    cluster.simulation.run_for(Duration::from_secs(60));
+    assert_eq!(cluster.list_problem_codes(WRITER), ["checking_replicas"]);
+    let (repair, servers) = (cluster.get_repair(PeerId(0)), [server]);
+    assert_eq!(
+        cluster.simulation.block_on(repair.count_remaining_replicas(&servers, Duration::from_secs(10))),
+        Some(0)
+    );
 }
 
 #[test]
