@@ -174,11 +174,16 @@ async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
         ("{ /bin/echo first; kill -9 $$; }", "old\n"),
         ("{ /bin/echo first; perl -e '$SIG{INT} = q(DEFAULT); kill 2, $$'; }", "old\n"),
         ("{ /bin/echo first; perl -e 'kill 15, $$'; }", "first\n"),
+        ("{ /bin/echo first; timeout -s INT 0.1 sleep 60; }", "first\n"),
+        ("{ perl -e 'kill 15, $$' & wait; }", ""),
         ("/bin/true", ""),
     ] {
         std::fs::write(ana.get_path("script"), format!("{commands} > drive/log\ntrue\n"))?;
         for shell in ["dash", "bash"] {
-            ana.run_script(&format!("echo old > drive/log; {shell} script || true")).await?;
+            // The shell is in the foreground of a terminal, and does not ignore `SIGINT`.
+            let terminal = r#"/usr/bin/python3 -c 'import os, pty, signal, sys; signal.signal(2, signal.SIG_DFL)
+process_id, _ = pty.fork(); os.wait() if process_id else os.execvp(sys.argv[1], sys.argv[1:])'"#;
+            ana.run_script(&format!("echo old > drive/log; {terminal} {shell} script")).await?;
             assert_eq!(ben.run_script(READ_LOG).await?, expected_content, "{shell}: {commands}");
         }
     }
@@ -199,4 +204,14 @@ async fn second_handle_does_not_save_the_overwrite_of_a_killed_program() -> Resu
         assert_eq!(ben.run_script(READ_LOG).await?, "complete", "{code}");
     }
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn close_of_a_child_fails_if_too_few_servers_can_store_its_output() -> Result<()> {
+    let (fleet, ana, _ben) = launch_mounted_drive().await?;
+    fleet.peers[0].kill()?;
+    fleet.peers[1].kill()?;
+    ana.retry_script("meshdrive status --json | grep '\"ready\": *false'").await?;
+    ana.run_script("! sh -c '/bin/echo new > drive/log && :'").await.map(drop)
 }

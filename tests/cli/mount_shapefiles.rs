@@ -270,3 +270,18 @@ async fn current_table_is_replaced_by_a_user_who_has_read_only_older_geometry() 
     get_versions(&ana).await?;
     ana.run_script("sed s/site-4/mast-4/ drive/sites.dbf > table; cp table drive/sites.dbf").await.map(drop)
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn part_that_was_read_again_is_replaced_and_no_part_is_moved_under_a_colleagues_lease() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("for part in shp shx dbf; do printf 1 > drive/sites.$part; done; cat drive/sites.*").await?;
+    get_versions(&ben).await?;
+    ben.run_script("printf 2 >> drive/sites.shp").await?;
+    get_versions(&ana).await?;
+    ana.run_script("cat drive/sites.dbf; printf 3 > table; cp table drive/sites.dbf").await?;
+    get_versions(&ben).await?;
+    let _shapes = open_to_append(&ben, "shp")?;
+    assert_contains(&ana.run_failing_script("mv drive/sites.dbf drive/table", 1).await?, &["busy"]);
+    Ok(())
+}

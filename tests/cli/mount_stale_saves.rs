@@ -476,3 +476,26 @@ async fn gdal_creates_no_dataset_between_the_two_renames_of_a_colleagues_update(
     assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "sites.fgb.ogr_bak\n");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn rotations_and_backups_are_not_stale_and_an_archived_directory_leaves_its_bases() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for name in ["log", "notes", "job/plan"] {
+        save_for_reader(&ben, &ana, name, "old\n").await?;
+        ana.run_script(&format!("cat drive/{name}")).await?;
+    }
+    for day in 1..=3 {
+        for name in ["log", "notes"] {
+            save_for_reader(&ben, &ana, name, &format!("old\nday {day}\n")).await?;
+        }
+        ana.run_script("cd drive; mv log log.1; sed -i.orig '$aana' notes").await?;
+    }
+    let copies = list_conflict_copies(&ben).await?;
+    assert!(copies.iter().all(|name| !name.ends_with(".orig") && !name.starts_with("log")), "{copies:?}");
+
+    ana.run_script("mv drive/job drive/archive").await?;
+    save_for_reader(&ben, &ana, "job/plan", "old\nben\n").await?;
+    ana.retry_script("test -e drive/job/plan").await?;
+    ana.run_failing_script("echo ana > plan; cp plan drive/job", 1).await.map(drop)
+}

@@ -192,6 +192,31 @@ pub async fn find_fatal_signal(thread_id: u32) -> Option<i32> {
     .await
 }
 
+/// How a parent process runs its child.
+#[derive(Default, PartialEq, Eq)]
+pub enum ChildRole {
+    /// A copy of the parent, or a shell's background job, which ignores `SIGINT`.
+    #[default]
+    Helper,
+    Command,
+    /// A command in the foreground of a terminal, where Ctrl-C reaches it.
+    TerminalCommand,
+}
+
+pub async fn find_child_role(thread_id: u32) -> ChildRole {
+    query_proc(move || {
+        let stat = Process::new(thread_id.cast_signed())?.stat()?;
+        let own_ignored_signals = stat.sigignore & !Process::new(stat.ppid)?.stat()?.sigignore;
+        let is_background_job = own_ignored_signals & 1 << (Signal::INT.as_raw() - 1) != 0;
+        Ok(match is_background_job || stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0 {
+            true => ChildRole::Helper,
+            false if stat.tpgid == stat.pgrp => ChildRole::TerminalCommand,
+            false => ChildRole::Command,
+        })
+    })
+    .await
+}
+
 pub async fn is_killed(thread_id: u32) -> bool {
     find_fatal_signal(thread_id).await.is_some()
 }

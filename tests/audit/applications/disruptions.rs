@@ -20,11 +20,11 @@ use crate::AUDIT_TIMEOUT;
 use crate::mount::Mount;
 
 /// It is the only entry of its parent, and has this name before and after its renames.
-pub const RENAMED_DIRECTORY: &str = "renamed/job";
+const RENAMED_DIRECTORY: &str = "renamed/job";
 const RENAME_INTERVALS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
 /// `getcwd` returns the new path after at most this time.
 const RENAME_DELAY: Duration = Duration::from_secs(2);
-pub const OUTAGE_DIRECTORY: &str = "outage";
+const OUTAGE_DIRECTORY: &str = "outage";
 /// The connection of the isolated user commits this long after it was opened.
 const OFFLINE_THINK_TIME: Duration = Duration::from_secs(7);
 const OUTAGE_DURATION: Duration = Duration::from_secs(4);
@@ -40,6 +40,8 @@ async fn rename_directory(client: &Client, from: &str, to: &str) -> Result<()> {
 }
 
 /// Lets the users of `mounts` take turns inside a directory that `client` renames again and again.
+///
+/// An edit may fail: as on a local disk, SQLite and `rsync` use a path from `getcwd` that the rename makes invalid.
 pub async fn test_renames(mounts: &[Mount<'_>], client: &Client, mut rng: StdRng) -> Result<Vec<(Rule, String)>> {
     let mut phase = Phase::create_documents(RENAMED_DIRECTORY, &Format::ALL, &mounts[0]).await?;
     let mut create_users = |format| {

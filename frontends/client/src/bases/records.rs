@@ -61,6 +61,11 @@ impl Bases {
         self.read_etags.last().or(self.held_etag.as_ref())
     }
 
+    /// Returns the etag that the reader has read first since its last save.
+    pub fn get_first_etag(&self) -> Option<&String> {
+        self.read_etags.first()
+    }
+
     pub(super) fn iterate_etags(&self) -> impl Iterator<Item = &String> {
         self.read_etags.iter().chain(&self.held_etag)
     }
@@ -155,6 +160,16 @@ impl FileBases {
     pub fn record_stale_move(&mut self, source: Self, saved_etag: &str) {
         *self = Self { user: source.user, program: Bases::default() };
         self.record_own_change(saved_etag, saved_etag);
+    }
+
+    /// Removes the bases that this file, which has `current_etag`, has inherited from the one with `file_id`.
+    pub fn remove_inherited_bases(&mut self, file_id: &str, current_etag: &str) {
+        for bases in [&mut self.user, &mut self.program] {
+            if bases.iterate_etags().any(|etag| etag.starts_with(file_id)) {
+                bases.read_etags.retain(|etag| !etag.starts_with(file_id));
+                bases.held_etag = bases.read_etags.is_empty().then(|| current_etag.to_owned());
+            }
+        }
     }
 
     /// Returns whether the user has read the version with `etag` since their last save, or has saved it.

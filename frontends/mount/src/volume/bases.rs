@@ -27,6 +27,7 @@ impl Volume {
             && let Some(version) = file.inode.get_saved_version()
         {
             self.update_file_bases(file.opener, &version, |bases| bases.record_read(&version.etag));
+            self.record_part_read(file.opener, &version);
         }
     }
 

@@ -11,7 +11,9 @@ use super::{OpenFile, Volume};
 use crate::error::MountResult;
 use crate::inodes::Writer;
 use crate::processes::descriptors::DescriptorTarget;
-use crate::processes::{find_fatal_signal, find_parent_id, find_process_id, is_exiting, is_killed};
+use crate::processes::{
+    ChildRole, find_child_role, find_fatal_signal, find_parent_id, find_process_id, is_exiting, is_killed,
+};
 
 impl OpenFile {
     /// Records that the thread changes the file through this handle.
@@ -218,16 +220,19 @@ fn is_pending_overwrite(file: &OpenFile, writer: &Writer) -> bool {
 
 /// Handles the exit of a child process that has inherited `file` and not written to it.
 ///
-/// Its death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
+/// A command's death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
 /// signals also end the helpers of a program that succeeds.
 async fn record_idle_exit(thread_id: u32, file: &OpenFile) {
-    let is_interruption = |signal| {
-        signal == Signal::INT.as_raw()
-            || signal != Signal::PIPE.as_raw() && !file.has_been_written.load(Ordering::Relaxed)
+    let is_interruption = |signal, role| {
+        signal == Signal::INT.as_raw() && role == ChildRole::TerminalCommand
+            || signal != Signal::PIPE.as_raw()
+                && role != ChildRole::Helper
+                && !file.has_been_written.load(Ordering::Relaxed)
     };
     if file.may_have_overwritten()
         && !file.has_opener_written()
-        && find_fatal_signal(thread_id).await.is_some_and(is_interruption)
+        && let Some(signal) = find_fatal_signal(thread_id).await
+        && is_interruption(signal, find_child_role(thread_id).await)
         && let Some(writer) = file.inode.writer.write().await.as_mut()
         && writer.handle_count == 1
         && is_pending_overwrite(file, writer)

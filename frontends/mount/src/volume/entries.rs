@@ -29,6 +29,7 @@ impl Volume {
             self.peer_view.record_version(&version);
             return Err(Errno::EEXIST.into());
         }
+        self.directory_move_times.lock().remove(&path.fold());
         Ok(self.inodes.lock().resolve_version(path, version))
     }
 

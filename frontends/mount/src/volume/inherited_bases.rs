@@ -22,10 +22,15 @@ impl Volume {
     /// Returns the key of a second copy of the bases at `path`. It outlasts a colleague's replacement of a directory above
     /// `path`, and follows the user's own rename of one. The second value is false if such a rename has affected it.
     fn create_path_key(&self, path: &DrivePath) -> (String, bool) {
+        self.derive_path_key(path, Bases::get_last_etag)
+    }
+
+    /// `select_key` chooses among the keys of a directory. One that the user has renamed away leaves its key first.
+    fn derive_path_key(&self, path: &DrivePath, select_key: fn(&Bases) -> Option<&String>) -> (String, bool) {
         let (mut key, mut is_original) = (String::new(), true);
         for (index, name) in path.fold().split('/').enumerate() {
             if index > 0
-                && let Some(moved_key) = self.find_moved_key(&key)
+                && let Some(moved_key) = self.find_moved_key(&key, select_key)
             {
                 (key, is_original) = (moved_key, false);
             }
@@ -35,17 +40,18 @@ impl Volume {
     }
 
     /// Returns the key from which those of its entries derive, if a rename has involved the directory with `key`.
-    fn find_moved_key(&self, key: &str) -> Option<String> {
-        self.bases.get_user_bases(&format!("moved-{key}")).get_last_etag().cloned()
+    fn find_moved_key(&self, key: &str, select_key: fn(&Bases) -> Option<&String>) -> Option<String> {
+        select_key(&self.bases.get_user_bases(&format!("moved-{key}"))).cloned()
     }
 
     /// Records that the user renamed a directory, which now has `etag`.
     pub(super) fn record_directory_move(&self, from: &DrivePath, to: &DrivePath, etag: &str) {
         let [from_key, to_key] = [from, to].map(|path| self.create_path_key(path).0);
-        let source_key = self.find_moved_key(&from_key).unwrap_or_else(|| from_key.clone());
+        let source_key = self.find_moved_key(&from_key, Bases::get_last_etag).unwrap_or_else(|| from_key.clone());
         for (key, moved_key) in [(from_key, etag), (to_key, &source_key)] {
             self.bases.update_user_bases(&format!("moved-{key}"), |bases| {
                 bases.user = Bases::default();
+                bases.user.record_read(&source_key);
                 bases.user.record_read(moved_key);
             });
         }
@@ -53,11 +59,14 @@ impl Volume {
 
     /// Returns the bases of the file that the user has known last at `path`.
     fn get_path_bases(&self, caller: Caller, path: &DrivePath) -> FileBases {
-        let (key, is_original) = self.create_path_key(path);
-        let bases = self.bases.get_bases(caller.process, &key);
-        if !is_original || bases.user.get_last_etag().is_some() {
-            return bases;
-        }
+        let [mut bases, earlier_bases] = [Bases::get_last_etag, Bases::get_first_etag]
+            .map(|select_key| self.bases.get_bases(caller.process, &self.derive_path_key(path, select_key).0));
+        bases.inherit_bases(earlier_bases, "none");
+        bases
+    }
+
+    /// As [`Self::get_path_bases`], for what format 3 has stored.
+    fn get_format_3_bases(&self, caller: Caller, path: &DrivePath) -> FileBases {
         // Format 3 had this key, and did not store the file's ID.
         let mut key = self.create_key("path", &path.fold());
         let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent);
@@ -71,7 +80,9 @@ impl Volume {
     /// Returns the bases by which a save or a removal of the file with `file_id` at `path` by `caller` is judged.
     pub(super) fn get_inherited_bases(&self, caller: Caller, path: &DrivePath, file_id: &str) -> FileBases {
         let mut bases = self.bases.get_bases(caller.process, file_id);
-        bases.inherit_bases(self.get_path_bases(caller, path), file_id);
+        let path_bases = self.get_path_bases(caller, path);
+        let has_no_later_row = path_bases.user.get_last_etag().is_none() && self.create_path_key(path).1;
+        bases.inherit_bases(if has_no_later_row { self.get_format_3_bases(caller, path) } else { path_bases }, file_id);
         bases
     }
 

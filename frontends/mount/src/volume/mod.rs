@@ -44,7 +44,7 @@ use self::creating::Creations;
 pub use self::listing::select_file_type;
 use self::open_directories::OpenDirectories;
 use self::opening::Reopening;
-use self::shapefiles::{RemovedShapefile, ShapefileEdits, Snapshot};
+use self::shapefiles::{PartVersions, RemovedShapefile, ShapefileEdits, Snapshot};
 pub use self::watching::MIN_CACHED_NAME_COUNT;
 use self::watching::Watch;
 use crate::UnsavedStore;
@@ -171,6 +171,8 @@ pub struct Volume {
     truncation_verdicts: Mutex<LruCache<(ProcessKey, String), Verdict>>,
     /// By thread and path.
     first_serial_numbers: Mutex<LruCache<(u32, DrivePath), INodeNo>>,
+    /// The state of its shapefile at the user's last read of each part, by file ID.
+    read_shapefile_states: Mutex<LruCache<String, PartVersions>>,
     pub listed_versions: Mutex<ListedVersions>,
     /// It is locked after `inodes`.
     pub metadata_cache: Mutex<MetadataCache>,
@@ -234,6 +236,7 @@ impl Volume {
             directory_move_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             truncation_verdicts: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             first_serial_numbers: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            read_shapefile_states: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             listed_versions: Mutex::new(ListedVersions::new()),
             open_files: Mutex::default(),
             open_directories: Mutex::new(OpenDirectories::new()),

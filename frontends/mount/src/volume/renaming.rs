@@ -67,6 +67,7 @@ impl Volume {
             for path in [&from, &to] {
                 self.remove_snapshot(caller.process, path);
             }
+            self.check_shapefile_lease(&from).await?;
             let moved = source.get_saved_version();
             if !(may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await?) {
                 self.rename_file(caller, &source, (new_parent, to.clone()), target.as_deref(), may_replace).await?;
@@ -218,6 +219,11 @@ impl Volume {
         replaced: Option<&VersionInfo>,
     ) -> Result<VersionInfo, DriveError> {
         if let Some(replaced) = replaced {
+            // A rotation or a backup replaces the earlier one from the same name, and is no edit of it.
+            self.inherit_renamed_bases(caller, replaced).await?;
+            self.update_file_bases(caller, replaced, |bases| {
+                bases.remove_inherited_bases(&moved.file_id, &replaced.etag)
+            });
             self.check_other_parts(caller, replaced).await?;
         }
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::FutureExt;
 use meshdrive_client::{generate_idempotency_key, retry_write};
-use meshdrive_core::interface::{Attributes, Drive, DriveError, DriveResult, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{
+    Administration, Attributes, Drive, DriveError, DriveResult, VersionInfo, WriteOptions,
+};
 
 use super::{Volume, get_current_time};
 use crate::UnsavedEdit;
@@ -96,8 +98,8 @@ impl Volume {
         edit
     }
 
-    /// Makes the pending changes durable on the local disk, and leaves their save to a later call. Fails, and keeps
-    /// them, if that save would fail now, because a shell ignores the result of its own `close`.
+    /// Makes the pending changes durable on the local disk, and leaves their save to a later call. A shell ignores the
+    /// result of its own `close`, so this call fails or saves if the lease, the peer or the free space is in doubt.
     pub(super) async fn defer_save(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
         if !writer.has_changes() || inode.state.lock().is_detached {
             return Ok(());
@@ -110,6 +112,11 @@ impl Volume {
             // A directory above the file was moved.
             Ok(_) | Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => {}
             Err(error) => return self.keep_changes(inode, writer, error),
+        }
+        let (status, space) = tokio::join!(self.drive.get_status(), self.drive.get_space());
+        let size = writer.draft.get_size();
+        if !status.is_ok_and(|status| status.ready) || space.is_ok_and(|space| space.available_bytes <= size) {
+            return self.save_or_keep(caller, inode, writer).await;
         }
         let reason = "the mount stopped before the last process had closed the file".to_owned();
         let mut edit = self.describe_changes(inode, writer, generate_idempotency_key(), reason);

@@ -27,7 +27,7 @@ fn is_same_part(first: &VersionInfo, second: &VersionInfo) -> bool {
 
 impl Volume {
     /// Refuses to let `caller` replace `current` if that is a part of a shapefile, and its edit rests on older content of
-    /// another part. Having read `current` itself shows that it does not, unless the other part was saved later.
+    /// another part. Having read `current` itself shows that it does not, unless the other part was saved after that read.
     pub(in crate::volume) async fn check_other_parts(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
         let Some(name) = PartName::parse(&current.path) else { return Ok(()) };
         let bases = self.get_judged_bases(caller, current);
@@ -35,13 +35,36 @@ impl Volume {
             return Ok(());
         }
         let versions = self.read_part_versions(&name).await?;
+        let read_state = self.read_shapefile_states.lock().get(&current.file_id).cloned().unwrap_or_default();
         let parts = versions[..FIRST_INDEX_PART].iter().flatten().filter(|_| versions[MAIN_PART].is_some());
         for part in parts.filter(|part| part.file_id != current.file_id) {
-            if !bases.is_known_to_user(&current.etag) || part.saved_ns > current.saved_ns {
+            let is_later =
+                part.saved_ns > current.saved_ns && !read_state.iter().flatten().any(|read| read.etag == part.etag);
+            if !bases.is_known_to_user(&current.etag) || is_later {
                 self.check_replacement(caller, part).await?;
             }
         }
         Ok(())
+    }
+
+    /// Records the state of the shapefile in which `caller` has read its part `version`, if that is one.
+    pub(in crate::volume) fn record_part_read(&self, caller: Caller, version: &VersionInfo) {
+        let Some(name) = PartName::parse(&version.path) else { return };
+        let state =
+            self.shapefile_snapshots.lock().peek(&(caller.process, name.key)).map(|snapshot| snapshot.versions.clone());
+        if let Some(state) = state {
+            self.read_shapefile_states.lock().insert(version.file_id.clone(), state);
+        }
+    }
+
+    /// Fails if `path` is a part of a shapefile whose lease another peer holds.
+    pub(in crate::volume) async fn check_shapefile_lease(&self, path: &DrivePath) -> DriveResult<()> {
+        let Some(name) = PartName::parse(path).filter(|name| name.index != MAIN_PART) else { return Ok(()) };
+        let holder =
+            self.peer_view.run_online(self.drive.get_lease_holder(&name.create_path(MAIN_PART), self.timeout)).await?;
+        holder
+            .filter(|holder| holder.peer != self.lease_records.own_peer)
+            .map_or(Ok(()), |holder| Err(DriveError::LeaseHeld(holder)))
     }
 
     /// Records the state from which `edit` deletes a part.

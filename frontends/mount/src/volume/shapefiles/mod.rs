@@ -31,7 +31,7 @@ use crate::inodes::{Inode, Metadata, Writer};
 use crate::processes::{Caller, ProcessKey, identify_caller, is_killed};
 
 /// The saved version of each part, by index.
-type PartVersions = [Option<VersionInfo>; PART_COUNT];
+pub type PartVersions = [Option<VersionInfo>; PART_COUNT];
 type EditSlot = Arc<tokio::sync::Mutex<Option<ShapefileEdit>>>;
 type EditGuard = OwnedMutexGuard<Option<ShapefileEdit>>;
 

@@ -22,7 +22,7 @@ const EDIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The state of a shapefile that one process reads.
 pub struct Snapshot {
-    versions: PartVersions,
+    pub(super) versions: PartVersions,
     opened_parts: [bool; PART_COUNT],
     last_use_time: Instant,
 }
