@@ -243,5 +243,11 @@ fn laptop_lists_a_directory_whose_heads_take_longer_than_the_timeout_to_arrive()
         Method::LOOK_UP_FILES => Verdict::Drop,
         _ => Verdict::Deliver,
     });
-    assert_eq!(cluster.list_entries(laptop, directory, LOCAL).unwrap().len(), FILE_COUNT);
+    let (metadata_reader, mut after, mut entry_count) = (&cluster.get_peer(laptop).metadata_reader, None, 0);
+    while entry_count == 0 || after.is_some() {
+        let page = cluster.block_on(metadata_reader.list_directory(directory, after, usize::MAX, LOCAL)).unwrap();
+        assert!(!page.entries.is_empty());
+        (after, entry_count) = (page.next, entry_count + page.entries.len());
+    }
+    assert_eq!(entry_count, FILE_COUNT);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshdrive_core::interface::DriveStream;
+use meshdrive_core::interface::{DriveStream, parse_file_id};
 
 use super::*;
 
@@ -107,6 +107,29 @@ fn stream_does_not_omit_a_version_whose_directory_had_entered_its_prefix() -> Dr
         move_directory(cluster, SERVER, "staging", "inbox/new").await?;
         append_files(cluster, "inbox/new").await
     })
+}
+
+#[test]
+fn stream_does_not_omit_a_version_that_arrives_before_the_move_into_its_prefix() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    for directory in ["inbox", "staging"] {
+        simulation.block_on(append_files(&cluster, directory))?;
+    }
+    let mut subscriber = Subscriber::start(&simulation, &cluster, SUBSCRIBING_SERVER, "inbox/");
+    simulation.isolate_peer(SUBSCRIBING_SERVER);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    simulation.block_on(move_directory(&cluster, SERVER, "staging", "inbox/new"))?;
+    let versions = simulation.block_on(append_files(&cluster, "inbox/new"))?;
+    let [writer, reader] = [SERVER, SUBSCRIBING_SERVER].map(|peer| cluster.get_services(peer).unwrap());
+    for version in &versions {
+        reader.heads.add_verified_record(writer.heads.get_head(LogId::File(parse_file_id(&version.file_id)?)).unwrap());
+    }
+    simulation.run_for(DEFAULT_TIMEOUT / 2);
+    simulation.heal_network();
+    subscriber.receive_events(&simulation, DEFAULT_TIMEOUT * 4);
+    assert!(subscriber.has_ended || subscriber.has_all(&versions));
+    Ok(())
 }
 
 #[test]
