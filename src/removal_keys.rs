@@ -57,6 +57,16 @@ impl RemovalKeys {
         Ok((hasher.finalize().to_string(), is_repetition))
     }
 
+    /// Returns those of `names` whose removal a command has confirmed.
+    pub fn list_confirmed_names(&self, names: &[String]) -> Result<Vec<String>> {
+        let mut statement =
+            self.connection.prepare("SELECT name FROM removals_v1 WHERE drive_id = ?1 AND is_confirmed")?;
+        let mut confirmed: Vec<String> =
+            statement.query_map([&self.drive_id], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        confirmed.retain(|confirmed_name| names.iter().any(|name| fold_name(name) == *confirmed_name));
+        Ok(confirmed)
+    }
+
     /// Records that the peers which had `names` are removed.
     pub fn confirm_removal(&self, names: &[String]) -> Result<()> {
         let sql = "UPDATE removals_v1 SET is_confirmed = TRUE WHERE drive_id = ?1 AND name = ?2";

@@ -190,6 +190,9 @@ async fn remove_peers(session: &Session, names: Vec<String>, lost: bool) -> Resu
     let claim =
         RemovalKeys::open(session.drive.get_drive_id().await?).and_then(|keys| Ok((keys.claim_key(&names)?, keys)));
     let claim = claim.inspect_err(|error| print_diagnostic(format!("cannot record this removal: {error:#}"))).ok();
+    // The key covers only the same request, and not one with further names or another `lost`.
+    let confirmed_names = claim.as_ref().and_then(|(_, keys)| keys.list_confirmed_names(&names).ok());
+    check_names_unused(session, &confirmed_names.unwrap_or_default()).await?;
     let key = claim.as_ref().map(|((key, _), _)| key.clone());
     let request = RemovalRequest { peers: names.clone(), lost, ..Default::default() };
     let rotation =
@@ -197,17 +200,22 @@ async fn remove_peers(session: &Session, names: Vec<String>, lost: bool) -> Resu
     if let Some(((_, is_repetition), keys)) = claim {
         // A failure only keeps the key while a later bearer drains.
         keys.confirm_removal(&names).ok();
-        let peers = if is_repetition { session.drive.list_peers().await? } else { Vec::new() };
-        let is_named = |peer: &&PeerInfo| names.iter().any(|name| fold_name(name) == fold_name(&peer.name));
-        if let Some(peer) = peers.iter().find(is_named) {
-            bail!(
-                "an earlier run of this command removed {0}, and the peer that has joined as {0} since was NOT removed. \
-                 To remove it too, run `meshdrive peer list` and repeat the command",
-                peer.name
-            );
-        }
+        check_names_unused(session, if is_repetition { &names } else { &[] }).await?;
     }
     print_removal(session, &names, &rotation)
+}
+
+/// Fails if a peer has one of `removed_names`.
+async fn check_names_unused(session: &Session, removed_names: &[String]) -> Result<()> {
+    let peers = if removed_names.is_empty() { Vec::new() } else { session.drive.list_peers().await? };
+    let is_named = |peer: &&PeerInfo| removed_names.iter().any(|name| fold_name(name) == fold_name(&peer.name));
+    if let Some(PeerInfo { name, .. }) = peers.iter().find(is_named) {
+        bail!(
+            "an earlier command removed {name}, and the peer that has joined as {name} since was NOT removed. This \
+             command has changed nothing. To remove that peer too, run `meshdrive peer list` and repeat the command"
+        );
+    }
+    Ok(())
 }
 
 fn print_removal(session: &Session, names: &[String], rotation: &KeyRotation) -> Result<()> {

@@ -141,8 +141,8 @@ async fn repeated_peer_remove_spares_a_replacement_until_the_peers_were_listed()
     let ticket = run_as_admin("invite ana").await?;
     let join = format!("join {} --name {name} --site {}", ticket.trim(), admin.spec.site);
     run_meshdrive(&fleet.get_data_directory("replacement"), &join).await?;
-    for _ in 0..2 {
-        assert_error_contains(run_as_admin(&removal).await, "NOT removed");
+    for suffix in ["", " --lost", ""] {
+        assert_error_contains(run_as_admin(&format!("{removal}{suffix}")).await, "NOT removed");
     }
     assert!(run_as_admin("peer list").await?.contains(name));
     run_as_admin(&removal).await?;
