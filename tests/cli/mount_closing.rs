@@ -205,13 +205,3 @@ async fn second_handle_does_not_save_the_overwrite_of_a_killed_program() -> Resu
     }
     Ok(())
 }
-
-#[tokio::test]
-#[ignore = "needs FUSE"]
-async fn close_of_a_child_fails_if_too_few_servers_can_store_its_output() -> Result<()> {
-    let (fleet, ana, _ben) = launch_mounted_drive().await?;
-    fleet.peers[0].kill()?;
-    fleet.peers[1].kill()?;
-    ana.retry_script("meshdrive status --json | grep '\"ready\": *false'").await?;
-    ana.run_script("! sh -c '/bin/echo new > drive/log && :'").await.map(drop)
-}

@@ -489,7 +489,8 @@ async fn rotations_and_backups_are_not_stale_and_an_archived_directory_leaves_it
         for name in ["log", "notes"] {
             save_for_reader(&ben, &ana, name, &format!("old\nday {day}\n")).await?;
         }
-        ana.run_script("cd drive; mv log log.1; sed -i.orig '$aana' notes").await?;
+        ana.run_script(&format!("cd drive; mv log log.1; [ {day} != 3 ] || rm notes.orig; sed -i.orig '$aana' notes"))
+            .await?;
     }
     let copies = list_conflict_copies(&ben).await?;
     assert!(copies.iter().all(|name| !name.ends_with(".orig") && !name.starts_with("log")), "{copies:?}");

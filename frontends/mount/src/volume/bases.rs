@@ -198,7 +198,12 @@ impl Volume {
     /// Records that `caller` deleted `version` or renamed it away.
     pub(super) fn record_removal(&self, caller: Caller, version: &VersionInfo) {
         self.bases.update_bases(caller.process, &version.file_id, |bases| bases.record_removal(&version.etag));
-        let removal = Removal { file_id: version.file_id.clone(), process: caller.process, time: Instant::now() };
+        let removal = Removal {
+            file_id: version.file_id.clone(),
+            etag: version.etag.clone(),
+            process: caller.process,
+            time: Instant::now(),
+        };
         self.removed_files.lock().insert(version.path.fold(), removal);
         let document = find_locked_path(&version.path).and_then(|path| self.inodes.lock().find_inode(&path));
         if let Some(document) = document.and_then(|inode| inode.get_saved_version()) {

@@ -141,6 +141,7 @@ type OpenFiles = HashMap<FileHandle, Arc<OpenFile>>;
 /// The deletion of a file or its rename to another path, which may be the first step of a save.
 struct Removal {
     file_id: String,
+    etag: String,
     process: ProcessKey,
     time: Instant,
 }

@@ -14,9 +14,9 @@ use meshdrive_core::interface::{Attributes, Drive, DriveError, FileKind, MoveReq
 use meshdrive_core::path::DrivePath;
 use tokio::sync::RwLockWriteGuard;
 
-use super::Volume;
 use super::qgis::is_layer;
 use super::saving::{NewContent, convert_metadata, describe_edit};
+use super::{Removal, Volume};
 use crate::UnsavedEdit;
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState};
@@ -225,6 +225,9 @@ impl Volume {
                 bases.remove_inherited_bases(&moved.file_id, &replaced.etag)
             });
             self.check_other_parts(caller, replaced).await?;
+        } else if let Some(Removal { file_id, etag, .. }) = self.removed_files.lock().get(&request.to.fold()) {
+            self.bases
+                .update_bases(caller.process, file_id, |bases| bases.remove_inherited_bases(&moved.file_id, etag));
         }
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
         match self.judge_save(caller, &request.to, replaced, &content).await? {
