@@ -44,6 +44,25 @@ fn directory_whose_only_file_is_renamed_among_deleted_names_is_never_listed_as_e
     simulation.block_on(join(rename_repeatedly(&cluster, SERVER, 0, (16, 200)), list_repeatedly));
 }
 
+/// A known issue: a page that ends before its directory does can have a renamed file under two names.
+#[test]
+#[should_panic = "the page has the file twice"]
+fn page_with_a_cursor_has_a_renamed_file_once() {
+    for seed in 1..=8 {
+        let simulation = Simulation::new(seed);
+        let cluster = start_cluster(&simulation);
+        let list_repeatedly = async {
+            simulation.sleep(Duration::from_secs(2)).await;
+            for peer in [PeerId(1), LAPTOP].repeat(15) {
+                let page = PageRequest { cursor: None, limit: Some(2) };
+                let page = list_page(&cluster, peer, page, Consistency::Latest).await.unwrap();
+                assert!(page.entries.len() <= 1, "the page has the file twice");
+            }
+        };
+        simulation.block_on(join(rename_repeatedly(&cluster, SERVER, 0, (16, 200)), list_repeatedly));
+    }
+}
+
 #[test]
 fn listing_has_each_file_once_while_many_are_renamed() {
     const FILE_COUNT: u32 = 48;
