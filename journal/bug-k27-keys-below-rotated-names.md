@@ -9,6 +9,7 @@ the directories that earlier calls have registered. If it finds one, it confirms
 
 **Rejected.** One such log for each path would make the appends to a hot file take turns there.
 
-**Cost.** A keyed write below such a name commits one more record, which every server keeps. A call of an earlier release has no registration, so its retry after the upgrade and a further rotation can apply twice.
+**Cost.** A keyed write below such a name commits one more record, which every server keeps. A call of an earlier release has no registration. Independent testing showed its retry applying twice after the upgrade
+and a rotation, so the 3 newest directories of a name are searched too. That covers two rotations between the calls.
 
 **Tests.** `creation_applies_once_although_its_proposal_is_delayed_for_many_rotations`, `retry_finds_its_result_in_any_of_many_former_directories`.

@@ -8,6 +8,9 @@
 | The retry of `PUT /v1/dirs` of an existing directory created it again after its removal or move. | Nothing was committed. | It commits a no-op with its request ID. |
 | The retry of a saved restore got 404 after its source was purged. | The source was read before the request ID was looked up. | If the source cannot be read, the log is searched for the request. |
 
+Independent testing of that fix found two faults in the retry of an incomplete tree request. It deleted another directory that had been moved to the path, and now gets `path_conflict`. An
+undeletion that could not go on reported success, and now returns its error.
+
 A key on each write of a tree was rejected: it does not cover files that the first call did not see.
 
 **Cost.** A keyed tree request adds two records and three round trips. A stored report of over 16 KiB lacks its `changes`. A keyed creation of an existing directory adds one record.

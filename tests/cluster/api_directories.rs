@@ -155,3 +155,30 @@ async fn retry_of_a_tree_request_changes_no_later_save() -> Result<()> {
     assert_eq!(read_latest(&ben, "job/later").await?, "x");
     Ok(())
 }
+
+#[tokio::test]
+async fn retry_of_an_incomplete_tree_request_is_refused_if_another_directory_has_the_path() -> Result<()> {
+    let (_fleet, ana, ben) = launch_small_fleet().await?;
+    let change_tree = |method, path: &str| {
+        ana.build_call::<serde_json::Value>(method, &format!("/v1/trees/{path}")).with_idempotency_key("key")
+    };
+    for path in ["current/open", "next/plan", "job/old"] {
+        ben.create(path, "x").await?;
+    }
+    ben.acquire_lease("current/open", LONG_TIMEOUT).await?;
+    assert_eq!(change_tree(Method::DELETE, "current").await?["deleted_count"], 0);
+    for (from, to) in [("current", "archive"), ("next", "current")] {
+        let directory = ben.create_directory(from).await?;
+        ben.move_path(from, directory["etag"].as_str().context("the reply has no etag")?, to, None).await?;
+    }
+    assert_problem(change_tree(Method::DELETE, "current").await, 409, "path_conflict");
+    assert_eq!(read_latest(&ben, "current/plan").await?, "x");
+
+    ben.build_call::<serde_json::Value>(Method::DELETE, "/v1/trees/job").await?;
+    let lease = ben.acquire_lease("job", LONG_TIMEOUT).await?;
+    assert_eq!(change_tree(Method::POST, "job").await?["restored_count"], 0);
+    ben.release_lease("job", lease.lease_epoch).await?;
+    ben.create("job/new", "x").await?;
+    assert_problem(change_tree(Method::POST, "job").await, 400, "invalid_request");
+    Ok(())
+}

@@ -35,13 +35,16 @@ use crate::namespace::{BaseRule, Namespace, PendingWrite};
 
 /// Stored registrations rely on it, so it may rise but not fall.
 const SEARCHED_DIRECTORY_COUNT: usize = 4;
+/// The newest directories of a name are searched too, because a peer of an earlier release registers none.
+const RECENT_DIRECTORY_COUNT: usize = 3;
 /// Distinguishes a barrier from other no-ops, such as the one that settles an intent.
 const BARRIER_ID_PREFIX: &[u8] = b"barrier";
 const MAX_CACHED_LOGS: usize = 256;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
-/// The first [`SEARCHED_DIRECTORY_COUNT`] directory IDs of a log, each with the last version that has it.
-type DirectoryIds = BTreeMap<DirectoryId, Version>;
+/// The first [`SEARCHED_DIRECTORY_COUNT`] directory IDs of a log, and then its most recent other ones, each with the last
+/// version that has it.
+type DirectoryIds = Vec<(DirectoryId, Version)>;
 /// The moves that took a directory from a path. Each is a log and the version before the move.
 type Moves = BTreeSet<(FileKey, Version)>;
 
@@ -53,8 +56,15 @@ struct FormerDirectories {
 }
 
 fn add_directory_id(ids: &mut DirectoryIds, entry: &Entry) {
-    if let Some(id) = entry.directory_id.filter(|id| ids.len() < SEARCHED_DIRECTORY_COUNT || ids.contains_key(id)) {
-        ids.insert(id, entry.version);
+    let Some(id) = entry.directory_id else { return };
+    if let Some(first) = ids.iter_mut().take(SEARCHED_DIRECTORY_COUNT).find(|(other, _)| *other == id) {
+        first.1 = entry.version;
+        return;
+    }
+    ids.retain(|(other, _)| *other != id);
+    ids.push((id, entry.version));
+    if ids.len() > SEARCHED_DIRECTORY_COUNT + RECENT_DIRECTORY_COUNT {
+        ids.remove(SEARCHED_DIRECTORY_COUNT);
     }
 }
 
@@ -144,9 +154,9 @@ impl Namespace {
                 let file_key = self.derive_child_key(parent, name)?;
                 let entry = self.read_directory_entry(file_key, timeout).await?;
                 let ids = self.list_directory_ids(file_key, entry.as_ref(), timeout).await?;
-                let is_full = ids.len() == SEARCHED_DIRECTORY_COUNT;
+                let is_full = ids.len() >= SEARCHED_DIRECTORY_COUNT;
                 let next_id = (!is_full).then(|| predict_directory_id(file_key, entry.as_ref()));
-                DriveResult::Ok((Vec::from_iter(ids.into_keys().chain(next_id)), moves, is_full))
+                DriveResult::Ok((Vec::from_iter(ids.into_iter().map(|(id, _)| id).chain(next_id)), moves, is_full))
             };
             let children = stream::iter(std::mem::take(&mut directories)).map(list_children);
             for (ids, moves, is_full) in children.buffered(MAX_CONCURRENT_LOOKUPS).try_collect::<Vec<_>>().await? {
@@ -157,7 +167,7 @@ impl Namespace {
                 continue;
             };
             let ids = self.list_directory_ids(version.file_key, Some(&version.entry), timeout).await?;
-            is_incomplete |= ids.len() == SEARCHED_DIRECTORY_COUNT;
+            is_incomplete |= ids.len() >= SEARCHED_DIRECTORY_COUNT;
             for (id, last_version) in ids {
                 let moves = directories.entry(id).or_default();
                 moves.extend((last_version < version.entry.version).then_some((version.file_key, last_version)));
@@ -288,5 +298,35 @@ impl PendingWrite<'_> {
             "the idempotency key was used before a directory above {:?} was moved back; nothing was saved, so use a new key",
             self.get_path().as_str()
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshdrive_core::entry::{EntryKind, SealedManifest};
+    use meshdrive_core::ids::PeerId;
+
+    use super::*;
+
+    #[test]
+    fn first_and_most_recent_directories_of_a_name_are_kept() {
+        let mut ids = DirectoryIds::new();
+        for (version, number) in (1..).zip([1, 2, 3, 4, 5, 6, 7, 5, 2, 8]) {
+            let entry = Entry {
+                version,
+                kind: EntryKind::Directory,
+                request_id: RequestId([0; 16]),
+                author: PeerId(0),
+                lease_epoch: 0,
+                directory_id: Some(DirectoryId([number; 16])),
+                content: None,
+                transaction: None,
+                previous_part_version: 0,
+                manifest: SealedManifest::default(),
+            };
+            add_directory_id(&mut ids, &entry);
+        }
+        let numbers = Vec::from_iter(ids.into_iter().map(|(id, version)| (id.0[0], version)));
+        assert_eq!(numbers, [(1, 1), (2, 9), (3, 3), (4, 4), (7, 7), (5, 8), (8, 10)]);
     }
 }

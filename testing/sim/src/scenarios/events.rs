@@ -111,15 +111,27 @@ fn stream_does_not_omit_a_version_whose_directory_had_entered_its_prefix() -> Dr
 
 #[test]
 fn stream_does_not_omit_a_version_that_arrives_before_the_move_into_its_prefix() -> DriveResult<()> {
+    check_version_that_overtakes_a_move(SERVER, 0)
+}
+
+/// A known issue: only the writers' clocks order the two.
+#[test]
+#[should_panic(expected = "the stream has omitted a version")]
+fn stream_does_not_omit_such_a_version_if_the_mover_has_a_wrong_clock() {
+    check_version_that_overtakes_a_move(PeerId(1), 3_600_000_000_000).unwrap();
+}
+
+fn check_version_that_overtakes_a_move(mover: PeerId, clock_offset_ns: i64) -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
+    simulation.set_wall_clock_offset(mover, clock_offset_ns);
     for directory in ["inbox", "staging"] {
         simulation.block_on(append_files(&cluster, directory))?;
     }
     let mut subscriber = Subscriber::start(&simulation, &cluster, SUBSCRIBING_SERVER, "inbox/");
     simulation.isolate_peer(SUBSCRIBING_SERVER);
     simulation.run_for(DEFAULT_TIMEOUT);
-    simulation.block_on(move_directory(&cluster, SERVER, "staging", "inbox/new"))?;
+    simulation.block_on(move_directory(&cluster, mover, "staging", "inbox/new"))?;
     let versions = simulation.block_on(append_files(&cluster, "inbox/new"))?;
     let [writer, reader] = [SERVER, SUBSCRIBING_SERVER].map(|peer| cluster.get_services(peer).unwrap());
     for version in &versions {
@@ -128,7 +140,7 @@ fn stream_does_not_omit_a_version_that_arrives_before_the_move_into_its_prefix()
     simulation.run_for(DEFAULT_TIMEOUT / 2);
     simulation.heal_network();
     subscriber.receive_events(&simulation, DEFAULT_TIMEOUT * 4);
-    assert!(subscriber.has_ended || subscriber.has_all(&versions));
+    assert!(subscriber.has_ended || subscriber.has_all(&versions), "the stream has omitted a version");
     Ok(())
 }
 

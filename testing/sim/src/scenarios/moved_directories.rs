@@ -445,7 +445,7 @@ fn creation_applies_once_although_its_proposal_is_delayed_for_many_rotations() -
         let count_logs = || cluster.checker.lock_model().list_file_keys().len();
         let log_count = count_logs();
         simulation.block_on(create_file(cluster.get_services(cluster.plan.topology.get_sibling(LAPTOP)).unwrap()))?;
-        assert!(count_logs() - log_count <= 6);
+        assert!(count_logs() - log_count <= 9);
         simulation.clear_message_filter();
         simulation.release_held_messages();
         simulation.resume_peer(LAPTOP);

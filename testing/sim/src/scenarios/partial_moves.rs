@@ -57,3 +57,25 @@ fn cut_off_server_never_lists_a_moved_file_under_two_names() -> DriveResult<()> 
     }
     Ok(())
 }
+
+/// A known issue: nothing that the reader has links the changed file to its former name.
+#[test]
+#[should_panic(expected = "the file is listed under two names")]
+fn cut_off_server_lists_a_moved_and_changed_file_once() {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let [writer, reader] = [SERVER, READER].map(|peer| cluster.get_services(peer).unwrap());
+    let append = |path| simulation.block_on(append_body(&cluster, SERVER, path, WriteOptions::default())).unwrap();
+    let (source, destination) = (append("d/a"), append("d/b"));
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+    simulation.block_on(reader.namespace.get_info(&source.path, None, policy)).unwrap();
+    simulation.isolate_peer(READER);
+    let (from_etag, to_etag) = (Some(source.etag), Some(destination.etag));
+    let request = MoveRequest { from: source.path, to: destination.path, from_etag, to_etag, ..MoveRequest::default() };
+    simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default())).unwrap();
+    let log = LogId::File(parse_file_id(&append("d/b").file_id).unwrap());
+    reader.heads.add_verified_record(writer.heads.get_head(log).unwrap());
+    let page = simulation.block_on(reader.namespace.list_directory(&parse_path("d"), &PageRequest::default(), policy));
+    assert!(page.map_or(0, |page| page.entries.len()) <= 1, "the file is listed under two names");
+}

@@ -3,8 +3,11 @@
 //! The drive stores when the first call began, and its report once it has succeeded whole. A retry returns that report.
 //! Without one it does the rest, and leaves alone every file that was saved since the first call began.
 
-use meshdrive_client::trees::StartTime;
-use meshdrive_core::interface::{DriveError, DriveResult, WriteOptions};
+use futures::TryStreamExt;
+use meshdrive_client::trees::{StartTime, stream_history};
+use meshdrive_core::interface::{
+    Consistency, DriveError, DriveResult, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -28,6 +31,8 @@ pub enum TreeOperation {
 struct Note {
     operation: TreeOperation,
     start_time: StartTime,
+    /// The file ID and the version of the path before the first call, if it had one.
+    root: Option<(String, u64)>,
     report: Option<Value>,
 }
 
@@ -49,10 +54,13 @@ impl<'a> TreeRequest<'a> {
         options: &'a WriteOptions,
         operation: TreeOperation,
     ) -> DriveResult<Self> {
-        let note = Note { operation, start_time: StartTime::read_clock(), report: None };
-        let request = Self { backend, path, options, note, is_retry: false };
+        let note = Note { operation, start_time: StartTime::read_clock(), root: None, report: None };
+        let mut request = Self { backend, path, options, note, is_retry: false };
         let Some(key) = &options.idempotency_key else { return Ok(request) };
-        let Some(text) = backend.administration.read_request_note(path, options).await? else { return Ok(request) };
+        let Some(text) = backend.administration.read_request_note(path, options).await? else {
+            request.note.root = request.find_root().await?.map(|root| (root.file_id, root.version));
+            return Ok(request);
+        };
         match serde_json::from_str::<Note>(&text) {
             Ok(note) if note.operation == operation => Ok(Self { note, is_retry: true, ..request }),
             _ => Err(DriveError::InvalidRequest(format!(
@@ -70,6 +78,45 @@ impl<'a> TreeRequest<'a> {
     /// Returns the report of an earlier call that has succeeded whole.
     pub fn take_report(&mut self) -> Option<Value> {
         self.note.report.take()
+    }
+
+    /// Fails in a retry if a move has brought another entry to the path since the first call. It follows the planning.
+    pub async fn check_root(&self) -> DriveResult<()> {
+        if !self.is_retry || self.path.is_root() {
+            return Ok(());
+        }
+        let Some(root) = self.find_root().await? else { return Ok(()) };
+        let (file_id, version) = self.note.root.clone().unwrap_or((root.file_id.clone(), 0));
+        let options = ReadOptions { moves: MoveTracing::Link, newest_first: true, ..self.build_read_options() };
+        let mut later_versions = stream_history(&*self.backend.drive, self.path.clone(), options);
+        let mut is_replaced = file_id != root.file_id;
+        while !is_replaced && let Some(later) = later_versions.try_next().await?.filter(|later| later.version > version)
+        {
+            is_replaced = later.moved_from.is_some();
+        }
+        match is_replaced {
+            true => Err(DriveError::PathConflict(format!(
+                "a move has replaced {:?} since the first call with this idempotency key",
+                self.path.as_str()
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn build_read_options(&self) -> ReadOptions {
+        ReadOptions {
+            consistency: Consistency::Latest,
+            deleted: true,
+            timeout: self.options.timeout,
+            ..ReadOptions::default()
+        }
+    }
+
+    async fn find_root(&self) -> DriveResult<Option<VersionInfo>> {
+        match self.backend.drive.get_info(self.path, self.build_read_options()).await {
+            Err(DriveError::NotFound { .. }) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Precedes the first write.

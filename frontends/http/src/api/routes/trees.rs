@@ -189,16 +189,14 @@ async fn change_tree(
         TreeOperation::Restore { at: None } => plan_undeletion(drive, path, timeout).await,
         TreeOperation::Delete => plan_deletion(drive, path, start_time, timeout).await,
     };
-    let plan = match (plan, operation) {
-        // An earlier call has left nothing to do, but did not store its report.
-        (Err(DriveError::NotFound { .. }), TreeOperation::Delete)
-        | (Err(DriveError::InvalidRequest(_)), TreeOperation::Restore { at: None })
-            if request.is_retry =>
-        {
+    let plan = match plan {
+        // An earlier call has deleted the tree, but did not store its report.
+        Err(DriveError::NotFound { .. }) if request.is_retry && operation == TreeOperation::Delete => {
             TreePlan::default()
         }
-        (plan, _) => plan?,
+        plan => plan?,
     };
+    request.check_root().await?;
     request.record_start().await?;
     let report = run_plan(drive, &plan, query, timeout).await;
     let (is_complete, report) =
