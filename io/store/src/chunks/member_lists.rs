@@ -56,7 +56,8 @@ impl MemberLists {
         if fs::read(&path).is_ok_and(|stored| stored == records) {
             return Ok(());
         }
-        let (temporary_path, mut file) = (self.0.join("new"), self.open_file(&self.0.join("new"))?);
+        let temporary_path = path.with_extension("new");
+        let mut file = self.open_file(&temporary_path)?;
         file.set_len(0).and_then(|()| file.write_all(&records))?;
         drop(file);
         fs::rename(temporary_path, path)
