@@ -344,6 +344,23 @@ async fn file_that_is_deleted_and_saved_again_keeps_its_pinned_version_offline()
 }
 
 #[tokio::test]
+async fn file_whose_deletion_a_client_has_seen_does_not_return_offline() -> Result<()> {
+    let (fleet, drives, [base, _]) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    writer.delete_file(&base.path, WriteOptions { base_etag: Some(base.etag), ..WriteOptions::default() }).await?;
+    let result = laptop.get_info(&base.path, build_read_options(Consistency::Latest)).await;
+    assert!(matches!(result, Err(DriveError::NotFound { .. })));
+    save_file(writer, "maps/a", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    wait_for_download(laptop).await?;
+    assert_eq!(list_names(laptop, "maps").await?, ["a", "b"]);
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    let result = read_file(laptop, "maps/a", build_read_options(Consistency::Offline)).await;
+    assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn file_that_is_saved_behind_a_backup_copy_keeps_its_pinned_version_offline() -> Result<()> {
     let (fleet, drives, _) = launch_slow_pin().await?;
     let (writer, laptop) = (&drives[0], &drives[4]);
