@@ -4,6 +4,6 @@ Model-run independent testing found it. It reported that the file was replaced w
 
 **Cause.** Each version has its own inode, and `cp` compares the numbers from `stat` and `fstat`. Not caching names had only narrowed that window.
 
-**Fix.** `cp`, `install` and `mv` see the number of the first version that they found. One number for all programs was rejected: `tail -F` would never open the file again.
+**Fix.** `cp` sees the number of the first version that it found. Doing so for `mv` let `mv x/f y/f dest` overwrite the first file. One number for all programs was rejected: `tail -F` would never open the file again.
 
 **Test.** `colleagues_append_between_stat_and_open_changes_the_inode_number_except_for_cp`.

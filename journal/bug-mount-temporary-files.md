@@ -4,6 +4,8 @@ Model-run independent testing found it. After a refused `unlink`, a temporary fi
 
 **Cause.** The name decided whether a file was temporary. And only some of the errors of one step of a rename kept its source.
 
-**Fix.** A file with another name is kept when the refused process deletes it. Every failure of a rename over a known file keeps the source, in one place, and a later success with the same content removes that edit.
+**Fix.** Every failure of a rename over a known file, but for a stale source, keeps the source, in one place, and a later success with the same content removes that edit.
 
-**Test.** `temporary_file_with_any_name_is_kept_when_its_refused_program_deletes_it`, and the last assertion of `no_call_fails_or_reaches_a_replacement_during_a_colleagues_renames`.
+**Open.** A temporary file with an ordinary name is not kept, and is only in the history once its program deletes it. Keeping it at that deletion was tried and undone: a PID file became an edit of the input.
+
+**Test.** The last assertion of `no_call_fails_or_reaches_a_replacement_during_a_colleagues_renames`.

@@ -10,6 +10,6 @@ until the save removes them or the mount dies. It also asks a quorum, and saves 
 
 **Cost.** Each such `close` takes a round trip and a sync of the local disk, instead of a commit. If the drive fails between it and the shell's `close`, only `meshdrive status` and the mount's log report the unsaved edit.
 
-A service whose launcher has truncated its log, and which a signal ends, leaves an unsaved edit like any killed overwrite.
+A launcher that closes its own descriptor at once still saves an empty version. Deferring that `close` was tried and undone: a background process then kept complete output unsaved.
 
 **Tests.** `overwrite_by_several_processes_is_one_version`, `output_that_a_child_has_closed_outlasts_a_killed_mount`, `close_of_a_child_fails_if_the_shell_cannot_save`, and `close_saves_one_version_and_frees_the_lease`, whose child writes again.

@@ -113,10 +113,7 @@ async fn overwrite_by_a_live_program_is_saved_after_another_process_is_killed() 
 async fn overwrite_by_several_processes_is_one_version() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     let programs = "/bin/echo first; echo ready >&3; read line; /bin/echo second; /bin/true";
-    // The shell is the opener, or has got the descriptor from a launcher that closes its own at once.
-    let launcher = r#"perl -e '$^F = 9; open F, ">", "drive/log"; fork or do { open STDOUT, ">&F"; close F; exec @ARGV };
-        close F; wait'"#;
-    let commands = [format!("sh -c '{{ {programs}; }} > drive/log'"), format!("{launcher} sh -c '{programs}'")];
+    let commands = ["sh", "bash"].map(|shell| format!("{shell} -c '{{ {programs}; }} > drive/log'"));
     for (index, command) in commands.iter().enumerate() {
         ana.run_script("echo old > drive/log").await?;
         let mut shell = ana.spawn_command(&format!("{command} 3>&1"))?;
@@ -203,5 +200,14 @@ async fn second_handle_does_not_save_the_overwrite_of_a_killed_program() -> Resu
         ben.run_script("meshdrive lock --wait log -- true").await?;
         assert_eq!(ben.run_script(READ_LOG).await?, "complete", "{code}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn close_of_the_opener_saves_although_a_background_process_has_the_descriptor() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo old > drive/log; { /bin/echo new; sleep 60 2>&1 & } > drive/log; kill $!").await?;
+    assert_eq!(ben.run_script(READ_LOG).await?, "new\n");
     Ok(())
 }

@@ -440,22 +440,6 @@ async fn stale_copy_of_a_database_leaves_a_conflict_copy_after_the_users_own_com
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
-async fn temporary_file_with_any_name_is_kept_when_its_refused_program_deletes_it() -> Result<()> {
-    let (_fleet, ana, ben) = launch_mounted_drive().await?;
-    save_for_reader(&ben, &ana, "notes.txt", "old").await?;
-    let mut program = ana.spawn_command(
-        r#"perl -e '$| = 1; chdir "drive"; open F, "notes.txt"; <F>; close F; print "read\n"; <STDIN>;
-            open F, ">", "out.txt"; print F "ana"; close F; unlink "notes.txt" and die; unlink "out.txt" or die'"#,
-    )?;
-    program.read_until("read").await?;
-    save_for_reader(&ben, &ana, "notes.txt", "ben").await?;
-    assert_eq!(program.wait_for_exit_code().await?, Some(0));
-    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["notes.txt"]);
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "needs FUSE"]
 async fn second_copy_by_a_user_who_has_only_saved_leaves_a_conflict_copy() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     let save = "meshdrive ls --consistency latest; head -c 4000 /dev/urandom > scan; cp scan drive";

@@ -141,8 +141,6 @@ pub struct InodeState {
     pub is_awaiting_lease: bool,
     /// The unsaved edit as which a failed rename has kept this file. A repetition keeps no second copy.
     pub kept_copy: Option<Arc<UnsavedEdit>>,
-    /// The file that the creator of this one was refused to remove. This one may have been meant to replace it.
-    pub refused_original: Option<Arc<(Caller, VersionInfo, DriveError)>>,
     /// Whether `st_ino` depends on the caller, so that the kernel must not cache it.
     pub has_other_serial_numbers: bool,
     pub database_role: Option<DatabaseRole>,
@@ -162,7 +160,6 @@ impl InodeState {
             is_detached: false,
             is_awaiting_lease: false,
             kept_copy: None,
-            refused_original: None,
             has_other_serial_numbers: false,
             database_role: None,
             checkpointed_size: None,

@@ -9,7 +9,7 @@ use procfs::process::{FDPermissions, FDTarget, Process};
 use procfs::{Current, LoadAverage, ProcResult};
 use rustix::fs::OFlags;
 
-use super::{query_proc, read_status_field};
+use super::query_proc;
 
 /// A child that has only been forked in order to run another program closes its `O_CLOEXEC` descriptors in this time.
 const EXEC_TIMEOUT: Duration = Duration::from_millis(100);
@@ -39,16 +39,14 @@ impl DescriptorTarget {
 
     /// As [`Self::find_in_process`], for the processes that began after the one with `last_process_id`. Only those
     /// can have inherited a descriptor that was opened then.
-    /// With `parent_id`, only the children of that process count.
-    pub async fn find_in_later_processes(self, last_process_id: u32, parent_id: Option<i32>) -> bool {
+    pub async fn find_in_later_processes(self, last_process_id: u32) -> bool {
         query_proc(move || {
             let Some(newest_id) = read_last_process_id().filter(|id| *id != last_process_id) else { return Ok(false) };
             // Process IDs wrap around.
             let get_distance = |id: u32| id.wrapping_sub(last_process_id + 1);
             let mut process_ids = std::fs::read_dir("/proc")?
                 .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse::<u32>().ok())
-                .filter(|id| get_distance(*id) <= get_distance(newest_id))
-                .filter(|id| parent_id.is_none() || read_status_field(*id, "PPid:").ok().flatten() == parent_id);
+                .filter(|id| get_distance(*id) <= get_distance(newest_id));
             Ok(process_ids.any(|id| self.is_open_after_exec(id.cast_signed())))
         })
         .await

@@ -75,9 +75,7 @@ impl Volume {
         file.is_closed_by_opener.fetch_or(is_opener && !is_open_in_closer, Ordering::SeqCst);
         let is_open_in_opener = !is_opener && self.is_still_open(file).await;
         let has_later_close = is_open_in_opener || !is_opener && self.is_open_in_parent(thread_id, file).await;
-        let is_still_open = is_open_in_closer || has_later_close || self.is_inherited(file, None).await;
-        let is_open_in_child =
-            is_still_open && !has_written && !is_open_in_closer && self.is_inherited(file, Some(closer_id)).await;
+        let is_still_open = is_open_in_closer || has_later_close || self.is_inherited(file).await;
         if !is_open_in_closer {
             file.writing_processes.lock().remove(&closer_id);
             file.last_writing_thread.store(0, Ordering::Relaxed);
@@ -99,18 +97,8 @@ impl Volume {
             }
             writer.interrupted_key.clone_from(&writer.change_key);
         }
-        if file.is_replacing() && !writer.is_interrupted() {
-            if has_later_close {
-                return self.defer_save(file.opener, &file.inode, writer).await;
-            }
-            // A launcher has truncated the file for a program that is still running. One that has closed its output may have left a daemon.
-            // Memory mappings need `O_RDWR`.
-            let is_launcher = !has_written
-                && file.flags.contains(OFlags::WRONLY)
-                && (is_open_in_child || writer.provisional_edit.is_none());
-            if is_launcher && is_only_handle && is_still_open && is_pending_overwrite(file, writer) {
-                return Ok(());
-            }
+        if has_later_close && file.is_replacing() && !writer.is_interrupted() {
+            return self.defer_save(file.opener, &file.inode, writer).await;
         }
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         if is_only_handle && (!is_still_open || file.is_layer) {
@@ -148,9 +136,9 @@ impl Volume {
         self.create_descriptor_target(file).find_in_process(parent_id).await
     }
 
-    async fn is_inherited(&self, file: &OpenFile, parent_id: Option<i32>) -> bool {
+    async fn is_inherited(&self, file: &OpenFile) -> bool {
         let Some(last_process_id) = file.last_process_id else { return false };
-        self.create_descriptor_target(file).find_in_later_processes(last_process_id, parent_id).await
+        self.create_descriptor_target(file).find_in_later_processes(last_process_id).await
     }
 
     /// A unit of several files is saved by the call that completes its state, and not by the `fsync` of one of them.

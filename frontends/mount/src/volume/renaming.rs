@@ -100,6 +100,10 @@ impl Volume {
         [from, to]: &[DrivePath; 2],
         error: &MountError,
     ) -> MountResult<()> {
+        // A stale target has kept the file already, and a stale source is no edit of this user.
+        if matches!(error, MountError::Drive(DriveError::StaleVersion(Some(_))) | MountError::Posix(Errno::ESTALE)) {
+            return Ok(());
+        }
         let [source, target] =
             [from, to].map(|path| self.inodes.lock().find_inode(path).filter(|inode| !inode.is_directory()));
         let original = target.and_then(|target| target.get_saved_version()).filter(|_| from.fold() != to.fold());
@@ -288,15 +292,9 @@ impl Volume {
                 && state.path != current.path
                 && get_directory(&state.path) == get_directory(&current.path)
         };
-        match last_created.filter(|inode| is_sibling(inode.get_state())) {
-            Some(inode) if may_be_temporary_file(&inode.get_path(), &current.path) => {
-                self.keep_temporary_file(caller, &inode, current, &error)?
-            }
-            // With another name, only its deletion by the same process shows that.
-            Some(inode) => {
-                inode.state.lock().refused_original = Some(Arc::new((caller, current.clone(), error.clone())))
-            }
-            None => {}
+        let is_temporary = |inode: &Arc<Inode>| may_be_temporary_file(&inode.get_path(), &current.path);
+        if let Some(inode) = last_created.filter(|inode| is_sibling(inode.get_state()) && is_temporary(inode)) {
+            self.keep_temporary_file(caller, &inode, current, &error)?;
         }
         Err(error.into())
     }

@@ -1,7 +1,8 @@
-//! Shows a copying program one `st_ino` for all versions of a file.
+//! Shows `cp` one `st_ino` for all versions of a file.
 //!
 //! `cp` skips a file if `open` finds another serial number than `stat` did, which a colleague's append causes. Other
-//! programs need that change: `tail -F` opens the file again only then.
+//! programs need that change: `tail -F` opens the file again only then, and `mv` recognizes a file that it has
+//! just moved by its number.
 
 use fuser::INodeNo;
 
@@ -9,15 +10,12 @@ use super::Volume;
 use crate::inodes::Inode;
 use crate::processes::get_program_name;
 
-const COPYING_PROGRAMS: [&str; 3] = ["cp", "install", "mv"];
-
 impl Volume {
     /// Records that the thread has found the file `inode` at its path.
     pub async fn record_found_file(&self, thread_id: u32, inode: &Inode) {
         let key = (thread_id, inode.get_path());
         let first_number = self.first_serial_numbers.lock().get(&key).copied();
-        if first_number.is_some_and(|number| number != inode.serial_number)
-            && COPYING_PROGRAMS.contains(&get_program_name(thread_id).await.as_str())
+        if first_number.is_some_and(|number| number != inode.serial_number) && get_program_name(thread_id).await == "cp"
         {
             inode.state.lock().has_other_serial_numbers = true;
         } else {
