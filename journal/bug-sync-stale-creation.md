@@ -6,8 +6,8 @@
 
 **Cause.** The record, with its replaced versions, ended with the saved removal.
 
-**Fix.** Such a record is stored for 30 days. While the removal is the last version of the path, a new file is compared as if it replaced the removed one. No copy is needed while the file exists under another name, as after the rotation of a log, which the content cannot tell from a stale save.
+**Fix.** Such a record is stored for 30 days. While the removal is the last version of the path, a new file is compared as if it replaced the removed one. Doing the same after a rename was undone: the content cannot tell a stale save from the rotation of a log, which then left a copy each time.
 
-**Cost.** An unrelated new file at the path of a deleted one can leave a copy, as a save over it does. The rename of a whole directory is not covered, and keeps the colleague's version under the new name.
+**Cost.** An unrelated new file at the path of a deleted one can leave a copy, as a save over it does. After a rename, the colleague's version stays only until the user deletes the new name.
 
 **Test.** `stale_creation_after_a_saved_removal_leaves_a_copy` in `tests/cli/sync_safeguards.rs`.

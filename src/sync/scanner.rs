@@ -212,11 +212,11 @@ impl Scanner {
     }
 
     /// Returns whether the link at `path` has replaced the recorded directory `key`, and may lead to its entries outside
-    /// the root. The user has then not meant to delete them.
+    /// the synchronized paths. The user has then not meant to delete them.
     fn is_relocated_directory(&self, tree: &Tree, key: &str, path: &Path) -> bool {
         let may_contain = |child: &Key| match path.canonicalize() {
             Ok(target) => {
-                !target.starts_with(&self.roots.local)
+                self.roots.find_local_key(&target).is_none_or(|key| self.roots.is_excluded(&key))
                     && target.join(escape_name(get_name(tree, child))).symlink_metadata().is_ok()
             }
             Err(_) => true,

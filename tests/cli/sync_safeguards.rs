@@ -129,10 +129,11 @@ async fn stale_creation_after_a_saved_removal_leaves_a_copy() -> Result<()> {
     ben.run_script(&format!("for name in {names}; do echo by ben | meshdrive append north/$name; done")).await?;
     let script = "mv work/restored .; rm work/deleted; mv work/renamed work/a.bak; mv work/rotated work/monday";
     ana.run_script(&format!("{SYNC}; {script}; {SYNC}")).await?;
-    let script = "cp restored work; (echo by ana; seq 20) | tee work/deleted work/renamed work/rotated; rm work/a.bak";
+    let script =
+        "cp restored work; (echo by ana; seq 20) | tee work/deleted work/renamed work/rotated; gzip work/a.bak";
     ana.run_failing_script(&format!("{script}; {SYNC}"), 3).await?;
     let copies = ana.run_script("cd work; grep -l 'by ben' *'(version'*").await?;
-    assert_eq!(copies, "deleted (version 2 by user-1)\nrenamed (version 2 by user-1)\n");
+    assert_eq!(copies, "deleted (version 2 by user-1)\n");
     Ok(())
 }
 
@@ -178,5 +179,26 @@ async fn deletion_of_two_hard_links_is_no_conflict() -> Result<()> {
     ana.run_script(&format!("mkdir work; echo 1 | tee work/a work/c; ln work/a work/b; {SYNC}")).await?;
     ben.run_script("meshdrive rm north/a north/b").await?;
     assert_eq!(ana.run_script(&format!("{SYNC} --jobs 1 >&2; ls work")).await?, "c\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the colleague's version is only in the history")]
+async fn stale_creation_after_a_rename_and_its_deletion_leaves_a_copy() {
+    let (_fleet, ana, ben) = launch_drive().await.unwrap();
+    ana.run_script(&format!("mkdir work; seq 20 | tee work/plan work/other; {SYNC}")).await.unwrap();
+    ben.run_script("echo by ben | meshdrive append north/plan").await.unwrap();
+    ana.run_script(&format!("{SYNC}; mv work/plan work/plan.bak; {SYNC}")).await.unwrap();
+    let script = format!("(echo by ana; seq 20) > work/plan; rm work/plan.bak; {SYNC}");
+    ana.run_failing_script(&script, 3).await.expect("the colleague's version is only in the history");
+}
+
+#[tokio::test]
+async fn directory_that_moves_to_an_excluded_path_behind_a_link_stays_on_the_drive() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let sync = format!("{SYNC} --exclude disk");
+    ana.run_script(&format!("mkdir -p work/job work/disk; echo 1 | tee work/a work/job/scan; {sync}")).await?;
+    ana.run_failing_script(&format!("mv work/job work/disk; ln -s disk/job work/job; {sync}"), 1).await?;
+    assert_eq!(list_drive_files(&ben).await?, "a\njob/scan\n");
     Ok(())
 }

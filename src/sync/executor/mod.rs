@@ -76,10 +76,7 @@ impl Executor {
                 self.push_unit(parts).await
             }
             Action::Pull(_) => self.pull_unit(parts).await,
-            Action::MoveRemote(_) => {
-                self.store_removed_records(&parts[..1])?;
-                self.move_remote_entry(&parts[0], &parts[1]).await
-            }
+            Action::MoveRemote(_) => self.move_remote_entry(&parts[0], &parts[1]).await,
             Action::MoveLocal(_) => self.move_local_entry(&parts[0], &parts[1]).await,
             Action::MoveRecords(_) => self.record_move(&parts[0], &parts[1]).await,
             Action::RenameConflict(_) => self.rename_conflict(&parts[0]),

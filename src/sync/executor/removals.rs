@@ -1,4 +1,4 @@
-//! Remembers a file that the user has deleted or renamed, because that may be the first step of a stale save.
+//! Remembers a file that the user has deleted, because that may be the first step of a stale save.
 
 use anyhow::Result;
 use futures::TryStreamExt;
