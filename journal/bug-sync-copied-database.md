@@ -6,8 +6,8 @@
 
 **Cause.** By its rows, that equals a current edit of the colleague's value.
 
-**Fix.** A change counter that has not risen proves that no commit made the file, so the save must have all of the colleague's rows. A last write after which no journal was deleted, as the directory's time shows, suggests it, so the save must have some of them. A copy with more commits that is followed by another change of the directory has neither.
+**Fix.** A change counter that has not risen proves that no commit made the file, so the save must have all of the colleague's rows. A last write after which no journal was deleted, as the directory's time shows, suggests it, so the save must have most of them. A copy with more commits that is followed by another change of the directory has neither.
 
-**Cost.** A program with `journal_mode = OFF` or `MEMORY` that changes all of a colleague's new rows leaves a copy.
+**Cost.** A program with `journal_mode = OFF` or `MEMORY` that changes half of a colleague's new rows leaves a copy.
 
 **Test.** `older_database_with_an_update_of_the_same_row_leaves_a_copy` in `tests/cli/sync_datasets.rs`.

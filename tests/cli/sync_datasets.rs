@@ -103,9 +103,23 @@ async fn older_database_that_is_copied_back_and_then_updated_leaves_a_copy() {
 }
 
 #[tokio::test]
-async fn commit_without_a_journal_that_keeps_some_of_the_colleagues_rows_leaves_no_copy() -> Result<()> {
+async fn commit_without_a_journal_that_keeps_most_of_the_colleagues_rows_leaves_no_copy() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
-    take_turn(&ana, &format!("{CREATE_TABLE}; INSERT INTO points VALUES (1, 'a', 0), (2, 'b', 0)")).await?;
+    take_turn(&ana, &format!("{CREATE_TABLE}; INSERT INTO points VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0)"))
+        .await?;
     take_turn(&ben, "UPDATE points SET level = 1").await?;
     take_turn(&ana, "PRAGMA journal_mode = OFF; UPDATE points SET level = 2 WHERE id = 1").await
+}
+
+#[tokio::test]
+async fn older_database_with_the_same_total_leaves_a_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let format_insertion = |name| format!("INSERT INTO points VALUES (1, '{name}', 0); UPDATE totals SET count = 1");
+    take_turn(&ana, &format!("PRAGMA journal_mode = WAL; {CREATE_TABLE}; CREATE TABLE totals AS SELECT 0 AS count"))
+        .await?;
+    ana.run_script("cp work/db copy").await?;
+    execute_sql(&ana, "copy", &format_insertion("by ana"))?;
+    take_turn(&ben, &format_insertion("by ben")).await?;
+    ana.run_failing_script(&format!("{SYNC}; cksum work/db; sleep 0.05; cp copy work/db; {SYNC}"), 3).await?;
+    ana.run_script("grep 'by ben' work/db?*").await.map(drop)
 }

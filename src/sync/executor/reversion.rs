@@ -46,10 +46,11 @@ pub struct Reversion {
 }
 
 impl Reversion {
-    /// Returns whether the edited content lacks nearly all of the added rows.
+    /// Returns whether the edited content lacks at least half of the added rows. Two edits may add some equal ones, such as
+    /// a total.
     pub fn lacks_additions(&self) -> bool {
         let missing_count = self.undone_count - self.restored_count;
-        missing_count > 0 && missing_count >= MIN_UNDONE_RATIO * (self.added_count - missing_count)
+        missing_count > 0 && 2 * missing_count >= self.added_count
     }
 
     pub fn is_nearly_complete(&self) -> bool {
