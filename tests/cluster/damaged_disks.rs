@@ -172,7 +172,9 @@ async fn save_versions_and_kill<'a>(fleet: &'a Fleet, writer: &Client) -> Result
 async fn last_copies_outlive_the_deletion_of_their_database() -> Result<()> {
     let (fleet, writer, reader) = launch_small_fleet().await?;
     let holder = save_versions_and_kill(&fleet, &writer).await?;
-    fs::remove_file(holder.get_state_directory().join("metadata.sqlite"))?;
+    // A salvage would find the rows of so short a run in the write-ahead log.
+    let is_database_file = |path: &PathBuf| path.to_string_lossy().contains("metadata.sqlite");
+    list_state_files(holder).into_iter().filter(is_database_file).try_for_each(fs::remove_file)?;
     for peer in fleet.peers.iter().filter(|peer| peer.spec.name != holder.spec.name) {
         fs::remove_dir_all(peer.get_state_directory().join("chunks"))?;
     }
