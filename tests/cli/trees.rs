@@ -393,3 +393,13 @@ async fn get_of_another_tree_to_a_parent_directory_keeps_a_deletion_valid() -> R
         echo 1 | meshdrive put - templates/form; meshdrive get -r templates work; meshdrive put -r --delete work/job job";
     ana.run_script(script).await.map(drop)
 }
+
+#[tokio::test]
+async fn index_of_a_discarded_edit_is_replaced() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    let script = "mkdir job; echo 1 > job/a.shp; meshdrive put -r job; echo edit | tee job/a.shp job/a.qix
+        echo stored | meshdrive put - job/a.qix; meshdrive get -r job; rm job/a.shp; meshdrive get -r job";
+    ana.run_script(script).await?;
+    assert_eq!(ana.run_script("cat job/a.qix").await?, "stored\n");
+    Ok(())
+}

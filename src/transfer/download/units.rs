@@ -19,6 +19,9 @@ use crate::transfer::sidecars::{add_suffix, is_database, list_shapefile_parts, l
 use crate::transfer::units::group_by_unit;
 use crate::tree::TreeEntry;
 
+/// The base of a local index that has stayed beside an edited `.shp`, in place of the drive's.
+const SKIPPED_INDEX_HASH: blake3::Hash = blake3::Hash::from_bytes([0; 32]);
+
 /// A listed file, and the path of its local copy.
 pub type DownloadItem = (TreeEntry, PathBuf);
 
@@ -73,7 +76,7 @@ impl Downloader<'_> {
         let main_hash = self.bases.get_base(&main.path, main_path)?.map(|base| base.content_hash);
         let is_edited = hash_existing_copy(main_path).await? != main_hash;
         if is_edited && local_path.is_file() {
-            self.bases.set_base(&listed.path, local_path, &BaseVersion { etag, content_hash: [0; 32].into() })?;
+            self.bases.set_base(&listed.path, local_path, &BaseVersion { etag, content_hash: SKIPPED_INDEX_HASH })?;
         }
         Ok(is_edited)
     }
@@ -115,7 +118,7 @@ impl Downloader<'_> {
         Ok(())
     }
 
-    /// Deletes the spatial indexes that the drive lacks, before the `.shp` at `target_path` gets other content.
+    /// Deletes the spatial indexes that the drive lacks or that describe an edit, before the `.shp` at `target_path` gets other content.
     pub(super) async fn remove_outdated_indexes(
         &self,
         remote_path: &DrivePath,
@@ -126,7 +129,11 @@ impl Downloader<'_> {
         for (index_path, local_path) in list_spatial_indexes(remote_path, target_path) {
             if local_path != target_path
                 && local_path.is_file()
-                && allow_missing(self.session.drive.get_info(&index_path, options).await)?.is_none()
+                && (self
+                    .bases
+                    .get_base(&index_path, &local_path)?
+                    .is_some_and(|base| base.content_hash == SKIPPED_INDEX_HASH)
+                    || allow_missing(self.session.drive.get_info(&index_path, options).await)?.is_none())
                 && hash_existing_copy(target_path).await? != Some(content_hash)
             {
                 remove_file(&local_path)
