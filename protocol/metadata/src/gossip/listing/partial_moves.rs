@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::Version;
+use meshdrive_core::liveness::Liveness;
 use meshdrive_core::record::LogId;
 
 use super::{ListedEntry, Listing};
+use crate::gossip::context::Context;
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{get_highest_version, iterate_other_parts};
 use crate::gossip::{MetadataReader, ReadError, Visibility};
@@ -14,7 +16,7 @@ use crate::gossip::{MetadataReader, ReadError, Visibility};
 impl MetadataReader {
     /// Removes the deleted names that only an unknown earlier move blocks. It fails if two names may then be one file.
     ///
-    /// An `offline` read and a pin take both names instead.
+    /// An `offline` read, a pin and a laptop without servers take both names instead.
     pub(super) fn resolve_partial_moves(&self, listing: &mut Listing, read: Read) -> Result<(), ReadError> {
         if listing.uncertain_keys.is_empty() || listing.has_tombstones || read.policy.visibility == Visibility::Peek {
             return Ok(());
@@ -26,7 +28,10 @@ impl MetadataReader {
         let may_have_listed_source = kept.iter().any(|listed| listed.entry.previous_part_version > 0);
         let replaced_keys = BTreeSet::from_iter(replaced.iter().map(|listed| listed.file_key));
         listing.entries.retain(|file_key, _| !replaced_keys.contains(file_key));
-        if read.is_offline() || read.policy.visibility != Visibility::Newest {
+        let Context { environment, roster, liveness, .. } = &*self.context;
+        let is_disconnected_laptop = !liveness.get_topology().is_server(environment.peer_id)
+            && !roster.get_roster().iterate_servers().any(|server| liveness.is_live(server.id));
+        if read.is_offline() || read.policy.visibility != Visibility::Newest || is_disconnected_laptop {
             return Ok(());
         }
         if may_have_listed_source || self.has_moved_copy(listing) {
