@@ -9,7 +9,6 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 ## 77a53e7, clients
 
-- sync: a workload without deletions paused with "would delete 1 file" (1 of 39 random runs); not examined.
 
 ## 77a53e7, operator's tools
 
@@ -55,15 +54,15 @@ Model-run independent testers noted these at the named builds. Later commits may
 - Operator, by reading: a restore of most servers writes no recovery record, so a lost part blocks the rest of its file set (seen once). The upgrade does not build table 71, which orphan recovery reads.
 - Mount: `git checkout` by two users in turns leaves conflict copies in the work tree. Another process's `sync FILE`, or a write through `mmap` after `close`, publishes a killed program's partial overwrite.
 - Mount: `cp`, a colleague's append, `sed -i`, and the same `cp` again replace the append with no copy. A colleague's rename is not traced if the user has read the new name.
-- WebDAV `PUT`, `put --force -` and `append` onto a symbolic link keep it a link. `rclone bisync` aborts at a conflict.
+- A WebDAV `PUT` onto a symbolic link keeps it a link. `rclone bisync` aborts at a conflict.
 - WebDAV does not use the mount's rules for bases across renames (`inherited_bases.rs`).
 
 ## 9a3ad99
 
 - After 4 servers were replaced and 2 of the remaining 5 were down, a `latest` listing showed a deleted file as unavailable: 2 of 5 runs, and 0 of 6 on 7e1bf71.
-- By reading: after one corrupt database, `adopt_imported_replicas` reads every history serially, and a removal waits for that. The first start in format 4 reads all packs without a rate limit.
-- By reading: a server of 7e1bf71 that admits a ticket from 0.1.0 after its name's removal would commit a record that newer peers refuse. `peer remove A B` after `peer remove A` removes A's replacement.
-- `put -r` deletes an outdated `.qix` without listing it in `--dry-run`. `get -r` of a conflicting shapefile leaves a local-only `.prj` behind.
+- By reading: the first start in format 4 reads all packs without a rate limit.
+- By reading: a version without a path for 15 s ends every event stream of its peer.
+- `put -r` deletes an outdated `.qix` without listing it in `--dry-run`.
 - `sync`: `rm a`, a pass, and `ln -s keep a` leave a conflict copy. After a deliberate `umount d; rmdir d`, every pass exits with 3.
 - `restore -r` without `--at`, within a minute of one that changed an entry's kind, brings back temporary names. After `rm -r e; restore -r e/x`, `restore -r e` says "is not deleted".
 - Mount: a single user got a conflict copy of her own version after `mv db da; mkdir db; echo >> db/fb`. A stale `cp` passes after a colleague renames the file and swaps in a copy of its directory.
