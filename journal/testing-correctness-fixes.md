@@ -34,3 +34,31 @@ The repairs of the last five rows' finds have had no independent test. The READM
 | `gossip/notices.rs` | It went with deferred heads. Its replacement lacks a restarted laptop's check and a wiped slow server's interrupted first sync. |
 | `cold_start_of_256_shards_waits_for_the_last_server…` | It now restarts a drive, so no test limits the messages of a first start. |
 | `put_saves_a_database…`, `upload_keeps_its_modification_time`, `directory_whose_only_file…`, `stored_log_or_journal_of_an_older_state_loses_no_commit` | Each has a narrower or easier input than when it was first written. |
+
+## The fixes after 7e1bf71
+
+| Build | Part | Finds | Of those, regressions |
+| --- | --- | ---: | ---: |
+| 7e1bf71 | Core; 151,000 checked requests under faults, with no lost save | 14 | |
+| 7e1bf71 | Clients | 38 | |
+| 7e1bf71 | Operator's tools, upgrades and power loss, with no lost save | 15 | |
+| 9a3ad99 | Fixes of the mount, WebDAV and the web page | 15 | 13 |
+| 9a3ad99 | Fixes of `sync`, the command line, restores and events | 10 | 7 |
+| 9a3ad99 | Fixes of membership, storage and pins | 3 | 2 |
+| e9fcda0 | Later fixes of the core | 5 | 4 |
+| e9fcda0 | Later fixes of the clients | 10 | 9 |
+
+The repairs after e9fcda0 have had no independent test. Three regressions were kept, because the older bug was worse: a shell that ignores its failed `close`,
+conflict copies for blind overwrites and copied logs, and the previous tree of a pin after a listing. The README has them.
+
+| Failure | What is known |
+| --- | --- |
+| `peers_learn_addresses_visits_and_reachability` at e9fcda0 read a whole file over the WAN, at a load average of 140. | It passed 20 repetitions at loads of 90 to 150. By reading, a visit needs a round trip of at most 10 ms within the test's 8 s, and a read hedges after 15 ms of silence. A starved CPU breaks either. That is not shown. |
+| `65-applications.sh` at e9fcda0: `rsync` failed in the new phase that renames its working directory. | `rsync` changes to a path from `getcwd`, as it would on a local disk. That phase now allows failed edits, and still checks that none is lost. |
+| `crossing_directory_moves_form_no_cycle`, again | Both moves succeeded. By reading, one began after the other had ended, which the test did not allow. It now checks the files in every outcome. |
+| `overwrite_by_several_processes_is_one_version` and `programs_inside_a_directory_…_on_the_same_mount`, once each under load | By reading, a launcher's slow `close`, and a lease that was released in the background. Both rules have changed since. |
+| `events_follow_the_prefix_when_another_directory_takes_its_path`, once | a19091a ended a stream for a reordering of milliseconds. Fixed in d1fc3a1. |
+| `lock_of_a_directory_…_without_ptrace`, earlier | Reading `/proc/locks` took 1.2 to 1.7 s at a load of 100, near a timeout of 2 s that has since been removed. |
+
+`close_saves_one_version_and_frees_the_lease`, `put_saves_a_database…`, `upload_keeps_its_modification_time` and `stored_log_or_journal_of_an_older_state_loses_no_commit` have their first inputs again,
+and a test limits the messages of a first start again.
