@@ -14,4 +14,5 @@ Found by model-run independent testing of 7e1bf71.
 
 **The same kind.** WebDAV saved, moved and deleted the other parts while a colleague held the lease of the `.shp`. It now asks for that lease first (`lease_of_a_shapefile_covers_all_of_its_parts`).
 
-**A regression of the fix.** WebDAV refused a current edit of the `.dbf` because another program of the user had once read the `.shp`. Only the saving program's bases count now, and `.prj` and `.cpg` are exempt.
+**A regression of the fix.** WebDAV refused a current edit of the `.dbf` because another program of the user had once read the `.shp`. Counting only the saving program's bases then let a stale copy pass that another program had downloaded.
+Now the program's bases count if it has read the saved part, and otherwise the user's. `.prj` and `.cpg` are exempt.

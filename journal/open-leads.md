@@ -66,3 +66,8 @@ Model-run independent testers noted these at the named builds. Later commits may
 - `sync`: `rm a`, a pass, and `ln -s keep a` leave a conflict copy. After a deliberate `umount d; rmdir d`, every pass exits with 3.
 - `restore -r` without `--at`, within a minute of one that changed an entry's kind, brings back temporary names. After `rm -r e; restore -r e/x`, `restore -r e` says "is not deleted".
 - Mount: a single user got a conflict copy of her own version after `mv db da; mkdir db; echo >> db/fb`. A stale `cp` passes after a colleague renames the file and swaps in a copy of its directory.
+
+## e9fcda0 and 55dc76b
+
+- Reproduced, not fixed: after the user's own rename of a directory on the mount, overwriting a colleague's new file at the old path gets `ESTALE`, as in 7e1bf71.
+- Reproduced, not fixed: the retry of a keyed `PUT /v1/dirs` of an existing directory gets 400 through a peer of 7e1bf71.

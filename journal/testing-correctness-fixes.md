@@ -45,10 +45,10 @@ The repairs of the last five rows' finds have had no independent test. The READM
 | 9a3ad99 | Fixes of the mount, WebDAV and the web page | 15 | 13 |
 | 9a3ad99 | Fixes of `sync`, the command line, restores and events | 10 | 7 |
 | 9a3ad99 | Fixes of membership, storage and pins | 3 | 2 |
-| e9fcda0 | Later fixes of the core | 5 | 4 |
-| e9fcda0 | Later fixes of the clients | 10 | 9 |
+| e9fcda0 | Later fixes of the core, and three rolling upgrades | 6 | 4 |
+| e9fcda0 | Later fixes of the clients | 13 | 9 |
 
-The repairs after e9fcda0 have had no independent test. Three regressions were kept, because the older bug was worse: a shell that ignores its failed `close`,
+The repairs after e9fcda0 have had no independent test, beyond reruns of the finds' scripts. Three regressions were kept, because the older bug was worse: a shell that ignores its failed `close`,
 conflict copies for blind overwrites and copied logs, and the previous tree of a pin after a listing. The README has them.
 
 | Failure | What is known |
@@ -62,3 +62,6 @@ conflict copies for blind overwrites and copied logs, and the previous tree of a
 
 `close_saves_one_version_and_frees_the_lease`, `put_saves_a_database…`, `upload_keeps_its_modification_time` and `stored_log_or_journal_of_an_older_state_loses_no_commit` have their first inputs again,
 and a test limits the messages of a first start again.
+
+The reviews found these tests weaker, each after a rule was undone: `older_copy_that_an_editor_has_replaced_is_refused` and `stale_creation_after_a_saved_removal_leaves_a_copy` lost an input that is
+now a known issue, and `move_into_itself_through_an_old_path_is_refused` ends before the check that it is named for.

@@ -125,3 +125,17 @@ async fn colleagues_append_between_stat_and_open_changes_the_inode_number_except
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn cp_tells_a_renamed_file_from_the_next_one_at_its_path() -> Result<()> {
+    let (_fleet, ana, _ben) = launch_mounted_drive().await?;
+    // Each pause outlasts the kernel's entry, so that the shell and then `cp` look the name up under one process ID.
+    ana.run_script(
+        "cd drive; echo good > config; sleep 2.2; test -f config; mv config config.bak; sh -c 'echo broken > config'
+        sleep 2.2; exec cp config.bak config",
+    )
+    .await?;
+    ana.run_script("grep -x good drive/config").await?;
+    Ok(())
+}

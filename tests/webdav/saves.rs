@@ -325,6 +325,7 @@ async fn no_part_of_a_shapefile_is_saved_while_another_one_is_stale() {
         let refusal = editor.expect_status(412, &format!("PUT {path}"), &[], "edited").await;
         assert!(refusal.text.contains("ops saved version 2"), "{refusal:?}");
     }
+    drive.create_client("uploader").expect_status(412, "PUT sites.shp", &[], "edited").await;
     editor.expect_status(204, "PUT table.shx", &[], "no shapefile").await;
     editor.expect_status(204, "PUT sites.cpg", &[], "UTF-8").await;
     let other_program = drive.create_client("other");

@@ -111,21 +111,26 @@ impl WebDav {
         Ok(())
     }
 
-    /// Refuses to change a part of a shapefile if the program has only older content of another part. The parts that a
+    /// Refuses to change a part of a shapefile if its reader has only older content of another part. The parts that a
     /// colleague's edit left unchanged would otherwise be saved, and not match the others.
+    ///
+    /// That reader is the program if it knows `target`, and otherwise the user.
     async fn check_other_parts(&self, request: &DavRequest, target: &Resource) -> DriveResult<()> {
         let Some(name) = PartName::parse(&target.path).filter(|_| target.info.is_some()) else { return Ok(()) };
         if (RECORD_PART_COUNT..FIRST_INDEX_PART).contains(&name.index) {
             // The projection and the encoding do not depend on the features.
             return Ok(());
         }
+        let is_known_to_program = self.load_bases(request, target).bases.program.get_last_etag().is_some();
         for index in (0..RECORD_PART_COUNT).filter(|index| *index != name.index) {
             let part = self.find_resource(&name.create_path(index)).await?;
             match &part.info {
                 Some(current) if !part.is_directory() => {
                     let mut bases = self.load_bases(request, &part).bases;
                     bases.ignore_other_programs_saves();
-                    bases.check_removal(&*self.drive, current, DEFAULT_TIMEOUT).await?;
+                    if !is_known_to_program || bases.program.get_last_etag().is_some() {
+                        bases.check_replacement(&*self.drive, current, DEFAULT_TIMEOUT).await?;
+                    }
                 }
                 None if index == MAIN_PART => break,
                 _ => {}

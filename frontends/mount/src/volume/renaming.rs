@@ -48,6 +48,7 @@ impl Volume {
         may_replace: bool,
     ) -> MountResult<()> {
         self.resolve_edit(&from).await?;
+        self.remove_first_serial_numbers(&from);
         let source = self.inodes.lock().find_entry(&from).ok_or(Errno::ESTALE)?;
         if source.get_database().is_some_and(|database| self.is_in_transaction(&database)) {
             return Err(Errno::EBUSY.into());

@@ -5,6 +5,7 @@
 //! just moved by its number.
 
 use fuser::INodeNo;
+use meshdrive_core::path::DrivePath;
 
 use super::Volume;
 use crate::inodes::Inode;
@@ -20,6 +21,15 @@ impl Volume {
             inode.state.lock().has_other_serial_numbers = true;
         } else {
             self.first_serial_numbers.lock().insert(key, inode.serial_number);
+        }
+    }
+
+    /// Removes the records at and below `path`, whose files take their serial numbers to another path.
+    pub(super) fn remove_first_serial_numbers(&self, path: &DrivePath) {
+        let mut numbers = self.first_serial_numbers.lock();
+        let keys = Vec::from_iter(numbers.iter().map(|(key, _)| key).filter(|key| key.1.starts_with(path)).cloned());
+        for key in keys {
+            numbers.remove(&key);
         }
     }
 

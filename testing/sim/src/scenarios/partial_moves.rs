@@ -79,3 +79,32 @@ fn cut_off_server_lists_a_moved_and_changed_file_once() {
     let page = simulation.block_on(reader.namespace.list_directory(&parse_path("d"), &PageRequest::default(), policy));
     assert!(page.map_or(0, |page| page.entries.len()) <= 1, "the file is listed under two names");
 }
+
+#[test]
+fn laptop_without_servers_lists_a_directory_with_a_partial_move() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let [writer, reader] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    let append = |path| simulation.block_on(append_body(&cluster, SERVER, path, WriteOptions::default()));
+    let (path, policy) = (parse_path("job"), ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
+    let list_job = || simulation.block_on(reader.namespace.list_directory(&path, &PageRequest::default(), policy));
+    append("job/notes")?;
+    let mut file = append("job/scan")?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    list_job()?;
+    for destination in ["done/scan", "other/scan"] {
+        let (from, to) = (file.path, parse_path(destination));
+        let request = MoveRequest { from, to, from_etag: Some(file.etag), ..MoveRequest::default() };
+        simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default()))?;
+        if destination == "other/scan" {
+            break;
+        }
+        file = append("job/scan")?;
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    simulation.block_on(reader.namespace.get_info(&parse_path("done/scan"), None, policy))?;
+    simulation.isolate_peer(LAPTOP);
+    simulation.run_for(DEFAULT_TIMEOUT * 3);
+    assert!(list_job()?.entries.iter().any(|entry| entry.name == "notes"));
+    Ok(())
+}
