@@ -119,10 +119,15 @@ async fn renamed_file_and_directory_keep_their_pinned_version_if_the_newest_does
     // The old pin ends after 60 s.
     tokio::time::sleep(std::time::Duration::from_secs(70)).await;
     fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
-    let read_file = async || {
-        fleet.peers[4].client.read("done/first").with_consistency(meshdrive_testbed::Consistency::Offline).await
-    };
-    assert!(retry_until_ok(LONG_TIMEOUT, read_file).await?.bytes == generate_bytes(1_000_000));
+    // A read while the servers still count as live would show the move, and later reads must not go back before it.
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let status = laptop.get_status().await?;
+        ensure!(status.sites.iter().all(|site| site.live_server_count == 0), "{:?}", status.sites);
+        Ok(())
+    })
+    .await?;
+    let read = fleet.peers[4].client.read("done/first").with_consistency(meshdrive_testbed::Consistency::Offline);
+    assert!(read.await?.bytes == generate_bytes(1_000_000));
     Ok(())
 }
 
