@@ -86,10 +86,17 @@ async fn append_whose_reply_is_lost_is_retried_and_applied_once() -> Result<()> 
             result = replies.read_u8() => drop(result?),
         }
         drop(client);
-        let (mut client, mut peer) = (proxy.accept().await?.0, UnixStream::connect(&peer_socket).await?);
-        anyhow::Ok(tokio::io::copy_bidirectional(&mut client, &mut peer).await?)
+        // The command may open another connection before its pool has the previous one back.
+        loop {
+            let (mut client, mut peer) = (proxy.accept().await?.0, UnixStream::connect(&peer_socket).await?);
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut peer).await });
+        }
     };
-    tokio::try_join!(ana.run_script("echo once | meshdrive --data-dir . append log.csv"), drop_first_reply)?;
+    let result: Result<String> = tokio::select! {
+        result = ana.run_script("echo once | meshdrive --data-dir . append log.csv") => result,
+        result = drop_first_reply => result,
+    };
+    result?;
     assert_eq!(ana.run_script("meshdrive cat --consistency latest log.csv").await?, "once\n");
     Ok(())
 }
