@@ -47,6 +47,11 @@ async fn every_version_in_format_3_is_readable() -> Result<()> {
     check_fixture(3).await
 }
 
+#[tokio::test]
+async fn every_version_in_format_4_is_readable() -> Result<()> {
+    check_fixture(4).await
+}
+
 async fn check_fixture(format_version: u32) -> Result<()> {
     let scratch_directory = tempfile::tempdir()?;
     let path = scratch_directory.path().join("peer");
@@ -104,5 +109,5 @@ async fn write_fixture() -> Result<()> {
     assert_eq!(rotation.key_version, 3);
     // A crash leaves the write-ahead log and the redo log in the fixture too.
     fleet.kill_all()?;
-    copy_directory(&fleet.peers[0].data_directory, &get_fixture_path(3))
+    copy_directory(&fleet.peers[0].data_directory, &get_fixture_path(4))
 }
