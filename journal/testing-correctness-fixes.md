@@ -57,7 +57,7 @@ conflict copies for blind overwrites and copied logs, and the previous tree of a
 | `65-applications.sh` at e9fcda0: `rsync` failed in the new phase that renames its working directory. | `rsync` changes to a path from `getcwd`, as it would on a local disk. That phase now allows failed edits, and still checks that none is lost. |
 | `renamed_file_and_directory_keep_their_pinned_version_…` at 244aa7a got 404. | Its first read came while the killed servers still counted as live, and showed the move. Since 22c9cd8 later reads do not go back before that. The test now waits until the laptop is offline, and reads once. That change has had no independent check. |
 | `patched_version_survives_the_loss_of_its_writer_and_two_holders` at 244aa7a sent 1,831,176 bytes, over its bound of 1,800,000, at a load average of about 60. | It then passed 20 of 20 runs. Probably one more copy to a spare holder, which a late reply causes. That is not shown, and the bound is unchanged. |
-| `append_whose_reply_is_lost_is_retried_and_applied_once` at be73a32 hung for 15 minutes. | Its proxy served only two connections. By reading, the command opened a third, which is now served too. That `append` waited so long for a silent peer is an open lead. |
+| `append_whose_reply_is_lost_is_retried_and_applied_once` at be73a32 hung for 15 minutes. | Its proxy served only two connections. By reading, the command opened a third, which is now served too. A call waits while the peer answers its probes, and the proxy's second connection served those. Shown with a mock: `append` ends with 7 after 60 s if the peer is silent, and still waits after 100 s if only probes are answered. A peer serves all its connections, and TCP keepalive ends a dead one. `append_to_a_paused_peer_ends_with_an_unknown_outcome` tests the first case. |
 | `crossing_directory_moves_form_no_cycle`, again | Both moves succeeded. By reading, one began after the other had ended, which the test did not allow. It now checks the files in every outcome. |
 | `overwrite_by_several_processes_is_one_version` and `programs_inside_a_directory_…_on_the_same_mount`, once each under load | By reading, a launcher's slow `close`, and a lease that was released in the background. Both rules have changed since. |
 | `events_follow_the_prefix_when_another_directory_takes_its_path`, once | a19091a ended a stream for a reordering of milliseconds. Fixed in d1fc3a1. |

@@ -10,13 +10,14 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::{advance_base, parse_etag_version, retry_write, write_on_same_content};
+use meshdrive_client::{ConflictCopy, advance_base, parse_etag_version, retry_write, write_on_same_content};
 use meshdrive_core::interface::{
     Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
 use self::lost_files::LostFiles;
+use self::older_copies::{EditOrigin, print_conflict_copy};
 use self::units::{ObsoleteSidecar, check_sidecars_listed};
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::local_content::LocalContent;
@@ -69,6 +70,7 @@ struct Upload<'a> {
     recorded_base: Option<BaseVersion>,
     /// Whether that entry describes a later file at the same path.
     is_older_copy: bool,
+    edit_origin: EditOrigin,
     modes: Option<Modes>,
     options: WriteOptions,
 }
@@ -214,15 +216,20 @@ impl Uploader<'_> {
         self.save_on_same_content(&mut uploads, &sidecars).await
     }
 
-    /// Returns the versions of `uploads`, with which it deletes `sidecars`.
+    /// Returns the versions of `uploads`, with which it deletes `sidecars` and saves their conflict copies.
     async fn save_on_same_content(
         &self,
         uploads: &mut [Upload<'_>],
         sidecars: &[ObsoleteSidecar],
     ) -> Result<Vec<VersionInfo>> {
+        let copies = self.plan_conflict_copies(uploads).await?;
         loop {
-            let error = match self.save_file_set(uploads, sidecars).await {
-                Ok(versions) => return Ok(versions),
+            let error = match self.save_file_set(uploads, sidecars, &copies).await {
+                Ok(versions) => {
+                    self.progress
+                        .suspend(|| copies.iter().for_each(|copy| print_conflict_copy(copy, self.session.format)));
+                    return Ok(versions);
+                }
                 Err(error) => error,
             };
             let Some(refusal @ DriveError::StaleVersion(Some(current))) = error.downcast_ref() else {
@@ -236,9 +243,14 @@ impl Uploader<'_> {
         }
     }
 
-    async fn save_file_set(&self, uploads: &[Upload<'_>], sidecars: &[ObsoleteSidecar]) -> Result<Vec<VersionInfo>> {
+    async fn save_file_set(
+        &self,
+        uploads: &[Upload<'_>],
+        sidecars: &[ObsoleteSidecar],
+        copies: &[ConflictCopy],
+    ) -> Result<Vec<VersionInfo>> {
         let options = WriteOptions { timeout: self.session.timeout, ..WriteOptions::default() };
-        let save = retry_write(options, |options| {
+        let save = retry_write(options, |options| async move {
             let progress = self.progress.clone();
             let parts = uploads
                 .iter()
@@ -254,7 +266,7 @@ impl Uploader<'_> {
                     body: content.create_body(&progress),
                 })
             });
-            let deletions = Vec::from_iter(sidecars.iter().map(|ObsoleteSidecar { path, base_etag }| {
+            let mut other_parts = Vec::from_iter(sidecars.iter().map(|ObsoleteSidecar { path, base_etag }| {
                 Ok(FileSetPart {
                     path: path.clone(),
                     base_etag: base_etag.clone(),
@@ -264,7 +276,10 @@ impl Uploader<'_> {
                     body: Bytes::new().into(),
                 })
             }));
-            self.session.drive.write_file_set(parts.chain(stream::iter(deletions)).boxed(), options)
+            for copy in copies {
+                other_parts.push(Ok(copy.create_part(&self.session.drive, self.session.timeout).await?));
+            }
+            self.session.drive.write_file_set(parts.chain(stream::iter(other_parts)).boxed(), options).await
         });
         let mut versions = self.track_save(uploads, save).await?;
         versions.truncate(uploads.len());
@@ -310,13 +325,14 @@ impl Uploader<'_> {
         let hash = content.compute_hash().await?.into();
         let digest = ContentDigest { size: content.get_size(), hash, is_symlink: *is_symlink };
         let mut base = recorded_base.clone().filter(|base| !is_older_copy || base.content_hash == hash);
+        let mut edit_origin = EditOrigin::Base;
         if is_older_copy && base.is_none() {
             self.record_older_copy(local_path)?;
         } else if let Some(edited_base) = base.as_ref().filter(|base| base.content_hash != hash)
             && matches!(self.policy, BasePolicy::Remembered)
-            && self.rests_on_earlier_copy(item, &content, edited_base).await?
         {
-            base = None;
+            edit_origin = self.infer_edit_origin(item, (&content, digest), edited_base).await?;
+            base = base.filter(|_| edit_origin != EditOrigin::EarlierCopy);
         }
         let modes = self.records.get_record(remote_path, local_path)?.modes.filter(|_| !content.is_pipe);
         let base_etag = match self.policy {
@@ -332,7 +348,7 @@ impl Uploader<'_> {
         let attributes = Attributes { mode: content.attributes.mode.filter(|_| !is_mode_kept), ..content.attributes };
         let base = base.filter(|base| Some(&base.etag) == base_etag.as_ref());
         let options = WriteOptions { attributes, ..self.session.create_write_options(remote_path, base_etag) };
-        Ok(Upload { item, content, digest, base, recorded_base, is_older_copy, modes, options })
+        Ok(Upload { item, content, digest, base, recorded_base, is_older_copy, edit_origin, modes, options })
     }
 
     /// Makes the newest version the base of `item`, if an earlier `put` of `item` saved it and could not record that.
@@ -348,7 +364,7 @@ impl Uploader<'_> {
 
     async fn save_content(&self, upload: &mut Upload<'_>) -> Result<VersionInfo> {
         let sidecars = self.find_obsolete_sidecars(std::slice::from_ref(upload)).await?;
-        if !sidecars.is_empty() {
+        if !sidecars.is_empty() || upload.edit_origin == EditOrigin::Ambiguous {
             return Ok(self.save_on_same_content(std::slice::from_mut(upload), &sidecars).await?.remove(0));
         }
         let upload = &*upload;

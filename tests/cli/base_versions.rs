@@ -162,15 +162,68 @@ async fn edit_of_a_copy_that_was_fetched_again_is_saved() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the older copy was saved")]
-async fn older_content_that_is_copied_over_the_fetched_file_is_refused() {
-    let (_fleet, ana, _) = launch_drive().await.unwrap();
-    let script = "
-        echo 1 | meshdrive put - plan; meshdrive get plan; cp plan old
-        echo 2 | meshdrive append plan; meshdrive get plan
-        cp old plan; echo edit >> plan";
-    ana.run_script(script).await.unwrap();
-    ana.run_failing_script("meshdrive put plan", 3).await.expect("the older copy was saved");
+async fn edit_of_older_content_in_the_fetched_file_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    for (index, (bring_back, save)) in [
+        ("cp away job/plan; echo edit >> job/plan", "put job/plan"),
+        ("(echo edit; cat away) > job/plan", "put -r --delete job"),
+        ("mv away job/plan; sleep 0.1; sed -i '$a edit' job/plan", "put --atomic job/plan"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (path, fetch) = (format!("{index}/job"), format!("meshdrive get -r --consistency latest {index}/job job"));
+        let save = format!("meshdrive {save} {path}/");
+        ana.run_script(&format!("rm -rf job; seq 3 | meshdrive put - {path}/plan; {fetch}; cp job/plan away")).await?;
+        ben.run_script(&format!("echo 4 | meshdrive append {path}/plan")).await?;
+        let output = ana.run_script(&format!("{fetch} >&2; {bring_back}; {save} 2>&1")).await?;
+        let copy_path = format!("{path}/plan (version 2 by user-1)");
+        assert!(output.contains(&copy_path), "{output}");
+        assert_eq!(ana.run_script(&format!("meshdrive cat '{copy_path}'")).await?, "1\n2\n3\n4\n");
+        ana.run_script(&format!("meshdrive cat {path}/plan | cmp - job/plan")).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the colleague's version is only in the history")]
+async fn edit_of_older_content_in_an_unknown_encoding_leaves_a_conflict_copy() {
+    let (_fleet, ana, ben) = launch_drive().await.unwrap();
+    let (encode, fetch) = ("gzip | tail -c +2", "meshdrive get --consistency latest job/plan");
+    ana.run_script(&format!("seq 2000 | {encode} | meshdrive put - job/plan; {fetch}")).await.unwrap();
+    ben.run_script(&format!("(echo ben; seq 2000) | {encode} | meshdrive put -f - job/plan")).await.unwrap();
+    let script = format!("{fetch}; (seq -f 'ana %g' 50; seq 2000) | {encode} > plan; meshdrive put plan job/");
+    ana.run_script(&script).await.unwrap();
+    let names = ana.run_script("meshdrive ls --consistency latest job").await.unwrap();
+    assert_ne!(names, "plan\n", "the colleague's version is only in the history");
+}
+
+#[tokio::test]
+async fn conflict_copy_of_a_shapefile_has_all_its_parts() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let fetch = "meshdrive get -r --consistency latest job";
+    ana.run_script("mkdir job; seq 3 | tee job/a.shp job/a.dbf job/a.prj; meshdrive put -r job; cp -r job away")
+        .await?;
+    ben.run_script(&format!("{fetch}; echo 4 | tee -a job/a.shp job/a.dbf; meshdrive put -r job")).await?;
+    let edit = "cp away/* job; echo edit | tee -a job/a.shp job/a.dbf; meshdrive put -r job";
+    let copies = ana.run_script(&format!("({fetch}; {edit}; {fetch}) >&2; cd job; wc -l *version* | xargs")).await?;
+    let name = "a (version 2 by user-1)";
+    assert_eq!(copies, format!("4 {name}.dbf 3 {name}.prj 4 {name}.shp 11 total\n"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn turns_and_exact_reversions_leave_no_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; (seq 20; echo count 0) > job/plan; meshdrive put -r job").await?;
+    let edits =
+        ["$a by ben", "$a by ana", "s/count 0/count 1/", "s/count 1/count 2/", "1i wrong", "/wrong/d", "3d", "3d"];
+    for (user, edit) in [&ben, &ana].into_iter().cycle().zip(edits) {
+        let fetch = "meshdrive get -r --consistency latest job";
+        user.run_script(&format!("{fetch}; sed -i '{edit}' job/plan; meshdrive put -r job")).await?;
+    }
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest job").await?, "plan\n");
+    Ok(())
 }
 
 #[tokio::test]

@@ -102,6 +102,13 @@ async fn append_whose_reply_is_lost_is_retried_and_applied_once() -> Result<()> 
 }
 
 #[tokio::test]
+async fn append_to_a_paused_peer_ends_with_an_unknown_outcome() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    fleet.peers[4].pause()?;
+    ana.run_failing_script("echo once | timeout 300 meshdrive --timeout 500ms append log.csv", 7).await.map(drop)
+}
+
+#[tokio::test]
 async fn unreadable_peer_is_not_skipped_for_the_local_drive() -> Result<()> {
     let script = r#"
         mkdir -p .local/share/meshdrive; cd .local/share/meshdrive

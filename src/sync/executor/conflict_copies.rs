@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use meshdrive_client::compression::GZIP_MAGIC;
 use meshdrive_client::shapefile::PART_COUNT;
 use meshdrive_client::sync::{Kind, Record, ReplacedVersion, VersionUsage, add_replaced_version};
-use meshdrive_client::{ConflictCopy, Verdict, insert_label, parse_etag_version};
+use meshdrive_client::{ConflictCopy, Verdict, parse_etag_version};
 use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use tokio::io::AsyncWriteExt;
 
@@ -21,7 +21,6 @@ use super::databases::{find_recalculated_columns, has_outdated_counter, is_writt
 use super::push::Snapshot;
 use super::reversion::{Reversion, RowFormat, measure_reversion};
 use super::units::convert_hash;
-use crate::session::allow_missing;
 use crate::sync::Part;
 use crate::sync::local_entries::is_database;
 
@@ -88,7 +87,6 @@ impl Executor {
         Ok(Vec::new())
     }
 
-    /// All copies get one label, so that they are a unit too.
     async fn plan_unit_copy(&self, parts: &[Part]) -> Result<Vec<ConflictCopy>> {
         let mut versions = Vec::new();
         for part in parts {
@@ -96,24 +94,9 @@ impl Executor {
                 true => self.confirm_version(part, Consistency::Local).await?,
                 false => self.find_removed_file(part).await?.map(|(_, version)| version),
             };
-            versions.extend(version.map(|version| (part, version)));
+            versions.extend(version.map(|version| (part.remote_path.clone(), version)));
         }
-        let Some((_, VersionInfo { version, member, .. })) = versions.first() else { return Ok(Vec::new()) };
-        let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
-        let mut suffixes = [String::new()].into_iter().chain((2_u64..).map(|number| format!(", {number}")));
-        'labels: loop {
-            let label = format!(" (version {version} by {member}{})", suffixes.next().unwrap_or_default());
-            let mut copies = Vec::new();
-            for (part, version) in &versions {
-                let (directory, name) = part.remote_path.split_last().unwrap_or_default();
-                let path = directory.join(&insert_label(name, &label))?;
-                if allow_missing(self.drive.get_info(&path, options).await)?.is_some() {
-                    continue 'labels;
-                }
-                copies.push(ConflictCopy::new(version.clone(), path));
-            }
-            return Ok(copies);
-        }
+        Ok(ConflictCopy::plan_unit(&self.drive, &versions, self.timeout).await?)
     }
 
     async fn is_edit_stale(&self, snapshot: &Snapshot<'_>, is_shapefile: bool, has_same_shapes: bool) -> Result<bool> {

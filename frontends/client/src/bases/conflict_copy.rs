@@ -44,21 +44,33 @@ impl ConflictCopy {
     }
 
     pub(super) async fn plan(source: VersionSource<'_>, version: &VersionInfo) -> DriveResult<Self> {
-        let (directory, name) = source.path.split_last().unwrap_or_default();
-        let options = ReadOptions { consistency: Consistency::Latest, timeout: source.timeout, ..Default::default() };
-        for copy_number in 1..=MAX_COPY_NUMBER {
+        Ok(Self::plan_unit(source.drive, &[(source.path.clone(), version.clone())], source.timeout).await?.remove(0))
+    }
+
+    /// Plans a copy of each of `versions` beside its path. All get the label of the first, so that they are a unit too.
+    pub async fn plan_unit(
+        drive: &dyn Drive,
+        versions: &[(DrivePath, VersionInfo)],
+        timeout: Duration,
+    ) -> DriveResult<Vec<Self>> {
+        let Some((main_path, VersionInfo { version, member, .. })) = versions.first() else { return Ok(Vec::new()) };
+        let options = ReadOptions { consistency: Consistency::Latest, timeout, ..Default::default() };
+        'labels: for copy_number in 1..=MAX_COPY_NUMBER {
             let number_suffix = if copy_number == 1 { String::new() } else { format!(", {copy_number}") };
-            let label = format!(" (version {} by {}{number_suffix})", version.version, version.member);
-            let path = directory.join(&insert_label(name, &label))?;
-            match source.drive.get_info(&path, options).await {
-                Err(DriveError::NotFound { .. }) => {
-                    return Ok(Self { path, original_path: source.path.clone(), version: version.clone() });
+            let label = format!(" (version {version} by {member}{number_suffix})");
+            let mut copies = Vec::new();
+            for (original_path, version) in versions.iter().cloned() {
+                let (directory, name) = original_path.split_last().unwrap_or_default();
+                let path = directory.join(&insert_label(name, &label))?;
+                match drive.get_info(&path, options).await {
+                    Err(DriveError::NotFound { .. }) => copies.push(Self { path, original_path, version }),
+                    Err(error) => return Err(error),
+                    Ok(_) => continue 'labels,
                 }
-                result => drop(result?),
             }
+            return Ok(copies);
         }
-        let detail = format!("version {} of {} has {MAX_COPY_NUMBER} conflict copies", version.version, source.path);
-        Err(DriveError::PathConflict(detail))
+        Err(DriveError::PathConflict(format!("version {version} of {main_path} has {MAX_COPY_NUMBER} conflict copies")))
     }
 
     /// Returns the copy as a part of a file set.
