@@ -8,11 +8,22 @@ Found by model-run independent testing.
 
 **First fix.** A quorum confirmed the source's version and lease before the deletion. That left the other two triggers, and a test even expected 20 deleted files after a refused `MOVE`.
 
-**Fix.** The leases and bases of all members are checked before the first deletion. An outage during the deletion still leaves the destination partly deleted, with its files in the history.
+**Second fix.** The leases and bases of all members were checked before the first deletion. An outage during the deletion still left the destination partly deleted.
 
 **An attempt that was undone (ef91385).** The destination was renamed aside, and deleted after the transfer. Model-run independent testing showed worse results: colleagues' working directories followed the rename, so a save
-during a `COPY` was deleted with the old directory, later saves went to the temporary name, and the histories moved there. A real fix needs one commit that replaces a directory and deletes its entries.
+during a `COPY` was deleted with the old directory, later saves went to the temporary name, and the histories moved there.
 
-**Cost.** One quorum read for each member.
+**Fix.** One transaction gives the destination's name to the source, and marks the replaced directory in its move log (`namespace/replaced_trees.rs`). No path leads to the old entries then, so nothing
+follows them. The mover deletes them, or else the recovery of orphans does. An entry that is newer than all listed ones goes to `lost+found`. With a wrong clock it is deleted instead, which is a valid order,
+since its save overlapped the move. A `COPY` builds its result under another name and then makes the same move.
 
-**Tests.** `refused_move_keeps_the_directory_that_it_would_replace` and `failed_member_is_reported_with_207_after_the_last_deletion`. `webdav_interrupted_move_deletes_destination.py` is expected to fail.
+| Option | Why not |
+| --- | --- |
+| All deletions in the transaction | It has at most 64 parts. |
+| A stored intent that the peer completes or undoes later | Readers see the partial tree for the whole outage. |
+| `COPY` overwrites the members in place | An outage leaves a mixture, such as a new `.shp` with an old `.dbf`. |
+
+**Cost.** One quorum read for each member, and a second listing. The deletions have no path, so they end event streams after 15 s. After a `COPY`, as after a `MOVE`, the members have new histories, and the old
+ones need a time. An interrupted `COPY` can leave its incomplete result. A server of an earlier release moves the remaining old entries to `lost+found`.
+
+**Tests.** `tests/webdav/replacements.rs`, and in the simulator `directory_is_replaced_whole_or_not_at_all_whenever_its_mover_stops` and `save_during_the_replacement_of_its_directory_is_recovered`.

@@ -7,5 +7,6 @@ mod drive;
 mod locks;
 mod moved_directories;
 mod rclone;
+mod replacements;
 mod resources;
 mod saves;

@@ -81,7 +81,7 @@ async fn failed_member_is_reported_with_207_after_the_last_deletion() {
     }
 }
 
-async fn list_latest(drive: &TestDrive, directory: &str) -> Vec<String> {
+pub async fn list_latest(drive: &TestDrive, directory: &str) -> Vec<String> {
     let listing = drive.get_colleague().list_directory(directory).with_consistency(Consistency::Latest);
     listing.collect_pages().await.unwrap().into_iter().map(|entry| entry.name).collect()
 }
@@ -100,15 +100,11 @@ async fn transfer_replaces_each_kind_of_destination_and_keeps_its_history() {
             client.expect_status(204, &format!("{method} {source}"), &header, "").await;
             assert_eq!(drive.read_latest(&format!("{destination}{source_suffix}")).await.unwrap().1, "new");
             let history = drive.get_colleague().get_history(&format!("{destination}{destination_suffix}"));
-            assert!(
-                history
-                    .with_consistency(Consistency::Latest)
-                    .collect_pages()
-                    .await
-                    .unwrap()
-                    .iter()
-                    .any(|version| version.deleted)
-            );
+            let versions = history.with_consistency(Consistency::Latest).collect_pages().await.unwrap();
+            // A member is deleted. The destination itself is replaced in one version, with no deletion in between.
+            let expected_states = [(1, false, 3), (2, !destination_suffix.is_empty(), 0)];
+            let states = Vec::from_iter(versions.iter().map(|info| (info.version, info.deleted, info.size)));
+            assert_eq!(states, expected_states, "{directory}");
             assert_eq!(list_latest(&drive, &directory).await.len(), if method == "COPY" { 2 } else { 1 });
         }
     }

@@ -112,6 +112,7 @@ impl WriteHeaders {
             attributes,
             timeout,
             must_create: false,
+            replaced_tree_ns: None,
         }
     }
 }

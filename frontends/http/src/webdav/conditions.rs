@@ -48,7 +48,7 @@ impl Resource {
         self.info.as_ref().map(|info| info.file_id.as_str())
     }
 
-    fn get_etag(&self) -> Option<&str> {
+    pub(crate) fn get_etag(&self) -> Option<&str> {
         self.info.as_ref().map(|info| info.etag.as_str())
     }
 }

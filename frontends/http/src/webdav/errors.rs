@@ -24,6 +24,10 @@ impl DavError {
     pub(crate) fn new(status: StatusCode, detail: impl Into<String>) -> Self {
         Self::Problem(Box::new(ProblemDetails::from_status(status, detail.into())))
     }
+
+    pub(crate) fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Problem(problem) if problem.status == StatusCode::GATEWAY_TIMEOUT.as_u16())
+    }
 }
 
 pub(crate) fn convert_error(error: DriveError) -> ProblemDetails {

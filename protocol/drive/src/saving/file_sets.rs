@@ -62,6 +62,7 @@ impl FileSaver {
                 attributes,
                 timeout,
                 must_create: false,
+                replaced_tree_ns: None,
             };
             let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
             if has_key {

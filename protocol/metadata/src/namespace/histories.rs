@@ -89,7 +89,10 @@ impl Namespace {
             let path = new_path.as_ref().unwrap_or(path);
             let components = self.resolve_path(path, policy).await?;
             let last = components.last().and_then(|component| component.version.as_ref());
-            let is_moved = |version: &&FileVersion| version.is_tombstone() && version.entry.transaction.is_some();
+            // The removal of a directory below a replaced one is a transaction too, but retains the ID.
+            let is_moved = |version: &&FileVersion| {
+                version.is_tombstone() && version.entry.transaction.is_some() && version.entry.directory_id.is_none()
+            };
             let Some(tombstone) = last.filter(is_moved) else { break };
             let moved = self.find_kept_version(tombstone.file_key, tombstone.entry.version - 1, policy.timeout).await?;
             let Some(directory_id) = moved.and_then(|version| version.get_directory_id()) else { break };

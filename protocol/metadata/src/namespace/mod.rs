@@ -23,6 +23,7 @@ mod moves;
 mod orphans;
 mod past_trees;
 mod reads;
+mod replaced_trees;
 mod resolution;
 mod settlement;
 mod shared_calls;

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use meshdrive_core::entry::EntryKind;
-use meshdrive_core::ids::{DirectoryId, FileKey};
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
@@ -11,7 +11,7 @@ use crate::namespace::commits::Change;
 use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::directory_moves::Ancestor;
 use crate::namespace::errors::build_conflict;
-use crate::namespace::resolution::Location;
+use crate::namespace::replaced_trees::ReplacedDirectory;
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::writes::locating::DirectoryCreation;
@@ -30,6 +30,9 @@ impl Namespace {
         if to.starts_with(&from) && !from.starts_with(&to) {
             return Err(build_conflict(&from, "cannot be moved into itself"));
         }
+        if options.replaced_tree_ns.is_some() && from.starts_with(&to) {
+            return Err(build_conflict(&from, "cannot replace itself or a directory above it"));
+        }
         let operation = Operation::Move {
             from: from.clone(),
             to: to.clone(),
@@ -38,9 +41,15 @@ impl Namespace {
         };
         let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
-        let WriteOptions { idempotency_key, parent_id, .. } = options;
-        let options =
-            WriteOptions { base_etag: to_etag, lease_epoch: to_lease_epoch, idempotency_key, parent_id, ..defaults };
+        let WriteOptions { idempotency_key, parent_id, replaced_tree_ns, .. } = options;
+        let options = WriteOptions {
+            base_etag: to_etag,
+            lease_epoch: to_lease_epoch,
+            idempotency_key,
+            parent_id,
+            replaced_tree_ns,
+            ..defaults
+        };
         self.check_writer_role(options.timeout).await?;
         let (mut deadline, mut creation) = (None, DirectoryCreation::Awaited);
         loop {
@@ -92,22 +101,36 @@ impl Namespace {
         if source.get_file_key() == destination.get_file_key() {
             return destination.change_spelling(source).await;
         }
-        let timeout = source.options.timeout;
         let directory_id = if destination.is_saved { None } else { source.find_base_directory().await? };
+        let replaced = match destination.options.replaced_tree_ns {
+            Some(max_saved_ns) => {
+                destination.find_base_directory().await?.map(|id| ReplacedDirectory { id, max_saved_ns })
+            }
+            None => None,
+        };
         destination.links.extend(&source.links);
         let mut writes = vec![destination, source];
         if let Some(directory_id) = directory_id {
             self.check_path_lengths(directory_id, &writes[SOURCE].location, &writes[DESTINATION].location).await?;
-            let file_key = FileKey::for_directory_moves(directory_id);
-            let location = Location { file_key, ..writes[SOURCE].location.clone() };
-            writes.push(self.begin_write_at(
-                location,
-                BaseRule::Optional,
-                WriteOptions { timeout, ..Default::default() },
-            ));
+            writes.push(self.begin_move_log_write(directory_id, &writes[SOURCE]));
         }
-        let mut plan = MovePlan { namespace: self, writes: &writes, new_ancestors: Vec::new(), uncopied_source: None };
+        if let Some(replaced) = replaced {
+            writes.push(self.begin_move_log_write(replaced.id, &writes[DESTINATION]));
+        }
+        let mut plan = MovePlan {
+            namespace: self,
+            writes: &writes,
+            has_move_log: directory_id.is_some(),
+            replaced,
+            new_ancestors: Vec::new(),
+            uncopied_source: None,
+        };
         let mut versions = self.commit_transaction(&writes, &mut plan).await?;
+        if let Some(replaced) = replaced
+            && let Err(error) = self.delete_replaced_tree(replaced).await
+        {
+            tracing::debug!(%error, "the recovery of orphans deletes the remaining entries of a replaced directory");
+        }
         Ok(versions.swap_remove(DESTINATION))
     }
 }
@@ -147,6 +170,10 @@ impl PendingWrite<'_> {
 struct MovePlan<'a> {
     namespace: &'a Namespace,
     writes: &'a [PendingWrite<'a>],
+    /// Whether the source is a directory, so that the transaction has its [`MOVE_LOG`].
+    has_move_log: bool,
+    /// The directory at the destination. Its move log is the last of the transaction.
+    replaced: Option<ReplacedDirectory>,
     /// The directories that a moved directory is moved below.
     new_ancestors: Vec<Ancestor>,
     /// The file whose content gets its receipts while the intent is being committed.
@@ -160,17 +187,20 @@ impl TransactionPlan for MovePlan<'_> {
         let moved = source.check_existing_base(&states[SOURCE])?;
         let mut tombstone = self.namespace.draft_version(&states[SOURCE], EntryKind::Tombstone, &source.location.name);
         if let Some(directory_id) = moved.get_directory_id() {
-            if states.len() <= MOVE_LOG {
+            if !self.has_move_log {
                 return Err(DriveError::Unavailable("the source became a directory during the move".to_owned()));
             }
-            if states[DESTINATION].get_existing().is_some() {
+            if states[DESTINATION].get_existing().is_some() && destination.options.replaced_tree_ns.is_none() {
                 return Err(build_conflict(&destination.location.path, "exists, and a directory replaces nothing"));
             }
             let (from, to, timeout) = (&source.location, &destination.location, destination.options.timeout);
             self.new_ancestors = self.namespace.list_new_ancestors(directory_id, from, to, timeout).await?;
             tombstone.directory_id = None;
         }
-        destination.check_file_base(&states[DESTINATION])?;
+        match self.replaced {
+            Some(_) => destination.check_base(&states[DESTINATION])?,
+            None => destination.check_file_base(&states[DESTINATION])?,
+        };
         let (name, timeout) = (&destination.location.name, destination.options.timeout);
         // An encryption under a new key may take long, and the intent would block the source's writers meanwhile.
         self.uncopied_source =
@@ -179,8 +209,14 @@ impl TransactionPlan for MovePlan<'_> {
             Some(_) => NewVersion::from_source(moved, &states[DESTINATION], name),
             None => self.namespace.copy_version(moved, &states[DESTINATION], name, timeout).await?,
         };
-        let marker = states.get(MOVE_LOG).map(|state| self.namespace.draft_version(state, EntryKind::Tombstone, ""));
-        Ok([copy, tombstone].into_iter().chain(marker).collect())
+        let mut versions = vec![copy, tombstone];
+        if self.has_move_log {
+            versions.push(self.namespace.draft_version(&states[MOVE_LOG], EntryKind::Tombstone, ""));
+        }
+        if let Some(replaced) = self.replaced {
+            versions.push(replaced.draft_marker(self.namespace, &states[versions.len()]));
+        }
+        Ok(versions)
     }
 
     fn needs_quorum_states(&self) -> bool {

@@ -4,7 +4,7 @@
 //! act recreates the directory or, if its name is taken, moves its entries to `lost+found`. If no server may write,
 //! each laptop checks the directories of its own writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use event_listener::Event;
 use hashlink::LruCache;
 use meshdrive_consensus::heads::HeadChange;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::environment::{Table, wait_until};
+use meshdrive_core::environment::{MonotonicTime, Table, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId};
 use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use crate::gossip::ReadPolicy;
 use crate::namespace::reads::MAX_PAGE_LENGTH;
+use crate::namespace::replaced_trees::ReplacedDirectory;
 use crate::namespace::resolution::Directory;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
@@ -32,6 +33,9 @@ const SUSPECTED_DIRECTORIES: Table = Table(70);
 /// so that usually one server acts and the others find nothing left to do.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
 const CHECK_STAGGER: Duration = Duration::from_millis(250);
+/// How long the entries of a replaced directory are left to its mover. It grows with the server's position in the roster.
+const MOVER_DELAY: Duration = Duration::from_secs(10);
+const MOVER_STAGGER: Duration = Duration::from_secs(2);
 /// Bounds the remembered links at about 300 KB.
 const MAX_RECENT_LINKS: usize = 4096;
 const LOST_AND_FOUND: &str = "lost+found";
@@ -43,13 +47,15 @@ pub(crate) struct OrphanRecovery {
     new_suspects: Mutex<BTreeSet<DirectoryId>>,
     /// The log that last showed each directory. Checking it again spares a scan for each new file.
     recent_links: Mutex<LruCache<DirectoryId, FileKey>>,
+    /// When this peer first found replaced entries in each directory.
+    replacement_times: Mutex<BTreeMap<DirectoryId, MonotonicTime>>,
 }
 
 impl OrphanRecovery {
     pub fn start(namespace: Arc<Namespace>) {
         let recent_links = Mutex::new(LruCache::new(MAX_RECENT_LINKS));
-        let recovery =
-            Arc::new(Self { namespace, suspicions: Event::new(), new_suspects: Mutex::default(), recent_links });
+        let (suspicions, new_suspects, replacement_times) = Default::default();
+        let recovery = Arc::new(Self { namespace, suspicions, new_suspects, recent_links, replacement_times });
         let observer = Arc::downgrade(&recovery);
         recovery.namespace.heads.add_change_observer(Box::new(move |change| {
             if let Some(recovery) = observer.upgrade() {
@@ -147,8 +153,11 @@ impl OrphanRecovery {
             let position = self.namespace.find_server_index().unwrap_or(0);
             environment.sleep(environment.generate_jitter(CHECK_DELAY) + CHECK_STAGGER * position as u32).await;
             for (_, directory_id) in iterate_suspects() {
-                if let Err(error) = self.check_directory(directory_id).await {
-                    tracing::debug!(%directory_id, %error, "the check for orphaned entries will be repeated");
+                match self.check_directory(directory_id).await {
+                    Ok(()) => drop(self.replacement_times.lock().remove(&directory_id)),
+                    Err(error) => {
+                        tracing::debug!(%directory_id, %error, "the check for orphaned entries will be repeated")
+                    }
                 }
             }
         }
@@ -211,7 +220,16 @@ impl OrphanRecovery {
         if owner.as_ref().is_some_and(|owner| owner.get_directory_id().is_some()) {
             return Ok(false);
         }
-        let page = self.namespace.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await?;
+        let mut page = self.namespace.list_entries(directory_id, None, MAX_PAGE_LENGTH, policy).await?;
+        if !page.entries.is_empty()
+            && let Some(replaced) = self.namespace.find_replaced_directory(directory_id).await?
+        {
+            page.entries.retain(|listed| replaced.open_replaced_entry(&self.namespace, listed).is_none());
+            if page.entries.is_empty() {
+                self.continue_replacement(replaced).await?;
+                return Err(DriveError::Unavailable("the replaced directory may still have entries".into()));
+            }
+        }
         if let Some(tombstone) = owner.as_ref().filter(|owner| owner.is_tombstone() && !page.entries.is_empty()) {
             match self.recreate_directory(tombstone).await {
                 // The lease reserves the name for a file.
@@ -235,6 +253,17 @@ impl OrphanRecovery {
             result = recovery.and(result);
         }
         result
+    }
+
+    /// Deletes the entries of `replaced`, once its mover has had time for that.
+    async fn continue_replacement(&self, replaced: ReplacedDirectory) -> DriveResult<()> {
+        let now = self.namespace.environment.get_time();
+        let first_time = *self.replacement_times.lock().entry(replaced.id).or_insert(now);
+        let position = self.namespace.find_server_index().unwrap_or(0);
+        if now < first_time + MOVER_DELAY + MOVER_STAGGER * position as u32 {
+            return Ok(());
+        }
+        self.namespace.delete_replaced_tree(replaced).await
     }
 
     /// Returns `None` only if no log names `directory_id`, which happens when another directory was moved onto its name.
@@ -262,7 +291,7 @@ impl OrphanRecovery {
     }
 
     async fn recreate_directory(&self, tombstone: &FileVersion) -> DriveResult<()> {
-        let write = self.begin_write_on(tombstone)?;
+        let write = self.namespace.begin_write_on(tombstone)?;
         let build_draft = |state| {
             write.check_base(&state)?;
             write.build_write_draft(
@@ -276,7 +305,7 @@ impl OrphanRecovery {
     async fn move_to_lost_and_found(&self, orphan: &FileVersion) -> DriveResult<()> {
         let destination = self.begin_recovered_write(orphan).await?;
         let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
-        let source = self.begin_write_on(orphan)?;
+        let source = self.namespace.begin_write_on(orphan)?;
         if self.namespace.read_entry(destination.get_file_key(), policy).await?.is_some() {
             let first = self.namespace.read_past_version(destination.get_file_key(), 1, DEFAULT_TIMEOUT).await?;
             if first.manifest.request_fingerprint == Some(build_copy_operation(orphan).compute_fingerprint()) {
@@ -308,13 +337,15 @@ impl OrphanRecovery {
             result => result,
         }
     }
+}
 
+impl Namespace {
     /// Begins a write that is based on `base`, to which no path leads.
-    fn begin_write_on(&self, base: &FileVersion) -> DriveResult<PendingWrite<'_>> {
+    pub(crate) fn begin_write_on(&self, base: &FileVersion) -> DriveResult<PendingWrite<'_>> {
         let directory = Directory { id: base.file_key.directory, path: DrivePath::ROOT };
-        let location = self.namespace.locate_child(&directory, &base.manifest.name)?;
+        let location = self.locate_child(&directory, &base.manifest.name)?;
         let options = WriteOptions { base_etag: Some(base.get_etag()), ..WriteOptions::default() };
-        Ok(self.namespace.begin_write_at(location, BaseRule::RequiredIfExists, options))
+        Ok(self.begin_write_at(location, BaseRule::RequiredIfExists, options))
     }
 }
 

@@ -103,3 +103,56 @@ fn laptop_recovers_its_orphan_if_no_server_may_write() {
         assert_orphan_is_recovered(&simulation, &cluster);
     }
 }
+
+/// Saves `x/f` and `x/inner/f`, and returns the request and the options of a move of the directory or file `new` over `x`.
+async fn prepare_replacement(cluster: &Cluster, is_file: bool) -> DriveResult<(MoveRequest, WriteOptions)> {
+    let (namespace, from, to) = (&cluster.get_services(LAPTOP).unwrap().namespace, parse_path("new"), parse_path("x"));
+    append_body(cluster, LAPTOP, "x/f", WriteOptions::default()).await?;
+    let saved_ns = append_body(cluster, LAPTOP, "x/inner/f", WriteOptions::default()).await?.saved_ns;
+    let source = match is_file {
+        true => append_body(cluster, LAPTOP, "new", WriteOptions::default()).await?,
+        false => namespace.create_directory(&from, WriteOptions::default()).await?,
+    };
+    let to_etag = Some(namespace.create_directory(&to, WriteOptions::default()).await?.etag);
+    let request = MoveRequest { from, to, from_etag: Some(source.etag), to_etag, ..MoveRequest::default() };
+    Ok((request, WriteOptions { replaced_tree_ns: Some(saved_ns), ..WriteOptions::default() }))
+}
+
+#[test]
+fn directory_is_replaced_whole_or_not_at_all_whenever_its_mover_stops() -> DriveResult<()> {
+    let mut file_counts = Vec::new();
+    for step_count in 0..24 {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let (request, options) = simulation.block_on(prepare_replacement(&cluster, step_count % 2 == 0))?;
+        let namespace = cluster.get_services(SERVER).unwrap().namespace.clone();
+        let _result = cluster.world.spawn_on(SERVER, async move { namespace.move_entry(request, options).await });
+        simulation.run_for(Duration::from_millis(60) * step_count);
+        simulation.pause_peer(SERVER);
+        simulation.run_for(DEFAULT_TIMEOUT * 6);
+        let paths = find_saved_files(&simulation, &cluster);
+        assert!(paths.is_empty() || paths == ["x/f", "x/inner/f"].map(parse_path), "{step_count} steps: {paths:?}");
+        assert_orphan_is_recovered(&simulation, &cluster);
+        file_counts.push(paths.len());
+    }
+    assert_eq!((file_counts[0], file_counts[23]), (2, 0));
+    Ok(())
+}
+
+#[test]
+fn save_during_the_replacement_of_its_directory_is_recovered() -> DriveResult<()> {
+    for path in ["x/f", "x/inner/f"] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        simulation.block_on(async {
+            let (request, options) = prepare_replacement(&cluster, false).await?;
+            let write = begin_append(&cluster, LAPTOP, path, WriteOptions::default()).await;
+            cluster.get_services(SERVER).unwrap().namespace.move_entry(request, options).await?;
+            write.await
+        })?;
+        assert_orphan_is_recovered(&simulation, &cluster);
+        let paths = find_saved_files(&simulation, &cluster);
+        assert!(paths.len() == 1 && paths[0].starts_with(&parse_path("lost+found")), "{paths:?}");
+    }
+    Ok(())
+}

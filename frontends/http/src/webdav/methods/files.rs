@@ -103,8 +103,13 @@ impl WebDav {
     }
 
     /// Deletes a file or a directory tree, if its locks permit.
-    pub(super) async fn remove_resource(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
+    async fn remove_resource(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
         self.locks.check_membership_change(&resource.path, &request.if_header)?;
+        self.delete_unlocked(request, resource).await
+    }
+
+    /// As [`Self::remove_resource`], after the check of this peer's locks.
+    pub(super) async fn delete_unlocked(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
         if resource.is_directory() {
             self.delete_tree(request, &resource.path).await?;
         } else {

@@ -4,5 +4,6 @@ mod files;
 mod locking;
 mod propfind;
 mod proppatch;
+mod replacement;
 mod transfers;
 mod trees;

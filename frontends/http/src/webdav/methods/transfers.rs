@@ -4,14 +4,14 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    Attributes, Body, Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo,
-    WriteOptions,
+    Attributes, Body, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
 use crate::webdav::errors::{DavError, DavResult};
+use crate::webdav::methods::trees::TreeListing;
 use crate::webdav::request::DavRequest;
 use crate::webdav::saving::record_last_save;
 
@@ -19,50 +19,88 @@ use crate::webdav::saving::record_last_save;
 struct Transfer {
     source: Resource,
     destination: Resource,
-    success_status: StatusCode,
+    /// Present if the destination exists, and either end is a directory.
+    replaced_members: Option<TreeListing>,
 }
 
 impl WebDav {
     pub(crate) async fn copy_resource(&self, request: &DavRequest) -> DavResult<Response> {
-        let is_recursive = request.is_recursive()?;
-        let Transfer { source, destination, success_status } = self.prepare_transfer(request, false).await?;
-        if source.is_directory() {
-            self.copy_tree(request, &source.path, &destination.path, is_recursive).await?;
-        } else {
-            self.copy_file(request, &source.path, &destination).await?;
+        request.is_recursive()?;
+        let Transfer { source, destination, replaced_members } = self.prepare_transfer(request, false).await?;
+        match replaced_members {
+            Some(members) => self.copy_over(request, &source, &destination, &members).await?,
+            None => self.copy_to(request, &source, &destination).await?,
         }
+        Ok(destination.get_write_status().into_response())
+    }
+
+    pub(super) async fn copy_to(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &Resource,
+    ) -> DavResult<()> {
+        match source.is_directory() {
+            true => self.copy_tree(request, &source.path, &destination.path, request.is_recursive()?).await,
+            false => Ok(self.copy_file(request, &source.path, destination).await?),
+        }
+    }
+
+    /// The destination is replaced in one atomic step. A file becomes the next version of the file that it replaces.
+    pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
+        let Transfer { source, mut destination, replaced_members } = self.prepare_transfer(request, true).await?;
+        let success_status = destination.get_write_status();
+        let saved = if let Some(members) = replaced_members {
+            let saved = self.move_over(request, &source, &destination, &members).await?;
+            destination.info = None;
+            saved
+        } else {
+            let move_request = self.build_move_request(request, &source, &destination);
+            let result = match is_new_file(&source, &destination) {
+                true => self.move_file(request, &source, &destination, move_request).await,
+                false => self.drive.move_entry(move_request, WriteOptions::default()).await,
+            };
+            result.inspect_err(|error| self.record_refusal(request, error))?
+        };
+        self.record_move(request, &source, &destination, &saved).await?;
         Ok(success_status.into_response())
     }
 
-    /// A file replaces a file in one atomic step, as the next version of the destination.
-    pub(crate) async fn move_resource(&self, request: &DavRequest) -> DavResult<Response> {
-        let Transfer { source, destination, success_status } = self.prepare_transfer(request, true).await?;
-        let (from_options, to_options) =
-            (self.create_write_options(request, &source), self.create_write_options(request, &destination));
-        let move_request = MoveRequest {
+    pub(super) fn build_move_request(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &Resource,
+    ) -> MoveRequest {
+        let [from_options, to_options] = [source, destination].map(|end| self.create_write_options(request, end));
+        MoveRequest {
             from: source.path.clone(),
             to: destination.path.clone(),
             from_etag: from_options.base_etag,
             to_etag: to_options.base_etag,
             from_lease_epoch: from_options.lease_epoch,
             to_lease_epoch: to_options.lease_epoch,
-        };
-        let is_new_file = !source.is_directory() && source.path.fold() != destination.path.fold();
-        let saved = match is_new_file {
-            true => self.move_file(request, &source, &destination, move_request).await,
-            false => self.drive.move_entry(move_request, WriteOptions::default()).await,
-        };
-        let saved = saved.inspect_err(|error| self.record_refusal(request, error))?;
+        }
+    }
+
+    /// Updates what this peer keeps about both ends of a move whose result is `saved`.
+    pub(super) async fn record_move(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &Resource,
+        saved: &VersionInfo,
+    ) -> DavResult<()> {
         if destination.info.is_some() {
             self.dead_properties.delete_row(&destination.path, &[]);
         }
-        let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, &source).bases);
-        self.move_local_state(request, &source, Some(&destination.path)).await;
+        let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, source).bases);
+        self.move_local_state(request, source, Some(&destination.path)).await;
         if !source.is_directory() {
-            self.update_durably(request, &saved, |known| {
+            self.update_durably(request, saved, |known| {
                 known.is_reported_missing = false;
-                if is_new_file {
-                    record_last_save(known, destination.info.as_ref(), &saved);
+                if is_new_file(source, destination) {
+                    record_last_save(known, destination.info.as_ref(), saved);
                     known.bases.record_move(&source_bases, Some(&saved.etag), &saved.etag);
                 } else {
                     known.bases = source_bases;
@@ -71,7 +109,7 @@ impl WebDav {
             })
             .await;
         }
-        Ok(success_status.into_response())
+        Ok(())
     }
 
     async fn move_file(
@@ -114,16 +152,6 @@ impl WebDav {
         Body { stream: stream::once(open).try_flatten().boxed(), length: Some(size) }
     }
 
-    /// Asks a quorum whether the transfer of `source` would be refused, which must not happen after a deletion.
-    async fn confirm_source(&self, request: &DavRequest, source: &Resource, is_move: bool) -> DriveResult<()> {
-        let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
-        let current = self.drive.get_info(&source.path, options).await?;
-        if current.etag != source.get_existing()?.etag {
-            return Err(DriveError::StaleVersion(Some(Box::new(current))));
-        }
-        if is_move { self.check_lease(request, source).await } else { Ok(()) }
-    }
-
     /// Asks a quorum whether a lease that `request` does not hold excludes it from `resource`.
     pub(super) async fn check_lease(&self, request: &DavRequest, resource: &Resource) -> DriveResult<()> {
         if self.create_write_options(request, resource).lease_epoch.is_none()
@@ -134,7 +162,7 @@ impl WebDav {
         Ok(())
     }
 
-    /// Checks every precondition, then deletes a destination that the transfer cannot replace in one step.
+    /// Checks every precondition.
     async fn prepare_transfer(&self, request: &DavRequest, is_move: bool) -> DavResult<Transfer> {
         let path = request.get_destination()?;
         let parse_flag = |text: &str| ["f", "t"].iter().position(|flag| text.eq_ignore_ascii_case(flag));
@@ -162,16 +190,15 @@ impl WebDav {
             return Err(DavError::new(StatusCode::PRECONDITION_FAILED, format!("/{path} exists and Overwrite is F")));
         }
         self.check_writable(request, &destination).await?;
-        let success_status = destination.get_write_status();
+        let mut replaced_members = None;
         if destination.info.is_some() && (source.is_directory() || destination.is_directory()) {
-            self.confirm_source(request, &source, is_move).await?;
-            if destination.is_directory() {
-                self.locks.check_membership_change(&destination.path, &request.if_header)?;
-                self.check_tree_removal(request, &destination.path).await?;
-            }
-            self.remove_resource(request, &destination).await?;
-            destination.info = None;
+            replaced_members = Some(self.check_replacement(request, &destination).await?);
         }
-        Ok(Transfer { source, destination, success_status })
+        Ok(Transfer { source, destination, replaced_members })
     }
+}
+
+/// Returns whether a move gives a file another name, and not only another spelling.
+fn is_new_file(source: &Resource, destination: &Resource) -> bool {
+    !source.is_directory() && source.path.fold() != destination.path.fold()
 }

@@ -1,5 +1,7 @@
 //! Recursive listing, copying and deletion. They are not atomic, and reply only when no write is in flight.
 
+use std::collections::{HashMap, HashSet};
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use meshdrive_client::trees::{StartTime, TreeEntry, list_tree};
@@ -18,10 +20,13 @@ use crate::webdav::request::DavRequest;
 const MAX_CONCURRENT_WRITES: usize = 16;
 
 /// The members of a directory tree before the first change.
-struct TreeListing {
-    files: Vec<Resource>,
+#[derive(Default)]
+pub(super) struct TreeListing {
+    pub(super) files: Vec<Resource>,
     /// Each precedes its members. The root is the first.
     directories: Vec<DrivePath>,
+    /// The latest `saved_ns` of a member.
+    pub(super) max_saved_ns: i64,
 }
 
 /// Calls `visit_file` for each of `files`, until `errors` is final.
@@ -48,11 +53,12 @@ async fn visit_files<'a, F: Future<Output = DriveResult<()>>>(
 impl WebDav {
     async fn list_members(&self, root: &DrivePath) -> DriveResult<TreeListing> {
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
-        let mut listing = TreeListing { files: Vec::new(), directories: vec![root.clone()] };
+        let mut listing = TreeListing { directories: vec![root.clone()], ..TreeListing::default() };
         let start_time = StartTime::read_clock();
         let mut entries = list_tree(&*self.drive, root.clone(), true, options);
         while let Some(entry) = entries.next().await {
             let TreeEntry { path, entry } = entry?;
+            listing.max_saved_ns = listing.max_saved_ns.max(entry.saved_ns);
             if entry.kind == FileKind::Directory {
                 listing.directories.push(path);
             } else {
@@ -69,7 +75,7 @@ impl WebDav {
     /// Deletes nothing if a member may be newer than the client knows. Other members are deleted although one fails,
     /// as does one that was saved or locked after the listing.
     pub(super) async fn delete_tree(&self, request: &DavRequest, root: &DrivePath) -> DavResult<()> {
-        let TreeListing { files, directories } = self.list_members(root).await?;
+        let TreeListing { files, directories, .. } = self.list_members(root).await?;
         self.check_tree_members(request, &files).await?;
         let mut errors = MemberErrors::default();
         visit_files(&files, &mut errors, |file| self.delete_tree_member(request, file)).await;
@@ -84,12 +90,31 @@ impl WebDav {
         errors.into_result(root)
     }
 
-    /// Checks that [`Self::delete_tree`] would now delete every member of `root`.
-    pub(super) async fn check_tree_removal(&self, request: &DavRequest, root: &DrivePath) -> DavResult<()> {
-        let files = self.list_members(root).await?.files;
-        self.check_tree_members(request, &files).await?;
+    /// Checks that [`Self::delete_tree`] would now delete every member of `root`, and returns them.
+    pub(super) async fn check_tree_removal(&self, request: &DavRequest, root: &DrivePath) -> DavResult<TreeListing> {
+        let listing = self.list_members(root).await?;
+        self.check_tree_members(request, &listing.files).await?;
         let mut errors = MemberErrors::default();
-        visit_files(&files, &mut errors, |file| self.check_lease(request, file)).await;
+        visit_files(&listing.files, &mut errors, |file| self.check_lease(request, file)).await;
+        errors.into_result(root).map(|()| listing)
+    }
+
+    /// Fails if `root` has a member that `earlier` lacks, or has in another version.
+    pub(super) async fn check_unchanged_tree(&self, root: &DrivePath, earlier: &TreeListing) -> DavResult<()> {
+        let TreeListing { files, directories, .. } = self.list_members(root).await?;
+        let etags: HashMap<_, _> = earlier.files.iter().map(|file| (file.path.as_str(), file.get_etag())).collect();
+        let earlier_directories: HashSet<_> = earlier.directories.iter().map(DrivePath::as_str).collect();
+        let is_changed =
+            |file: &Resource| file.info.is_none() || etags.get(file.path.as_str()) != Some(&file.get_etag());
+        let changed_files = files.into_iter().filter(is_changed).map(|file| (file.path, FileKind::File));
+        let new_directories = directories.into_iter().filter(|path| !earlier_directories.contains(path.as_str()));
+        let mut errors = MemberErrors::default();
+        for (path, kind) in changed_files.chain(new_directories.map(|path| (path, FileKind::Directory))) {
+            if !errors.is_final() {
+                let detail = format!("{path} was saved during this request, or its version is unavailable");
+                errors.add_error(path, kind, DriveError::PathConflict(detail));
+            }
+        }
         errors.into_result(root)
     }
 
@@ -122,12 +147,17 @@ impl WebDav {
         self.check_shapefile_lease(&file.path).await?;
         let result = self.drive.delete_file(&file.path, self.create_write_options(request, file)).await;
         result.inspect_err(|error| self.record_refusal(request, error))?;
-        if let Some(info) = file.info.as_ref().filter(|_| self.load_bases(request, file).bases != Default::default()) {
-            self.record_removal(request, info);
-        }
+        self.record_member_removal(request, file);
         self.dead_properties.delete_row(&file.path, &[]);
         self.locks.remove_subtree(&file.path).await;
         Ok(())
+    }
+
+    /// Records the removal of `file` only if the client knows it, so that a large tree adds no rows.
+    pub(super) fn record_member_removal(&self, request: &DavRequest, file: &Resource) {
+        if let Some(info) = file.info.as_ref().filter(|_| self.load_bases(request, file).bases != Default::default()) {
+            self.record_removal(request, info);
+        }
     }
 
     pub(super) async fn copy_tree(
@@ -150,7 +180,7 @@ impl WebDav {
         if !is_recursive {
             return Ok(create_directory(source).await?);
         }
-        let TreeListing { files, directories } = self.list_members(source).await?;
+        let TreeListing { files, directories, .. } = self.list_members(source).await?;
         create_directory(source).await?;
         let mut errors = MemberErrors::default();
         visit_files(&files, &mut errors, |file| async move {
