@@ -30,3 +30,6 @@ pub use self::listing::ListedEntry;
 pub use self::liveness::ServerLiveness;
 pub use self::metadata_reader::MetadataReader;
 pub use self::policy::{ReadError, ReadPolicy, Visibility};
+
+/// The name in the version of a directory's move log that marks it as replaced. The other versions have an empty name.
+pub(crate) const REPLACEMENT_MARKER_NAME: &str = "replaced";

@@ -10,15 +10,13 @@ use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::{Attributes, Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, WriteOptions};
 
-use crate::gossip::{ListedEntry, ReadPolicy};
+use crate::gossip::{ListedEntry, REPLACEMENT_MARKER_NAME, ReadPolicy};
 use crate::namespace::reads::MAX_PAGE_LENGTH;
 use crate::namespace::resolution::Location;
 use crate::namespace::transactions::TransactionPlan;
 use crate::namespace::versions::{LogState, NewVersion};
 use crate::namespace::{BaseRule, FileVersion, Namespace, PendingWrite};
 
-/// The name in a marker's manifest. The other versions of a move log have an empty one.
-const MARKER_NAME: &str = "replaced";
 const MAX_CONCURRENT_DELETIONS: usize = 16;
 
 /// A directory that no path reaches since it was replaced.
@@ -33,7 +31,7 @@ impl ReplacedDirectory {
     /// Returns the marker that follows `state` in the move log.
     pub fn draft_marker(self, namespace: &Namespace, state: &LogState) -> NewVersion {
         let attributes = Attributes { modified_ns: Some(self.max_saved_ns), ..Attributes::default() };
-        namespace.draft_version(state, EntryKind::Tombstone, MARKER_NAME).with_attributes(attributes)
+        namespace.draft_version(state, EntryKind::Tombstone, REPLACEMENT_MARKER_NAME).with_attributes(attributes)
     }
 
     /// Returns the version of `listed` if the replacement deletes it.
@@ -55,7 +53,7 @@ impl Namespace {
     pub(crate) async fn find_replaced_directory(&self, id: DirectoryId) -> DriveResult<Option<ReplacedDirectory>> {
         let policy = ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT);
         let version = self.read_version(FileKey::for_directory_moves(id), policy).await?;
-        let marker = version.filter(|version| version.manifest.name == MARKER_NAME);
+        let marker = version.filter(|version| version.manifest.name == REPLACEMENT_MARKER_NAME);
         Ok(marker.map(|marker| ReplacedDirectory { id, max_saved_ns: marker.manifest.modified_ns }))
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::backoff::Backoff;
-use meshdrive_core::entry::Entry;
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{MonotonicTime, Table};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
 use meshdrive_core::interface::Consistency;
@@ -21,7 +21,7 @@ use crate::gossip::messages::Change;
 use crate::gossip::move_order::SaveTime;
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{Blocker, Verdict};
-use crate::gossip::{MetadataReader, ReadPolicy, Visibility};
+use crate::gossip::{MetadataReader, REPLACEMENT_MARKER_NAME, ReadPolicy, Visibility};
 
 /// Maps a file key to its last [`Publication`]. A laptop receives each change from several servers,
 /// and one of them may lag by any amount.
@@ -68,6 +68,8 @@ struct Backlog {
     content_deadline: Option<MonotonicTime>,
     /// When the wait for the file's path ends.
     path_deadline: Option<MonotonicTime>,
+    /// Whether the last search for the path has failed after that, and so has ended the event streams.
+    has_ended_streams: bool,
     /// The number of watchers that had been added at the last change.
     added_watcher_count: u64,
 }
@@ -248,7 +250,7 @@ impl EventPublisher {
             }
         }
         let Some(path) = path else {
-            if is_abandoned {
+            if is_abandoned || self.is_replaced_deletion(file_key, backlog).await {
                 backlog.discard_versions();
             }
             return;
@@ -336,6 +338,17 @@ impl EventPublisher {
         }
     }
 
+    /// Returns whether `backlog` has only deletions in a directory that a move has replaced, and has ended its streams.
+    async fn is_replaced_deletion(&self, file_key: FileKey, backlog: &Backlog) -> bool {
+        if !backlog.has_ended_streams || backlog.entries.values().any(|entry| entry.kind != EntryKind::Tombstone) {
+            return false;
+        }
+        let context = &self.metadata_reader.context;
+        let move_log = FileKey::for_directory_moves(file_key.directory);
+        let Ok(Some(entry)) = self.metadata_reader.get_entry(move_log, build_step_policy()).await else { return false };
+        context.open_manifest(move_log, &entry).is_some_and(|manifest| manifest.name == REPLACEMENT_MARKER_NAME)
+    }
+
     fn read_last_time(&self, file_key: FileKey, backlog: &Backlog) -> Option<SaveTime> {
         self.metadata_reader.context.read_save_time(file_key, backlog.entries.values().next_back()?)
     }
@@ -362,9 +375,11 @@ impl EventPublisher {
             path = check.await.ok().and(path);
         }
         let now = context.environment.get_time();
+        backlog.has_ended_streams = false;
         if path.is_some() {
             backlog.path_deadline = None;
         } else if now >= *backlog.path_deadline.get_or_insert(now + PATH_TIMEOUT) {
+            backlog.has_ended_streams = true;
             feed.end_event_streams(added_count, |_| true);
         }
         path
