@@ -14,7 +14,7 @@ A server also has its roster confirmed before others may pull from it, since a f
 | Look up every head, as a laptop does | About 1 GB for each server and restart, at 10 million files. |
 | Disconnect whenever the acceptors lack a head | A server that starts with the restored ones hands back every undone save today. |
 
-**Open.** Fingerprints cover slots only. If each file that was saved again has at least as many new versions as undone ones, the server notices nothing, and serves its own bytes for an equal version.
+Records in equal slots needed [another fix](bug-returning-server-keeps-undone-version.md).
 
 **Cost.** One more read of the head for each record that a server receives from a non-acceptor.
 

@@ -1,5 +1,6 @@
 //! Lets a peer keep heads that the servers have lost, as after most of them were restored from backups.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,6 +23,10 @@ pub trait HeadGuard: Send + Sync {
     /// Like [`Self::confirm_head`], before a record that skips slots replaces the head. It fails only if records are
     /// lost, since the laptops of a site that is cut off must still follow its server.
     async fn prepare_replacement(&self, log: LogId) -> Result<(), HeadError>;
+
+    /// Looks up those of `heads` that are not trusted, before a server sends them to a laptop. Like
+    /// [`Self::prepare_replacement`], it fails only if records are lost.
+    async fn prepare_sharing(&self, heads: &[Arc<CertifiedRecord>]) -> Result<(), HeadError>;
 
     /// Looks up this peer's head of `log`, which another peer has refused.
     async fn check_conflict(&self, log: LogId);

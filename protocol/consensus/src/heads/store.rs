@@ -163,6 +163,12 @@ impl HeadStore {
         guard.confirm_head(log, timeout).await
     }
 
+    /// See [`HeadGuard::prepare_sharing`].
+    pub async fn prepare_sharing(&self, heads: &[Arc<CertifiedRecord>]) -> Result<(), HeadError> {
+        let Some(guard) = self.get_guard() else { return Ok(()) };
+        guard.prepare_sharing(heads).await
+    }
+
     /// Makes each later head subject to `guard`.
     pub fn set_guard(&self, guard: Weak<dyn HeadGuard>) {
         *self.guard.write() = Some(guard);

@@ -5,8 +5,9 @@
 //! head of that shard. A head vouches for its predecessors by their hashes. One that is replaced by a record which
 //! skips slots is kept until it has been looked up too.
 //!
-//! A server has every head, which is too many, and may have the only copy of a save that it should hand back. It looks
-//! up only its roster, and a head that another server has refused.
+//! A server checks the shards that have run without it, since no restore of a shard completes without all its
+//! acceptors. It compares hashes of pages first, because it has every head. It may have the only copy of a save, which
+//! the acceptors then pull, so only another record in the same slot or a refusal shows that a head is lost.
 
 mod lookups;
 
@@ -17,19 +18,20 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use event_listener::Event;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
 use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
-use meshdrive_core::ids::{BootId, RosterVersion, ShardId};
+use meshdrive_core::ids::{BootId, Generation, RosterVersion, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{PeerKind, Roster, Shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex as AsyncMutex;
 
-use self::lookups::{PAGE_LENGTH, RecordId, Verdict};
+use self::lookups::{EmptySlot, HASHED_PAGE_LENGTH, PAGE_LENGTH, RecordId, Verdict};
 use crate::heads::{HeadError, HeadGuard, HeadStore, list_active_acceptors};
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership};
 
@@ -72,6 +74,8 @@ pub struct DivergenceDetector {
     divergence: Event,
     /// The rows of [`CHECKED_BOOT_IDS`].
     checked_boot_ids: Mutex<BTreeMap<ShardId, Vec<BootId>>>,
+    /// For each file shard, the newest generation at this peer's start or last complete check.
+    checked_generations: Mutex<BTreeMap<ShardId, Generation>>,
     /// Held during [`Self::check_shards`].
     check_lock: AsyncMutex<()>,
     /// The end of the last [`CONFIRMATION_PAUSE`].
@@ -92,6 +96,9 @@ impl DivergenceDetector {
                 .is_some_and(|peer| peer.kind == PeerKind::Server),
             is_roster_confirmed: AtomicBool::default(),
             checked_boot_ids: Mutex::new(rows.into_iter().map(|(_, row)| row).collect()),
+            checked_generations: Mutex::new(
+                roster.iterate_file_shards().map(|(shard, row)| (shard, row.get_generation())).collect(),
+            ),
             membership,
             lossy_recovery_count,
             is_diverged: state.is_diverged.into(),
@@ -172,8 +179,19 @@ impl DivergenceDetector {
         row.get_acceptor_set().has_quorum(|server| self.membership.liveness.is_live(server))
     }
 
-    /// Returns whether a quorum of the acceptors may have restarted since the last complete check of `shard`.
+    /// Returns whether this peer has been an acceptor of the file `shard` ever since its start or last complete check.
+    fn is_continuous_acceptor(&self, shard: ShardId, row: &Shard) -> bool {
+        let Some(first_generation) = self.checked_generations.lock().get(&shard).copied() else { return false };
+        let mut sets = row.generations.iter().skip(first_generation as usize);
+        sets.all(|set| set.acceptors.contains(&self.membership.environment.peer_id))
+    }
+
+    /// Returns whether a quorum of the acceptors may have restarted without this peer since the last complete check of
+    /// `shard`.
     fn needs_check(&self, shard: ShardId, row: &Shard) -> bool {
+        if self.is_server && self.is_continuous_acceptor(shard, row) {
+            return false;
+        }
         let checked_boot_ids = self.checked_boot_ids.lock().get(&shard).cloned().unwrap_or_default();
         let get_boot_id = |server| self.membership.liveness.get_boot_id(server);
         row.get_acceptor_set().has_quorum(|server| get_boot_id(server).is_none_or(|id| !checked_boot_ids.contains(&id)))
@@ -183,8 +201,8 @@ impl DivergenceDetector {
     async fn check_shards(&self) -> bool {
         let _guard = self.check_lock.lock().await;
         let roster = self.membership.roster.get_roster();
-        let rows = roster.iterate_shards().filter(|&(shard, _)| !self.is_server || shard == ShardId::ROSTER);
-        let rows = rows.filter(|&(shard, row)| self.has_live_quorum(row) && self.needs_check(shard, row));
+        let rows =
+            roster.iterate_shards().filter(|&(shard, row)| self.has_live_quorum(row) && self.needs_check(shard, row));
         // The roster is the last shard, and goes first: if it has forked, no acceptor knows this peer's generations.
         let checks = Vec::from_iter(rows.map(|(shard, row)| self.check_shard(&roster, shard, row)));
         let results = stream::iter(checks.into_iter().rev()).buffer_unordered(MAX_CONCURRENT_SHARDS);
@@ -195,23 +213,47 @@ impl DivergenceDetector {
     async fn check_shard(&self, roster: &Roster, shard: ShardId, row: &Shard) -> Option<()> {
         let (boot_ids, mut after) = (self.list_boot_ids(row), None);
         if shard == ShardId::ROSTER {
-            self.check_records(roster, row, &[RecordId::from(&*self.membership.roster.get_head())]).await?;
+            self.check_records(roster, row, &[RecordId::from(&*self.membership.roster.get_head())], EmptySlot::Lost)
+                .await?;
             self.is_roster_confirmed.store(true, Ordering::Release);
         } else {
             loop {
-                let heads = self.get_heads().list_shard(shard, after, PAGE_LENGTH);
+                let heads = self.get_heads().list_shard(shard, after, HASHED_PAGE_LENGTH);
                 let Some(last_head) = heads.last() else { break };
+                self.is_comparable(roster).then_some(())?;
+                if !(self.is_server && self.membership.is_page_equal((shard, row), after, &heads).await) {
+                    self.check_heads(roster, row, &heads, self.get_empty_slot()).await?;
+                }
                 after = Some(last_head.log);
-                let records = heads.iter().filter(|head| head.get_file_key().is_some()).map(|head| (&**head).into());
-                self.check_records(roster, row, &Vec::from_iter(records)).await?;
             }
             // These come last, because heads are replaced during the listing.
             self.check_replaced_heads(roster, shard, row).await?;
+            self.checked_generations.lock().insert(shard, row.get_generation());
         }
         let database = &self.membership.environment.database;
         database.put_value(CHECKED_BOOT_IDS, shard.0.to_be_bytes(), &(shard, &boot_ids));
         self.checked_boot_ids.lock().insert(shard, boot_ids);
         Some(())
+    }
+
+    /// Returns `None` unless the acceptors in `row` have those of `heads` that belong to file logs.
+    async fn check_heads(
+        &self,
+        roster: &Roster,
+        row: &Shard,
+        heads: &[Arc<CertifiedRecord>],
+        empty_slot: EmptySlot,
+    ) -> Option<()> {
+        let file_heads = heads.iter().filter(|head| head.get_file_key().is_some());
+        let records = Vec::from_iter(file_heads.map(|head| RecordId::from(&**head)));
+        for page in records.chunks(PAGE_LENGTH) {
+            self.check_records(roster, row, page, empty_slot).await?;
+        }
+        Some(())
+    }
+
+    fn get_empty_slot(&self) -> EmptySlot {
+        if self.is_server { EmptySlot::Pending } else { EmptySlot::Lost }
     }
 
     /// Looks up and deletes the rows of `shard` in [`REPLACED_HEADS`].
@@ -220,7 +262,7 @@ impl DivergenceDetector {
         loop {
             let rows = database.scan_prefix(REPLACED_HEADS, &shard.0.to_be_bytes(), None, PAGE_LENGTH);
             let (keys, records): (Vec<_>, Vec<RecordId>) = rows.into_iter().unzip();
-            self.check_records(roster, row, &records).await?;
+            self.check_records(roster, row, &records, EmptySlot::Lost).await?;
             keys.into_iter().for_each(|key| database.delete_value(REPLACED_HEADS, key));
             if records.len() < PAGE_LENGTH {
                 return Some(());
@@ -236,27 +278,46 @@ impl DivergenceDetector {
     }
 
     /// Returns `None` unless the acceptors in `row` have all `records`.
-    async fn check_records(&self, roster: &Roster, row: &Shard, records: &[RecordId]) -> Option<()> {
+    async fn check_records(
+        &self,
+        roster: &Roster,
+        row: &Shard,
+        records: &[RecordId],
+        empty_slot: EmptySlot,
+    ) -> Option<()> {
         (!self.is_diverged() && self.is_comparable(roster)).then_some(())?;
-        let verdict = self.membership.look_up_records(roster, row, records).await;
+        let verdict = self.membership.look_up_records(roster, row, records, empty_slot).await;
         if verdict == Verdict::Lost {
             self.record_divergence();
         }
         (verdict == Verdict::Kept).then_some(())
     }
 
-    /// Returns once the acceptors have `head`, or this peer's records are lost or about to be discarded.
-    async fn wait_for_verdict(&self, head: RecordId) -> Option<()> {
+    /// Returns once the acceptors have `heads`, which are of one shard, or this peer's records are lost or about to be
+    /// discarded.
+    async fn wait_for_verdict(&self, heads: &[Arc<CertifiedRecord>], empty_slot: EmptySlot) -> Option<()> {
         loop {
             let roster = Some(self.membership.roster.get_roster()).filter(|roster| self.is_comparable(roster))?;
-            let row = roster.get_shard(roster.get_log_shard(head.log))?;
-            if self.check_records(&roster, row, std::slice::from_ref(&head)).await.is_some() {
+            let row = roster.get_shard(roster.get_log_shard(heads.first()?.log))?;
+            if self.check_heads(&roster, row, heads, empty_slot).await.is_some() {
                 return Some(());
             }
             self.check_shard(&roster, ShardId::ROSTER, &roster.roster_shard).await;
             (!self.is_diverged()).then_some(())?;
             self.membership.environment.sleep(CONFIRMATION_RETRY_DELAY).await;
         }
+    }
+
+    /// Returns whether the head of `log` needs a lookup that can succeed, and no recent one has timed out.
+    fn is_optional_check_due(&self, log: LogId) -> bool {
+        let roster = self.membership.roster.get_roster();
+        !self.is_head_trusted(log)
+            && roster.get_shard(roster.get_log_shard(log)).is_some_and(|row| self.has_live_quorum(row))
+            && *self.pause_end.lock() <= Some(self.membership.environment.get_time())
+    }
+
+    fn pause_optional_checks(&self) {
+        *self.pause_end.lock() = Some(self.membership.environment.get_time() + CONFIRMATION_PAUSE);
     }
 }
 
@@ -265,15 +326,19 @@ impl HeadGuard for DivergenceDetector {
     fn is_head_trusted(&self, log: LogId) -> bool {
         let roster = self.membership.roster.get_roster();
         let shard = roster.get_log_shard(log);
+        // A server that has survived a recovery has merged its records with those of the others.
         !self.is_diverged()
-            && (self.is_server || roster.get_shard(shard).is_some_and(|row| !self.needs_check(shard, row)))
+            && (self.is_server && !self.is_comparable(&roster)
+                || roster.get_shard(shard).is_some_and(|row| !self.needs_check(shard, row)))
     }
 
     async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {
-        if let Some(head) =
-            self.get_heads().get_head(log).filter(|head| !self.is_server && head.get_file_key().is_some())
-        {
-            let verdict = self.wait_for_verdict((&*head).into());
+        let roster = self.membership.roster.get_roster();
+        let shard = roster.get_log_shard(log);
+        let is_exempt =
+            self.is_server && roster.get_shard(shard).is_some_and(|row| self.is_continuous_acceptor(shard, row));
+        if let Some(head) = self.get_heads().get_head(log).filter(|head| !is_exempt && head.get_file_key().is_some()) {
+            let verdict = self.wait_for_verdict(std::slice::from_ref(&head), self.get_empty_slot());
             self.membership
                 .environment
                 .run_with_timeout(timeout, verdict)
@@ -284,15 +349,27 @@ impl HeadGuard for DivergenceDetector {
     }
 
     async fn prepare_replacement(&self, log: LogId) -> Result<(), HeadError> {
-        let (environment, roster) = (&self.membership.environment, self.membership.roster.get_roster());
-        let is_reachable = roster.get_shard(roster.get_log_shard(log)).is_some_and(|row| self.has_live_quorum(row));
-        let is_paused = *self.pause_end.lock() > Some(environment.get_time());
-        if is_reachable
-            && !is_paused
-            && !self.is_head_trusted(log)
+        if !self.is_server
+            && self.is_optional_check_due(log)
             && self.confirm_head(log, OPTIONAL_CHECK_TIMEOUT).await.is_err()
         {
-            *self.pause_end.lock() = Some(environment.get_time() + CONFIRMATION_PAUSE);
+            self.pause_optional_checks();
+        }
+        (!self.is_diverged()).then_some(()).ok_or(HeadError::Diverged)
+    }
+
+    async fn prepare_sharing(&self, heads: &[Arc<CertifiedRecord>]) -> Result<(), HeadError> {
+        let (roster, mut heads_by_shard) = (self.membership.roster.get_roster(), BTreeMap::<_, Vec<_>>::new());
+        for head in heads {
+            heads_by_shard.entry(roster.get_log_shard(head.log)).or_default().push(head.clone());
+        }
+        heads_by_shard.retain(|_, heads| self.is_optional_check_due(heads[0].log));
+        let checks =
+            Vec::from_iter(heads_by_shard.values().map(|heads| self.wait_for_verdict(heads, self.get_empty_slot())));
+        if !checks.is_empty()
+            && self.membership.environment.run_with_timeout(OPTIONAL_CHECK_TIMEOUT, join_all(checks)).await.is_err()
+        {
+            self.pause_optional_checks();
         }
         (!self.is_diverged()).then_some(()).ok_or(HeadError::Diverged)
     }
@@ -302,7 +379,10 @@ impl HeadGuard for DivergenceDetector {
             _ = self
                 .membership
                 .environment
-                .run_with_timeout(BACKGROUND_TIMEOUT, self.wait_for_verdict((&*head).into()))
+                .run_with_timeout(
+                    BACKGROUND_TIMEOUT,
+                    self.wait_for_verdict(std::slice::from_ref(&head), EmptySlot::Lost),
+                )
                 .await;
         }
     }

@@ -146,15 +146,8 @@ fn ordinary_restart_and_skipped_slots_are_no_divergence() {
 #[test]
 fn server_that_missed_the_restore_does_not_replace_later_saves() {
     for (undone_count, has_forked_roster) in [(2, false), (3, false), (3, true)] {
-        let mut drive = Drive::start(6);
+        let (mut drive, absent, acceptor) = start_with_spare_server();
         let shard = drive.get_roster(ADMIN).get_log_shard(create_log(1));
-        let acceptors = drive.get_roster(ADMIN).get_shard(shard).unwrap().get_acceptor_set().acceptors.clone();
-        let absent = (2..8).find(|&id| !acceptors.contains(&PeerId(id))).unwrap();
-        drive
-            .simulation
-            .block_on(drive.get_membership(ADMIN).set_draining(&format!("peer-{absent}"), true, TIMEOUT))
-            .unwrap();
-        drive.simulation.run_for(TIMEOUT * 3);
         let restored = Vec::from_iter((0..8).filter(|&id| id != absent));
         let backups = Vec::from_iter(restored.iter().map(|&id| drive.simulation.snapshot_disk(PeerId(id))));
         for role in [Role::Admin, Role::Writer, Role::Admin].into_iter().filter(|_| has_forked_roster) {
@@ -171,17 +164,86 @@ fn server_that_missed_the_restore_does_not_replace_later_saves() {
 
         drive.heal_network();
         let [detector, _puller_detector] =
-            [absent, acceptors[0].0].map(|id| DivergenceDetector::start(drive.get_membership(id).clone(), 0));
+            [absent, acceptor].map(|id| DivergenceDetector::start(drive.get_membership(id).clone(), 0));
         let shards = [shard];
-        let pull = drive.get_heads(acceptors[0].0).pull_shards(PeerId(absent), &shards, TIMEOUT);
+        let pull = drive.get_heads(acceptor).pull_shards(PeerId(absent), &shards, TIMEOUT);
         assert!(drive.simulation.block_on(pull).is_err());
         drive.simulation.block_on(detector.check_now());
-        drive
-            .simulation
-            .block_on(drive.get_heads(acceptors[0].0).pull_shards(PeerId(absent), &shards, TIMEOUT))
-            .unwrap_err();
+        drive.simulation.block_on(drive.get_heads(acceptor).pull_shards(PeerId(absent), &shards, TIMEOUT)).unwrap_err();
         drive.simulation.run_for(TIMEOUT);
         assert!(detector.is_diverged());
-        assert_eq!(drive.get_heads(acceptors[0].0).get_head(create_log(1)).unwrap().writer, PeerId(ADMIN));
+        assert_eq!(drive.get_heads(acceptor).get_head(create_log(1)).unwrap().writer, PeerId(ADMIN));
     }
+}
+
+/// Starts 6 servers, and drains one that is no acceptor of the root directory. Returns it and an acceptor.
+fn start_with_spare_server() -> (Drive, u32, u32) {
+    let drive = Drive::start(6);
+    let roster = drive.get_roster(ADMIN);
+    let acceptors = &roster.get_shard(roster.get_log_shard(create_log(1))).unwrap().get_acceptor_set().acceptors;
+    let spare = (2..8).find(|&id| !acceptors.contains(&PeerId(id))).unwrap();
+    drive
+        .simulation
+        .block_on(drive.get_membership(ADMIN).set_draining(&format!("peer-{spare}"), true, TIMEOUT))
+        .unwrap();
+    drive.simulation.run_for(TIMEOUT * 3);
+    (drive, spare, acceptors[0].0)
+}
+
+/// Has `spare` save `file`, and then restores all other peers to their state before that, while `spare` is cut off.
+fn undo_save_of_server(drive: &mut Drive, spare: u32, file: u128) {
+    let restored = Vec::from_iter((0..8).filter(|&id| id != spare));
+    let backups = Vec::from_iter(restored.iter().map(|&id| drive.simulation.snapshot_disk(PeerId(id))));
+    assert!(save_file(drive, spare, file, 50));
+    drive.simulation.run_for(TIMEOUT);
+    drive.isolate_peer(spare);
+    restored.iter().zip(backups).for_each(|(&id, backup)| drive.simulation.restore_disk(PeerId(id), backup));
+    restored.iter().for_each(|&id| drive.start_peer(id));
+    drive.simulation.run_for(TIMEOUT);
+}
+
+#[test]
+fn server_that_missed_the_restore_detects_another_record_in_the_slot_of_its_head() {
+    const FILE_COUNT: u128 = 300;
+    for trigger in ["read", "laptop", "check"] {
+        let (mut drive, spare, _) = start_with_spare_server();
+        let detector = DivergenceDetector::start(drive.get_membership(spare).clone(), 0);
+        let file_count = if trigger == "check" { FILE_COUNT } else { 1 };
+        (1..=file_count).for_each(|file| assert!(save_file(&drive, spare, file, 1)));
+        drive.simulation.run_for(TIMEOUT);
+        drive.simulation.block_on(detector.check_now());
+        undo_save_of_server(&mut drive, spare, 1);
+        assert!(save_file(&drive, ADMIN, 1, 100));
+        drive.simulation.run_for(TIMEOUT);
+        drive.heal_network();
+        let heads = drive.get_heads(spare);
+        match trigger {
+            "read" => assert!(read_latest(&drive, spare, 1).is_none()),
+            "laptop" => {
+                let reply = [heads.get_head(create_log(1)).unwrap()];
+                assert!(drive.simulation.block_on(heads.prepare_sharing(&reply)).is_err());
+            }
+            _ => {
+                drive.simulation.run_for(TIMEOUT);
+                drive.simulation.block_on(detector.check_now());
+            }
+        }
+        assert!(detector.is_diverged(), "{trigger}");
+    }
+}
+
+#[test]
+fn server_that_missed_the_restore_hands_back_a_save_whose_slot_is_still_empty() {
+    let (mut drive, spare, acceptor) = start_with_spare_server();
+    let detector = DivergenceDetector::start(drive.get_membership(spare).clone(), 0);
+    undo_save_of_server(&mut drive, spare, 1);
+    drive.heal_network();
+    drive.simulation.run_for(TIMEOUT);
+    drive.simulation.block_on(detector.check_now());
+    // Another save can still take the slot, so no `latest` read may show the record yet.
+    assert!(read_latest(&drive, spare, 1).is_none());
+    let shards = [drive.get_roster(ADMIN).get_log_shard(create_log(1))];
+    drive.simulation.block_on(drive.get_heads(acceptor).pull_shards(PeerId(spare), &shards, TIMEOUT)).unwrap();
+    assert_eq!(read_latest(&drive, spare, 1).unwrap().writer, PeerId(spare));
+    assert!(!detector.is_diverged());
 }

@@ -130,6 +130,7 @@ declare_methods! {
     803 GET_WALL_TIME: Members,
     804 LIST_CATCHING_UP_SHARDS: Members,
     805 LOOK_UP_RECORDS: Members,
+    806 HASH_HEADS: Servers,
     810 PROPOSE_RECOVERY: Writers,
 
     // blocks::repair

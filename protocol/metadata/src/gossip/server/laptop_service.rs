@@ -159,7 +159,7 @@ impl LaptopService {
         let LookUpFiles { boot_id, known_slots: mut slots } = request;
         slots.truncate(MAX_LOOKUP_LENGTH);
         // A change waits for the session's lock, so it is either in the reply or pushed.
-        self.access_session(laptop, boot_id, |session, required_round| {
+        let reply = self.access_session(laptop, boot_id, |session, required_round| {
             let (mut coverages, mut newer_heads) = (Vec::new(), Vec::new());
             let (file_count, mut budget) = (slots.len(), ByteBudget::new());
             for (file_key, slot) in &mut slots {
@@ -176,7 +176,12 @@ impl LaptopService {
             }
             let subscribed_in = session.add_subscriptions(&slots, environment.get_time()).then_some(session.id);
             FilesReply { coverages, newer_heads, subscribed_in }
-        })
+        });
+        if heads.prepare_sharing(&reply.newer_heads).await.is_err() {
+            let coverages = vec![Coverage::Unknown; slots.len()];
+            return FilesReply { coverages, newer_heads: Vec::new(), subscribed_in: None };
+        }
+        reply
     }
 
     async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> QueryReply {
@@ -193,7 +198,7 @@ impl LaptopService {
         } else {
             Coverage::Unknown
         };
-        match request.query {
+        let reply = match request.query {
             HeadQuery::Page { directory, after, limit, known_slots } => {
                 let (heads, end) = self.read_page(directory, after, limit.clamp(1, MAX_PAGE_LENGTH), &known_slots);
                 QueryReply { coverage, heads, end }
@@ -202,7 +207,11 @@ impl LaptopService {
                 let logs = heads.find_directory_logs(directory).into_iter().map(LogId::File);
                 QueryReply { coverage, heads: logs.filter_map(|log| heads.get_head(log)).collect(), end: None }
             }
+        };
+        if heads.prepare_sharing(&reply.heads).await.is_err() {
+            return QueryReply { coverage: Coverage::Unknown, heads: Vec::new(), end: None };
         }
+        reply
     }
 
     /// Fetches what this server lacks, so that the site still has it after losing its link.
