@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::io;
 use std::num::NonZeroUsize;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -38,6 +38,8 @@ const RESTARTED_VARIABLE: &str = "MESHDRIVE_RESTARTED";
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(60);
 
 static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// Read at the start, because the operating system no longer has the path once an upgrade has replaced the file.
+static PROGRAM_PATH: LazyLock<io::Result<PathBuf>> = LazyLock::new(std::env::current_exe);
 
 #[derive(Args)]
 pub struct ServeArguments {
@@ -52,6 +54,7 @@ pub struct ServeArguments {
 pub fn serve_peer(data_directory: &Path, arguments: &ServeArguments) -> Result<()> {
     initialize_logging("info")?;
     LazyLock::force(&START_TIME);
+    LazyLock::force(&PROGRAM_PATH);
     set_corruption_handler(restart_process);
     let directory = DataDirectory::open(data_directory)?;
     let runtime = build_runtime(directory.config.kind, arguments.threads)?;
@@ -71,7 +74,7 @@ fn restart_process() {
 fn rerun_program() {
     let run_program =
         |program| replace_process(Command::new(program).args(std::env::args_os().skip(1)).env(RESTARTED_VARIABLE, "1"));
-    let error = std::env::current_exe().map_or_else(|error| error, run_program);
+    let error = PROGRAM_PATH.as_ref().map_or_else(ToString::to_string, |path| run_program(path).to_string());
     tracing::error!(%error, "cannot restart this process");
 }
 

@@ -207,3 +207,35 @@ async fn purge_refuses_the_newest_version_of_a_file_in_a_new_directory() -> Resu
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn peer_restarts_for_a_new_site_after_its_binary_was_replaced() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 1)).await?;
+    let (laptop, directory) = (&fleet.peers[4], tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
+    let binary = directory.path().join("meshdrive");
+    std::fs::hard_link(BINARY, &binary)?;
+    laptop.set_binary(&binary);
+    laptop.restart()?;
+    retry_until_ok(TIMEOUT, || laptop.client.get_status().into_future()).await?;
+    std::fs::remove_file(&binary)?;
+    std::fs::hard_link(BINARY, &binary)?;
+    run_meshdrive(&fleet.peers[0].data_directory, "peer set laptop-0 --site site-1").await?;
+    retry_until_ok(TIMEOUT, || async {
+        let log = std::fs::read_to_string(&laptop.log_path)?;
+        ensure!(log.split_once("restarting").is_some_and(|(_, rest)| rest.contains("started")), "{log}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn init_keeps_a_configuration_that_was_written_beside_generated_keys() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (data_directory, config) = (directory.path().join("peer"), "cache_quota = '1TB'");
+    run_meshdrive(&data_directory, "keygen").await?;
+    std::fs::write(data_directory.join("config.toml"), config)?;
+    let command = "init drive --member ops --name first --site hq --listen 127.0.0.1:7400";
+    assert_error_contains(run_meshdrive(&data_directory, command).await, "config.toml already exists");
+    assert_eq!(std::fs::read_to_string(data_directory.join("config.toml"))?, config);
+    Ok(())
+}

@@ -151,9 +151,10 @@ pub(crate) fn restrict_directory(directory: &Path) {
 }
 
 /// Checks that provisioning `path` would adopt no other drive's state, and overwrite only what an interrupted
-/// provisioning has written: a configuration beside an identity.
+/// provisioning has written: a configuration beside an identity and a token. `keygen` writes no token.
 pub(crate) fn check_unused(path: &Path) -> Result<()> {
-    let config_file = (!path.join(IDENTITY_FILE).try_exists()?).then_some(CONFIG_FILE);
+    let config_file =
+        (!(path.join(IDENTITY_FILE).try_exists()? && path.join(TOKEN_FILE).try_exists()?)).then_some(CONFIG_FILE);
     for entry in [ROSTER_FILE, STATE_DIRECTORY].into_iter().chain(config_file).map(|name| path.join(name)) {
         ensure!(!entry.try_exists()?, "{} already exists; choose another data directory", entry.display());
     }
