@@ -8,7 +8,7 @@
 
 **Fix.** No read is answered until a shard has had 3 acceptors, before which it can have no file.
 
-**Open.** An `invite` on such servers before they have reconnected forks their roster, and they do not rejoin until `roster` and `state/` are replaced. Refusing it is impossible: a new drive, which must invite, has the same state.
+An `invite` on such servers needed [another fix](bug-restored-founder-forks-roster.md).
 
 **Cost.** A new drive of 2 servers answers `unavailable` instead of an empty listing.
 

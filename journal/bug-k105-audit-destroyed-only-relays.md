@@ -13,4 +13,4 @@ servers again. If they were the only relay servers, it waits 15 s, starts one wi
 **Test.** `faults --profile field --destroy-relays` in `30-faults.sh` always picks that pair. Its first run read all 551 versions.
 `copy_of_a_servers_keys_replaces_the_only_inbound_site` follows the procedure behind real NAT.
 
-**Open.** Without that copy of the keys, or without a way to give a new machine the old address or DNS name, nothing reconnects the sites.
+The recovery without that copy is [another fix](bug-k105-no-reconnection.md).

@@ -1,4 +1,4 @@
-# Four stops that remain, and why
+# Three stops that remain, and why
 
 **Found by** model-run independent testing. None loses data, and `status` names each.
 
@@ -12,6 +12,3 @@ the root's shard, and an answer from its stored heads could go backward. A marke
 **An acceptor that restarted and was cut off during a replacement needs a catch-up (K53).** An earlier process of it may have voted in the new generation, so it needs 3 others, and two more crashes stop
 the shard until one returns. Tried on paper: exempt it if its last catch-up found a quorum that had not stopped. That excludes earlier votes, but not the reservations that an earlier process
 stored for others, on which their catch-ups rely. It was not built.
-
-**Sites behind NAT do not reconnect after the loss of the only inbound site.** No survivor can be dialled, and each dials only the addresses that it knows. So no protocol can bring a new address to them:
-it takes a known DNS name, as in the documented procedure, or an operator at each site. The latter is a new command, and a join without a quorum.

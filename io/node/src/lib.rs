@@ -12,6 +12,7 @@ mod limits;
 mod metrics;
 mod network;
 pub mod provision;
+mod relays;
 mod replica_listing;
 mod restarts;
 mod runtime;
@@ -78,7 +79,8 @@ impl Node {
         network.persist_addresses(&environment.database);
         let roster =
             RosterStore::start(environment.clone(), &directory.genesis, directory.identity.derive_grant_seed())?;
-        network::follow_roster(network.clone(), roster.clone());
+        let limit_reloader = LimitReloader::start(&directory, network.clone(), roster.clone());
+        network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays());
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
         let divergence_detector = Some(divergence::start_detector(&directory, &services, network.clone()));
@@ -96,7 +98,6 @@ impl Node {
         services.block_service.register_metrics(&mut metrics);
         let save_metrics = SaveMetrics::register(&mut metrics);
         let usage = Usage::start(&services, network.clone());
-        let limit_reloader = LimitReloader::start(&directory, network.clone());
         let node = Arc::new(Self {
             directory,
             network,

@@ -12,9 +12,11 @@ use meshdrive_core::roster::{Peer, PeerKind};
 use meshdrive_core::signing::Identity;
 use meshdrive_net::{Network, NetworkOptions, RateLimits, TLS_PORT, call_as_guest};
 use meshdrive_roster::{RosterStore, SiteSettings};
+use tokio::sync::watch;
 
 use crate::limits::get_current_limits;
 use crate::provision::{DataDirectory, TlsListen};
+use crate::relays::{RelayAddresses, apply_relays};
 
 /// The pause between requests for the record of this peer's removal.
 const REMOVAL_PULL_INTERVAL: Duration = Duration::from_secs(2);
@@ -71,14 +73,21 @@ fn bind_tls_listener(
     Ok(())
 }
 
-/// Keeps the peers that `network` admits equal to those in `roster`.
-pub(crate) fn follow_roster(network: Arc<Network>, roster: Arc<RosterStore>) {
+/// Keeps the peers that `network` admits equal to those in `roster`, and its routes in step with `relays`.
+pub(crate) fn follow_roster(
+    network: Arc<Network>,
+    roster: Arc<RosterStore>,
+    mut relays: watch::Receiver<RelayAddresses>,
+) {
     let mut current = roster.get_roster();
-    network.set_roster(current.clone());
+    network.set_roster(apply_relays(current.clone(), &relays.borrow_and_update()));
     tokio::spawn(async move {
         loop {
-            current = roster.wait_for_version(current.version + 1).await;
-            network.set_roster(current.clone());
+            tokio::select! {
+                newer = roster.wait_for_version(current.version + 1) => current = newer,
+                Ok(()) = relays.changed() => {}
+            }
+            network.set_roster(apply_relays(current.clone(), &relays.borrow_and_update()));
         }
     });
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::content::TreeRoot;
+use crate::content::{REPLICA_COUNT, TreeRoot};
 use crate::ids::{
     Ballot, BootId, DirectoryId, DriveId, FileKey, Generation, KeyVersion, MemberId, PeerId, PublicKey, RosterVersion,
     ShardId, SiteId, Version,
@@ -201,6 +201,11 @@ impl Shard {
     /// Returns the acceptors of the newest generation.
     pub fn get_acceptor_set(&self) -> &AcceptorSet {
         &self.generations[self.generations.len() - 1]
+    }
+
+    /// Returns whether no generation has had enough acceptors for a save.
+    pub fn has_only_founders(&self) -> bool {
+        self.generations.iter().all(|set| set.acceptors.len() < REPLICA_COUNT)
     }
 }
 

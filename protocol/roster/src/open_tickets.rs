@@ -24,6 +24,9 @@ pub(crate) struct Tickets {
     /// The revoked keys that were not open, under the current key version. See [`derive_name_key`].
     #[serde(skip)]
     revoked_names: BTreeSet<PublicKey>,
+    /// The tickets that are not in `open`, but that an enrolment under the current key version has shown.
+    #[serde(skip)]
+    shown: BTreeMap<PublicKey, TicketTerms>,
 }
 
 /// Returns the key whose revocation ends all tickets for `member` that the log does not list.
@@ -34,7 +37,14 @@ pub fn derive_name_key(member: &str) -> PublicKey {
 impl Tickets {
     /// Returns each open ticket with its number of uses. It may have expired.
     pub fn list_open_tickets(&self) -> Vec<(TicketTerms, u32)> {
-        self.open.values().map(|terms| (terms.clone(), self.get_use_count(terms))).collect()
+        let is_usable = |terms: &&TicketTerms| {
+            self.get_use_count(terms) < terms.max_uses && self.check_unlisted_ticket(terms).is_ok()
+        };
+        self.open
+            .values()
+            .chain(self.shown.values().filter(is_usable))
+            .map(|terms| (terms.clone(), self.get_use_count(terms)))
+            .collect()
     }
 
     /// Returns the keys whose revocation ends every ticket for `member`.
@@ -44,12 +54,14 @@ impl Tickets {
         listed.map(|terms| terms.ticket_key).chain(name_key).collect()
     }
 
-    /// Refuses a ticket that the log does not list, if its member's name was removed under the current key version.
+    /// Refuses a ticket that the log does not list, if it or its member's name was revoked under the current key version.
     pub fn check_unlisted_ticket(&self, terms: &TicketTerms) -> Result<(), RosterError> {
+        let is_revoked = |key| self.revoked_names.contains(&key);
         require!(
-            self.open.contains_key(&terms.ticket_key) || !self.revoked_names.contains(&derive_name_key(&terms.member)),
+            self.open.contains_key(&terms.ticket_key)
+                || !(is_revoked(terms.ticket_key) || is_revoked(derive_name_key(&terms.member))),
             Forbidden,
-            "a removal has revoked the ticket; ask an admin for a new one"
+            "a removal or an admin has revoked the ticket; ask an admin for a new one"
         );
         Ok(())
     }
@@ -85,7 +97,9 @@ impl Tickets {
             RosterChange::Enrol(enrolment) => {
                 let terms = &enrolment.request.ticket.terms;
                 *self.use_counts.entry(terms.ticket_key).or_default() += 1;
-                if self.get_use_count(terms) >= terms.max_uses {
+                if !self.open.contains_key(&terms.ticket_key) {
+                    self.shown.insert(terms.ticket_key, terms.clone());
+                } else if self.get_use_count(terms) >= terms.max_uses {
                     self.open.remove(&terms.ticket_key);
                 }
             }
@@ -101,6 +115,7 @@ impl Tickets {
             self.revoke_tickets(&self.list_affected_tickets(roster));
             self.revoked.clear();
             self.revoked_names.clear();
+            self.shown.clear();
             self.use_counts.retain(|key, _| self.open.contains_key(key));
         }
     }

@@ -1,9 +1,12 @@
 //! `config.toml`: the settings that concern only one peer.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use meshdrive_core::roster::PeerKind;
+use meshdrive_roster::validate_address;
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::provision::schedule::ScheduleEntry;
@@ -14,7 +17,7 @@ use crate::provision::values::{
 
 pub(crate) const CONFIG_FILE: &str = "config.toml";
 
-/// The local settings of a peer. They are read at each start, and the rate limits also while it runs.
+/// The local settings of a peer. They are read at each start, and the rate limits and relays also while it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -50,6 +53,9 @@ pub struct Config {
     /// Directories for content, each on a further disk.
     #[serde(default, skip_serializing)]
     pub extra_disks: Vec<PathBuf>,
+    /// The `host:port` of each named server that this peer dials and routes through, whatever the roster says.
+    #[serde(default, deserialize_with = "deserialize_relays", skip_serializing)]
+    pub relays: BTreeMap<String, String>,
 }
 
 impl Config {
@@ -66,6 +72,12 @@ impl Config {
             entries().find_map(|entry| entry.download_limit).unwrap_or(self.download_limit),
         ]
     }
+}
+
+fn deserialize_relays<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, String>, D::Error> {
+    let relays = BTreeMap::<String, String>::deserialize(deserializer)?;
+    relays.values().try_for_each(|address| validate_address(address)).map_err(D::Error::custom)?;
+    Ok(relays)
 }
 
 /// The TCP address on which a server accepts other peers.

@@ -102,6 +102,7 @@ impl PeerOptions {
             schedule: Vec::new(),
             cache_quota: get_default_cache_quota(),
             extra_disks: Vec::new(),
+            relays: Default::default(),
         }
     }
 }

@@ -74,12 +74,16 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
     owner::claim_database(directory, &*database)?;
     let roster = directory.genesis.get_roster();
     let recovery_count = roster.lossy_recovery_versions.len();
-    if read_recovery_count(&*database) < recovery_count
+    let has_undone_log = RosterStore::has_undone_founding_log(&*database, &directory.genesis);
+    if has_undone_log
+        || read_recovery_count(&*database) < recovery_count
         || RosterStore::is_stored_log_forked(&*database, &directory.genesis)
     {
         // The servers that remain have merged their records. Any other peer may have some that the drive has replaced.
-        if !is_new && !roster.iterate_servers().any(|server| server.id == directory.peer_id) {
-            tracing::warn!("the drive was recovered. Moving this peer's records to state/damaged, and catching up");
+        if has_undone_log || !is_new && !roster.iterate_servers().any(|server| server.id == directory.peer_id) {
+            tracing::warn!(
+                "the drive has another history. Moving this peer's records to state/damaged, and catching up"
+            );
             drop(database);
             let rebuild_index = |database| ChunkStore::rebuild_index(&pack_directory, &extra_directories, database);
             SqliteDatabase::salvage(&database_path, &SALVAGED_TABLES, rebuild_index)?;

@@ -133,6 +133,7 @@ impl Membership {
             // The refusal names another site, which only the holder of a valid ticket may learn.
             self.check_ticket(&roster, &request)?;
             check_site_name(&roster, &site_name, settings)?;
+            self.plan_site_change(&roster, &site_name, settings)?;
         }
         self.enrol_peer(request).await?;
         let roster = self.roster.get_roster();
@@ -147,13 +148,21 @@ impl Membership {
 
     /// Gives the site `name` the `settings`, unless it has them.
     pub async fn change_site(&self, name: &str, settings: SiteSettings) -> DriveResult<()> {
-        let build_change = |roster: &Roster| {
-            settings.find_differing_site(roster, name).map(|site| RosterChange::ChangeSite(site, settings))
-        };
-        if build_change(&self.roster.get_roster()).is_some() {
-            self.commit_change(BACKGROUND_TIMEOUT, |roster| Ok(build_change(roster))).await?;
+        if settings.find_differing_site(&self.roster.get_roster(), name).is_some() {
+            self.commit_change(BACKGROUND_TIMEOUT, |roster| self.plan_site_change(roster, name, settings)).await?;
         }
         Ok(())
+    }
+
+    fn plan_site_change(
+        &self,
+        roster: &Roster,
+        name: &str,
+        settings: SiteSettings,
+    ) -> DriveResult<Option<RosterChange>> {
+        let change = settings.find_differing_site(roster, name).map(|site| RosterChange::ChangeSite(site, settings));
+        change.iter().try_for_each(|change| self.check_inbound_change(roster, change))?;
+        Ok(change)
     }
 
     /// Gives each of the sites that are declared as fibre its measured class, unless it has it.

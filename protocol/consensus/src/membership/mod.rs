@@ -7,6 +7,7 @@ mod boot_history;
 mod boot_ids;
 mod cutover;
 mod divergence;
+mod inbound_sites;
 mod joining;
 mod lost_servers;
 mod open_tickets;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use meshdrive_core::ids::PublicKey;
-use meshdrive_core::interface::{DriveResult, TicketInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, RemovalRequest, TicketInfo};
 use meshdrive_core::roster::Roster;
-use meshdrive_roster::{RosterChange, TicketTerms};
+use meshdrive_roster::{RosterChange, TicketTerms, is_same_name};
 
 use crate::membership::reporting::format_peer_names;
 use crate::membership::service::{Membership, describe_unknown_name};
@@ -48,6 +48,39 @@ impl Membership {
             Ok(Some(RosterChange::ChangeTickets { issued: None, revoked: vec![key] }))
         };
         self.commit_change(timeout, build_change).await.map(drop)
+    }
+
+    /// Ends the tickets for the names in `request` that have never been members, and drops those names from it.
+    ///
+    /// A name without a listed ticket is an error, and then nobody is removed. Its unlisted tickets end all the same,
+    /// because the roster cannot tell it from a typing error.
+    pub(crate) async fn revoke_invitations(&self, request: &mut RemovalRequest, timeout: Duration) -> DriveResult<()> {
+        let is_known =
+            |roster: &Roster, name: &String| roster.members.iter().any(|member| is_same_name(&member.name, name));
+        if request.members.iter().all(|name| is_known(&self.roster.get_roster(), name)) {
+            return Ok(());
+        }
+        let (roster, tickets) = (self.read_roster_as_admin(timeout).await?, self.roster.list_open_tickets());
+        let is_invited = |name: &String| tickets.iter().any(|(terms, _)| is_same_name(&terms.member, name));
+        let (invited_names, unknown_names): (Vec<_>, Vec<_>) =
+            request.members.extract_if(.., |name| !is_known(&roster, name)).partition(is_invited);
+        let names = if unknown_names.is_empty() {
+            self.resolve_removal(&roster, request)?;
+            &invited_names
+        } else {
+            &unknown_names
+        };
+        let build_change = |_: &Roster| {
+            let revoked = Vec::from_iter(names.iter().flat_map(|name| self.roster.list_ticket_keys(name)));
+            Ok((!revoked.is_empty()).then_some(RosterChange::ChangeTickets { issued: None, revoked }))
+        };
+        self.commit_change(timeout, build_change).await?;
+        unknown_names.first().map_or(Ok(()), |name| {
+            let detail = format!(
+                "the drive has no member {name:?}, so nobody was removed. No earlier ticket for that name works"
+            );
+            Err(DriveError::NotFound { detail, version: None })
+        })
     }
 
     /// Records a new ticket, and ends those that have expired by `now`, in seconds since 1970.

@@ -7,9 +7,10 @@ use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::ids::{MemberId, RequestId};
 use meshdrive_core::interface::{DriveError, DriveResult, KeyRotation, RemovalRequest};
-use meshdrive_core::roster::{Peer, PeerKind, Role, Roster};
+use meshdrive_core::roster::{Role, Roster};
 use meshdrive_roster::{Removal, RosterChange, Rotation, find_member, get_current_role, is_same_name, revokes_writing};
 
+use crate::membership::inbound_sites::{are_sites_disconnected, has_inbound_server};
 use crate::membership::service::{Membership, convert_roster_error, describe_unknown_name};
 use crate::paxos::CommitRequest;
 
@@ -57,6 +58,7 @@ impl Membership {
         Self::check_name_count(&request)?;
         let request_id = self.derive_request_id(&request, idempotency_key);
         if self.find_recorded_removal(request_id).is_none() {
+            self.revoke_invitations(&mut request, timeout).await?;
             if request.lost {
                 self.declare_lost(&mut request, request_id, timeout).await?;
             }
@@ -161,13 +163,8 @@ impl Membership {
 ///
 /// A removal with members is exempt, because it must lock them out whatever that costs.
 fn check_inbound_server(roster: &Roster, removal: &Removal, pending_removal: &Removal) -> DriveResult<()> {
-    let is_inbound_server = |peer: &Peer| peer.kind == PeerKind::Server && roster.get_site(peer).inbound;
-    let total = removal.merge(pending_removal);
-    let remaining_peers = Vec::from_iter(total.iterate_remaining_peers(roster));
-    let disconnects_sites = pending_removal.iterate_remaining_peers(roster).any(is_inbound_server)
-        && remaining_peers.iter().any(|peer| peer.kind == PeerKind::Server)
-        && remaining_peers.iter().all(|peer| !is_inbound_server(peer))
-        && remaining_peers.iter().any(|peer| peer.site != remaining_peers[0].site);
+    let disconnects_sites =
+        has_inbound_server(roster, pending_removal) && are_sites_disconnected(roster, &removal.merge(pending_removal));
     if disconnects_sites && removal.members.is_empty() {
         return Err(DriveError::InvalidRequest(
             "nothing was removed: no remaining server accepts inbound connections, so the sites could not reach each \

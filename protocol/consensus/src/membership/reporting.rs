@@ -13,6 +13,8 @@ use crate::membership::service::Membership;
 
 /// The most names or numbers that one problem lists.
 const MAX_LISTED_COUNT: usize = 8;
+const RELAY_ADVICE: &str = "If all servers that accept inbound connections are gone, first forward a port to another \
+                            one, and name it under [relays] in the config.toml of each server.";
 const REMOVAL_ADVICE: &str = "If they are gone for good, an admin must run `meshdrive peer remove --lost NAME...`.";
 pub(crate) const RECOVERY_ADVICE: &str =
     "If they are gone for good, an admin must run `meshdrive recover --lost NAME...`.";
@@ -95,6 +97,12 @@ impl Membership {
             format_peer_names(roster, servers)
         );
         let mut remedy = "Start these servers, or restore the connection to them.".to_owned();
+        let is_live_relay = |server: &Peer| roster.get_site(server).inbound && self.liveness.is_live(server.id);
+        if !roster.iterate_servers().any(is_live_relay)
+            && roster.iterate_servers().any(|server| !roster.get_site(server).inbound)
+        {
+            remedy = format!("{remedy} {RELAY_ADVICE}");
+        }
         // A laptop that reaches no server is probably offline.
         if roster.iterate_servers().any(|server| self.liveness.is_live(server.id)) {
             remedy = format!("{remedy} {}", if is_removable { REMOVAL_ADVICE } else { RECOVERY_ADVICE });

@@ -20,7 +20,11 @@ impl Membership {
     /// Commits `change`, unless it is in effect.
     pub async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()> {
         self.read_roster_as_admin(timeout).await?;
-        let build_change = |roster: &Roster| convert_change(roster, &change);
+        let build_change = |roster: &Roster| {
+            let change = convert_change(roster, &change)?;
+            change.iter().try_for_each(|change| self.check_inbound_change(roster, change))?;
+            Ok(change)
+        };
         self.commit_change(timeout, build_change).await.map(drop)
     }
 

@@ -167,31 +167,71 @@ fn keyed_removal_of_two_of_four_servers_spares_a_replacement() {
     }
 }
 
+/// Returns the request of peer `id` with a ticket that is signed but not recorded, as in release 0.1.0.
+fn create_unlisted_request(drive: &Drive, member: &str, max_uses: u32, id: u32) -> JoinRequest {
+    let (roster, ticket_signer) = (drive.get_roster(ADMIN), create_identity(100 + max_uses));
+    let terms = TicketTerms {
+        ticket_key: ticket_signer.get_public_key(),
+        member: member.to_owned(),
+        role: Role::Writer,
+        kind: PeerKind::Laptop,
+        max_uses,
+        expires_at: i64::MAX,
+        key_version: roster.key_version,
+        issuer: PeerId(ADMIN),
+    };
+    let peer = create_peer_spec(PeerId(id), 0, PeerKind::Laptop, create_identity(id).get_public_key());
+    let terms = terms.sign(roster.drive_id, &create_identity(ADMIN));
+    JoinRequest::sign(roster.drive_id, terms, PeerSpec { member: member.to_owned(), ..peer }, &ticket_signer)
+}
+
 #[test]
 fn removal_of_a_name_ends_its_tickets_that_the_roster_does_not_list() {
     let drive = Drive::start(5);
     assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
-    // Release 0.1.0 signed tickets without recording them.
-    let create_unlisted_request = |member: &str, id| {
-        let (roster, ticket_signer) = (drive.get_roster(ADMIN), create_identity(100 + id));
-        let terms = TicketTerms {
-            ticket_key: ticket_signer.get_public_key(),
-            member: member.to_owned(),
-            role: Role::Writer,
-            kind: PeerKind::Laptop,
-            max_uses: 1,
-            expires_at: i64::MAX,
-            key_version: roster.key_version,
-            issuer: PeerId(ADMIN),
-        };
-        let peer = create_peer_spec(PeerId(id), 0, PeerKind::Laptop, create_identity(id).get_public_key());
-        let terms = terms.sign(roster.drive_id, &create_identity(ADMIN));
-        JoinRequest::sign(roster.drive_id, terms, PeerSpec { member: member.to_owned(), ..peer }, &ticket_signer)
-    };
     let enrol_peer = |request| drive.simulation.block_on(drive.get_membership(2).enrol_peer(request));
-    let (request, other_request) = (create_unlisted_request("Member-1", 7), create_unlisted_request("ops", 7));
+    let (request, other_request) =
+        (create_unlisted_request(&drive, "Member-1", 1, 7), create_unlisted_request(&drive, "ops", 1, 7));
     assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
     assert!(enrol_peer(request).unwrap_err().to_string().contains("revoked"));
     enrol_peer(other_request).unwrap();
     enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-1", None).unwrap(), 8).unwrap();
+}
+
+#[test]
+fn removal_of_a_name_that_has_never_joined_ends_its_tickets() {
+    let drive = Drive::start(5);
+    let enrol_peer = |request| drive.simulation.block_on(drive.get_membership(2).enrol_peer(request));
+    let listed_ticket = invite_servers(&drive, ADMIN, "member-21", None).unwrap();
+    for _ in 0..2 {
+        let error = drive.remove_members(ADMIN, &[WRITER, 20, 21], false).unwrap_err();
+        assert!(error.to_string().contains("no member \"member-20\""), "{error}");
+    }
+    assert!(
+        enrol_peer(create_unlisted_request(&drive, "Member-20", 1, 7)).unwrap_err().to_string().contains("revoked")
+    );
+    assert_eq!((drive.get_roster(ADMIN).key_version, drive.get_store(ADMIN).list_open_tickets().len()), (1, 1));
+
+    assert_eq!(drive.remove_members(ADMIN, &[21], false), Ok(1));
+    assert!(enrol_server(&drive, &listed_ticket, 7).unwrap_err().to_string().contains("revoked"));
+    enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-20", None).unwrap(), 7).unwrap();
+}
+
+#[test]
+fn unrecorded_ticket_is_listed_and_can_be_revoked_once_a_peer_has_joined_with_it() {
+    let drive = Drive::start(5);
+    let membership = drive.get_membership(ADMIN);
+    let enrol_peer = |max_uses, id| {
+        drive
+            .simulation
+            .block_on(drive.get_membership(2).enrol_peer(create_unlisted_request(&drive, "ana", max_uses, id)))
+    };
+    let list_tickets = || drive.simulation.block_on(membership.list_tickets(TIMEOUT)).unwrap();
+    enrol_peer(1, 7).unwrap();
+    enrol_peer(3, 8).unwrap();
+    let [ticket] = &list_tickets()[..] else { panic!("expected one ticket") };
+    assert_eq!((&ticket.member[..], ticket.remaining_uses), ("ana", 2));
+    drive.simulation.block_on(membership.revoke_ticket(&ticket.id, TIMEOUT)).unwrap();
+    assert!(list_tickets().is_empty());
+    assert!(enrol_peer(3, 9).unwrap_err().to_string().contains("revoked"));
 }

@@ -1,7 +1,7 @@
 //! Removal of members, with and without servers.
 
 use meshdrive_core::ids::PeerId;
-use meshdrive_core::interface::DriveError;
+use meshdrive_core::interface::{DriveError, SettingsChange};
 use meshdrive_core::roster::Role;
 use meshdrive_roster::SiteSettings;
 
@@ -141,4 +141,29 @@ fn last_server_that_accepts_inbound_connections_cannot_be_retired() {
     }
     assert_eq!(drive.remove_peers(&[2], false), Ok(2));
     assert!(drive.remove_peers(&[3], false).unwrap_err().to_string().contains("inbound"));
+}
+
+#[test]
+fn last_server_that_accepts_inbound_connections_keeps_its_site_and_its_setting() {
+    let drive = Drive::start(5);
+    let (roster, membership) = (drive.get_roster(ADMIN), drive.get_membership(ADMIN));
+    let get_site_name = |id| roster.get_site(roster.get_peer(PeerId(id)).unwrap()).name.clone();
+    let change_settings = |change| drive.simulation.block_on(membership.change_settings(change, TIMEOUT));
+    let close_site =
+        |id| change_settings(SettingsChange::Site { name: get_site_name(id), link: None, inbound: Some(false) });
+    (3..7).for_each(|id| close_site(id).unwrap());
+    let version = drive.get_roster(ADMIN).version;
+    let results = [
+        close_site(2),
+        change_settings(SettingsChange::Peer {
+            name: "peer-2".to_owned(),
+            site: Some(get_site_name(3)),
+            address: None,
+        }),
+        drive
+            .simulation
+            .block_on(membership.change_site(&get_site_name(2), SiteSettings { link: None, inbound: Some(false) })),
+    ];
+    results.into_iter().for_each(|result| assert!(result.unwrap_err().to_string().contains("inbound")));
+    assert_eq!(drive.get_roster(ADMIN).version, version);
 }

@@ -4,16 +4,15 @@
 //! directories that were made before the drive grew, until a server that joined later connects and sends the roster.
 //! They therefore answer no read. That withholds nothing, because a save needs more acceptors.
 
-use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::ShardId;
-use meshdrive_core::roster::Roster;
+use meshdrive_core::roster::{Roster, Shard};
 
 use crate::gossip::ReadError;
 use crate::gossip::context::Context;
 use crate::gossip::policy::Read;
 
 fn has_only_founders(roster: &Roster, shard: ShardId) -> bool {
-    roster.get_shard(shard).is_some_and(|shard| shard.generations.iter().all(|set| set.acceptors.len() < REPLICA_COUNT))
+    roster.get_shard(shard).is_some_and(Shard::has_only_founders)
 }
 
 impl Context {

@@ -67,7 +67,7 @@ impl RosterStore {
         Ok(())
     }
 
-    /// Returns the log of the recovered drive, once this peer's own has turned out to be a fork of it.
+    /// Returns the log of the drive, once this peer's own has turned out to be a fork of it.
     pub async fn wait_for_replacement_log(&self) -> Genesis {
         wait_until(&self.changes, || self.replacement_log.lock().clone()).await
     }

@@ -2,6 +2,7 @@
 
 mod exchange;
 mod forks;
+mod founding;
 mod rotations;
 mod routing;
 
@@ -57,7 +58,7 @@ pub struct RosterStore {
     lost_peers: DiskMutex<BTreeMap<PeerId, LostStatement>>,
     changes: Event,
     is_upgrade_required: AtomicBool,
-    /// The log of the recovered drive, if `log` is a fork of it.
+    /// The log of the drive, if `log` is a fork of it.
     replacement_log: Mutex<Option<Genesis>>,
     exchange: Exchange,
 }

@@ -16,7 +16,7 @@ use super::{PullReply, PullRequest};
 use crate::error::RosterError;
 use crate::store::RosterStore;
 
-/// The reply of a peer whose roster, at `version`, has never listed the sender.
+/// The reply of a peer whose roster has never listed the sender. It asks for the records after `version`.
 #[derive(Serialize, Deserialize)]
 pub struct UnknownSender {
     pub version: RosterVersion,
@@ -39,7 +39,9 @@ impl RosterStore {
     pub fn handle_guest_request(&self, method: Method, sender: PublicKey, payload: &[u8]) -> Bytes {
         let compute_reply = || -> Result<Vec<u8>, RosterError> {
             if method == Offer::METHOD {
-                self.append_records(&decode_request::<Offer>(payload)?.0).map(|()| Vec::new())
+                let Offer(records) = decode_request(payload)?;
+                self.resolve_founding_fork(&records)?;
+                self.append_records(&records).map(|()| Vec::new())
             } else {
                 Ok(encode(&self.handle_guest_pull(sender, decode_request(payload)?)))
             }
@@ -54,7 +56,7 @@ impl RosterStore {
     fn handle_guest_pull(&self, sender: PublicKey, request: PullRequest) -> Result<PullReply, UnknownSender> {
         let roster = self.get_roster();
         let removed_at = roster.peers.iter().find(|peer| peer.public_key == sender).and_then(|peer| peer.removed_at);
-        let version = removed_at.ok_or(UnknownSender { version: roster.version })?;
+        let version = removed_at.ok_or_else(|| UnknownSender { version: self.get_offer_version(&roster) })?;
         let mut records = if request.version < version { self.list_records_after(request.version) } else { Vec::new() };
         records.retain(|record| record.slot <= version);
         let missed_recovery = self.find_missed_recovery(&request).filter(|record| record.slot <= version);
