@@ -6,6 +6,8 @@ Model-run independent testing found it. After a refused `unlink`, a temporary fi
 
 **Fix.** Every failure of a rename over a known file, but for a stale source, keeps the source, in one place, and a later success with the same content removes that edit.
 
-**Open.** A temporary file with an ordinary name is not kept, and is only in the history once its program deletes it. Keeping it at that deletion was tried and undone: a PID file became an edit of the input.
+A file with an ordinary name is kept under that name when its refused program deletes it. Keeping it as an edit of the original was tried and undone, because a PID file became an edit of the input. Nothing but the name tells the two apart.
 
-**Test.** The last assertion of `no_call_fails_or_reaches_a_replacement_during_a_colleagues_renames`.
+**Cost.** Such a PID file is a needless unsaved edit.
+
+**Tests.** `file_that_a_refused_program_deletes_is_kept_under_its_own_name`, and the last assertion of `no_call_fails_or_reaches_a_replacement_during_a_colleagues_renames`.

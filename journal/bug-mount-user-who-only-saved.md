@@ -6,7 +6,7 @@ Model-run independent testing found it. The user had saved a GeoPackage, or a fi
 
 **Fix.** It now does if the user has not read the file since their save. Refusing was rejected, because a user who has never read a file may replace it. Content with a NUL byte is not text.
 
-**Open.** One byte read of the colleague's version counts as reading it, and short text gives no proof. Counting only complete reads would miss programs that skip parts of a file, and so leave copies for users who take turns.
+[Later fixes](bug-mount-stale-copies.md) cover partial reads and added lines.
 
 **Cost.** Users who overwrite one binary file in turns, without reading it, leave conflict copies.
 

@@ -5,7 +5,7 @@ Model-run independent testing found it. A colleague read the output of `a` alone
 **Cause.** The fix for [a `close` that saved nothing](bug-k85-mount-wrong-bytes.md) saved at the exit of each process that had written.
 
 **Fix.** While the opener or the parent still has the descriptor, a child's `close` saves only an append. Otherwise it copies the new bytes to the store of unsaved edits, where a lock hides them
-until the save removes them or the mount dies. It also asks a quorum, and saves at once if the peer is not ready or the drive is full, because `dash` ignores the result of its own `close` for each `program > file`. Undoing the earlier fix was rejected:
+until the save removes them or the mount dies. It also asks a quorum, and fails if the peer is not ready or the drive is full, because a shell ignores the result of its own `close`. [A single command](bug-mount-single-command-redirection.md) saves at once. Undoing the earlier fix was rejected:
 `{ cat x && rm x; sleep 60; } > file` would lose `x` with the mount.
 
 **Cost.** Each such `close` takes a round trip and a sync of the local disk, instead of a commit. If the drive fails between it and the shell's `close`, only `meshdrive status` and the mount's log report the unsaved edit.

@@ -164,6 +164,28 @@ async fn close_of_a_child_fails_if_the_shell_cannot_save() -> Result<()> {
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
+async fn close_of_the_only_command_of_a_redirection_saves_before_the_shell_closes() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    // The program stays alive after its `close`, so the shell still has the descriptor.
+    std::fs::write(
+        ana.get_path("program"),
+        r#"print @ARGV; close STDOUT or die; open F, ">&3"; syswrite F, "closed\n"; <STDIN>"#,
+    )?;
+    std::fs::write(ana.get_path("script"), "perl program script 3>&1 > drive/log\ntrue\n")?;
+    for (arguments, expected_content) in
+        [("-ec 'perl program text 3>&1 > drive/log; true'", "text"), ("script", "script")]
+    {
+        let mut shell = ana.spawn_command(&format!("dash {arguments}"))?;
+        shell.read_until("closed").await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, expected_content);
+        assert_eq!(shell.wait_for_exit_code().await?, Some(0));
+    }
+    assert_eq!(ben.collect_field("meshdrive log --json --consistency latest log", "version").await?.len(), 2);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
 async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     for (commands, expected_content) in [
@@ -209,5 +231,24 @@ async fn close_of_the_opener_saves_although_a_background_process_has_the_descrip
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     ana.run_script("echo old > drive/log; { /bin/echo new; sleep 60 2>&1 & } > drive/log; kill $!").await?;
     assert_eq!(ben.run_script(READ_LOG).await?, "new\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn close_of_a_child_saves_no_part_of_an_overwrite_while_the_peer_is_not_ready() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo old > drive/log").await?;
+    let mut shell = ana.spawn_command(
+        r#"sh -c '{ /bin/echo first; echo started >&3; until [ -e stop ]; do /bin/echo next; sleep 0.02; done
+            until /bin/echo last; do sleep 0.1; done; echo ended >&3; read line; } 3>&1 > drive/log'"#,
+    )?;
+    shell.read_until("started").await?;
+    fleet.peers[4].kill()?;
+    fleet.peers[4].start()?;
+    fleet.peers[4].wait_until_ready().await?;
+    ana.run_script("touch stop").await?;
+    shell.read_until("ended").await?;
+    assert_eq!(ben.run_script(READ_LOG).await?, "old\n");
     Ok(())
 }

@@ -261,3 +261,67 @@ async fn edit_of_a_shapefile_opens_its_next_part_after_the_rename() -> Result<()
     assert_eq!(ben.run_script("meshdrive ls --consistency latest final >&2; cat drive/final/*").await?, "221");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn edit_of_a_shapefile_follows_the_users_own_rename_and_leaves_the_old_path_free() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let creation = "mkdir drive/job; for part in shp shx dbf; do printf 1 > drive/job/sites.$part; done";
+    ana.run_script(creation).await?;
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; chdir "drive/job"; open S, "+<", "sites.shp"; open X, "+<", "sites.shx"; syswrite S, 2;
+            print "opened\n"; <STDIN>; syswrite X, 2; open T, "+<", "sites.dbf" or die $!; syswrite T, 2;
+            close S and close X and close T or die $!'"#,
+    )?;
+    program.read_until("opened").await?;
+    ana.run_script(&format!("mv drive/job drive/final; {creation}")).await?;
+    assert_eq!(program.wait_for_exit_code().await?, Some(0));
+    let script = "for path in job/sites final/sites; do for part in shp shx dbf; do
+        meshdrive cat --consistency latest $path.$part; done; done";
+    assert_eq!(ben.run_script(script).await?, "111222");
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn shapefile_is_edited_during_a_colleagues_renames() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("mkdir drive/job-0; for part in shp shx dbf; do printf 1 > drive/job-0/sites.$part; done").await?;
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; chdir "drive/job-0" or die; print "ready\n"; sub check { $_[0] or print "$_[1]: $!\n" }
+            until (-e "$ENV{HOME}/stop") {
+                for (qw(shp shx dbf)) { check open($files{$_}, "+<", "sites.$_"), "open $_" }
+                check syswrite($files{dbf}, 2), "write" if ++$number % 4 == 0;
+                for (qw(shp shx dbf)) { check close($files{$_}), "close $_" } open G, ">", "$ENV{HOME}/round";
+            } print "ended\n"'"#,
+    )?;
+    program.read_until("ready").await?;
+    for index in 0..RENAME_COUNT {
+        ana.retry_script("rm round").await?;
+        ben.retry_script(&format!("meshdrive mv job-{index} job-{}", index + 1)).await?;
+    }
+    ana.run_script("touch stop").await?;
+    assert_eq!(program.read_until("ended").await?, "ended\n");
+    assert_eq!(list_names(&ben, "/").await?, format!("job-{RENAME_COUNT}\n"));
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn working_directory_gets_its_new_path_whichever_name_is_looked_up_first() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (index, probe) in ["! -e drive/job", "-e drive/final"].into_iter().enumerate() {
+        let script = format!("mkdir -p drive/job-{index}/day; cd drive/job-{index}/day; echo ready; read line");
+        let mut shell = ana.spawn_command(&format!("sh -ec '{script}'"))?;
+        shell.read_until("ready").await?;
+        // The loop outruns the mount's own search for working directories.
+        let mut prober = ana.spawn_command(&format!("sh -c 'until [ {probe}-{index} ]; do :; done; echo found'"))?;
+        ben.retry_script(&format!("meshdrive mv job-{index} final-{index}")).await?;
+        prober.read_until("found").await?;
+        let process_id = shell.child.id().unwrap_or_default();
+        ana.retry_script(&format!("readlink /proc/{process_id}/cwd | grep 'drive/final-{index}/day$'")).await?;
+    }
+    Ok(())
+}

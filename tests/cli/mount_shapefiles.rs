@@ -241,6 +241,7 @@ async fn stale_copy_is_refused_or_leaves_a_conflict_copy_as_a_whole() -> Result<
         ("rsync -rI $job drive", false),
         ("rm drive/$job/*; cp $job/* drive/$job", true),
         ("ogr2ogr -overwrite drive/$job/sites.shp $job/sites.shp", true),
+        ("mkdir drive/old-$job; mv drive/$job/* drive/old-$job; cp $job/* drive/$job", true),
     ];
     // Each changes the bytes of one part.
     let edits = ["sed -i s/site-2/mast-2/ sites.dbf", r"printf '\100' | dd of=sites.shp bs=1 seek=119 conv=notrunc"];
@@ -283,5 +284,37 @@ async fn part_that_was_read_again_is_replaced_and_no_part_is_moved_under_a_colle
     get_versions(&ben).await?;
     let _shapes = open_to_append(&ben, "shp")?;
     assert_contains(&ana.run_failing_script("mv drive/sites.dbf drive/table", 1).await?, &["busy"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn table_waits_while_rsync_copies_another_file_of_its_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script(
+        "mkdir new; for part in shp shx dbf; do printf 1 > drive/sites.$part; printf 22 > new/sites.$part; done",
+    )
+    .await?;
+    let old_versions = get_versions(&ben).await?;
+    // The `.pdf` follows the `.dbf`, and takes twice the idle timeout.
+    ana.run_script("head -c 4000000 /dev/zero > new/sites.pdf; rsync -rt --bwlimit 1000 new/ drive").await?;
+    assert_eq!(get_versions(&ben).await?, Vec::from_iter(old_versions.iter().map(|version| version + 1)));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE, GDAL and rsync"]
+async fn refused_copy_fails_and_each_part_is_kept_under_its_own_name() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    write_points(&ben)?;
+    ben.run_script(CREATE_SHAPEFILE).await?;
+    ana.run_script("meshdrive ls --consistency latest; cp drive/sites.* .; echo >> sites.prj").await?;
+    ben.run_script("ogr2ogr -append drive/sites.shp 5.csv").await?;
+    let versions = get_versions(&ana).await?;
+    ana.run_failing_script("rsync sites.prj drive", 23).await?;
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["sites.prj"]);
+    ana.run_failing_script("cp -f sites.* drive", 1).await?;
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?.len(), 5);
+    assert_eq!(get_versions(&ben).await?, versions);
     Ok(())
 }

@@ -482,5 +482,117 @@ async fn rotations_and_backups_are_not_stale_and_an_archived_directory_leaves_it
     ana.run_script("mv drive/job drive/archive").await?;
     save_for_reader(&ben, &ana, "job/plan", "old\nben\n").await?;
     ana.retry_script("test -e drive/job/plan").await?;
-    ana.run_failing_script("echo ana > plan; cp plan drive/job", 1).await.map(drop)
+    ana.run_script("echo ana > plan; cp plan drive/job").await?;
+    assert_eq!(read_latest(&ben, "job/plan (version 1 by user-1)").await?, "old\nben\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn open_editor_is_refused_at_the_old_path_of_a_directory_that_its_user_has_archived() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "job/plan", "old\n").await?;
+    let mut editor = ana.spawn_command(
+        r#"perl -e '$| = 1; open F, "drive/job/plan"; print <F>; close F; <STDIN>; open F, ">", "drive/job/plan" or exit 3'"#,
+    )?;
+    editor.read_until("old").await?;
+    ana.run_script("mv drive/job drive/archive").await?;
+    save_for_reader(&ben, &ana, "job/plan", "old\nben\n").await?;
+    ana.retry_script("test -e drive/job/plan").await?;
+    assert_eq!(editor.wait_for_exit_code().await?, Some(3));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn partial_read_by_another_program_does_not_make_a_copy_current() -> Result<()> {
+    let (_fleet, mut ana, ben) = launch_mounted_drive().await?;
+    let cases = [("partial", "head -c 1"), ("complete", "cksum")];
+    for (name, reader) in cases {
+        ana.run_script(&format!("head -c 9000000 /dev/urandom > {name}; cp {name} drive")).await?;
+        ben.run_script(&format!("echo ben | meshdrive append {name}")).await?;
+        ana.run_script(&format!("meshdrive ls --consistency latest; {reader} drive/{name} > /dev/null")).await?;
+    }
+    ana.restart_mount().await?;
+    ana.run_script("for name in partial complete; do echo ana >> $name; cp $name drive; done").await?;
+    assert_eq!(list_conflict_copies(&ben).await?, ["partial (version 2 by user-1)"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn copy_by_a_user_who_has_only_saved_keeps_the_lines_that_a_colleague_has_added() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (name, colleagues_text, step) in [
+        ("appended", r"one two\nben\n", "echo three > $name"),
+        ("current", r"one two\nben\n", r"printf 'one two\nben\nana\n' > $name"),
+        ("edited", r"one two\nben\n", "sed -i 1ititle drive/$name"),
+        ("generated", r"four\n", "echo three > $name"),
+        ("inserted", r"ben\none two\n", "echo three > $name"),
+    ] {
+        ana.run_script(&format!("echo one two > {name}; cp {name} drive")).await?;
+        save_for_reader(&ben, &ana, name, colleagues_text).await?;
+        ana.run_script(&format!("name={name}; {step}; cp $name drive")).await?;
+    }
+    let expected_names =
+        ["appended (version 2 by user-1)", "edited (version 3 by user-0)", "inserted (version 2 by user-1)"];
+    assert_eq!(list_conflict_copies(&ben).await?, expected_names);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_edit_of_a_file_that_a_colleague_has_renamed_and_edited_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let saves = [
+        "cp buffer drive/draft-$index; mv drive/draft-$index drive/final-$index",
+        "cat drive/final-$index; cp buffer drive/final-$index",
+    ];
+    for (index, save) in saves.iter().enumerate() {
+        save_for_reader(&ben, &ana, &format!("draft-{index}"), "one\ntwo\n").await?;
+        ana.run_script(&format!("sed s/one/ana/ drive/draft-{index} > buffer")).await?;
+        ben.run_script(&format!("mv drive/draft-{index} drive/final-{index}; echo ben >> drive/final-{index}")).await?;
+        ana.run_script(&format!("meshdrive ls --consistency latest; index={index}; {save}")).await?;
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, ["final-0 (version 2 by user-1)", "final-1 (version 2 by user-1)"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn file_that_a_refused_program_deletes_is_kept_under_its_own_name() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "notes.txt", "old\n").await?;
+    let mut program = ana.spawn_command(
+        r#"perl -e '$| = 1; chdir "drive"; open F, "notes.txt"; print <F>; close F; <STDIN>;
+            open F, ">", "out.txt"; print F "ana"; close F; unlink "notes.txt" and die; unlink "out.txt" or die'"#,
+    )?;
+    program.read_until("old").await?;
+    save_for_reader(&ben, &ana, "notes.txt", "ben").await?;
+    assert_eq!(program.wait_for_exit_code().await?, Some(0));
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["out.txt"]);
+    ana.retry_script("meshdrive unsaved retry").await?;
+    assert_eq!([read_latest(&ben, "notes.txt").await?, read_latest(&ben, "out.txt").await?], ["ben", "ana"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stale_copy_that_the_backup_api_writes_over_a_database_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let insert_row = |path: &str, name: &str| format!("sqlite3 {path} \"INSERT INTO points VALUES ('{name}')\"");
+    for mode in ["delete", "wal"] {
+        let path = format!("drive/{mode}.db");
+        ben.run_script(&format!("sqlite3 {path} 'PRAGMA journal_mode = {mode}; CREATE TABLE points(name)'")).await?;
+        ana.run_script(&format!("meshdrive ls --consistency latest; cp {path} copy; {}", insert_row("copy", "ana")))
+            .await?;
+        ben.run_script(&insert_row(&path, "ben")).await?;
+        // The second backup replaces only the user's own version.
+        let backup = format!("sqlite3 copy '.backup {path}'");
+        ana.run_script(&format!("meshdrive ls --consistency latest; {backup}; {backup}")).await?;
+    }
+    let script = r#"meshdrive ls --consistency latest >&2; cd drive
+        for path in delete.db wal.db *version*; do sqlite3 "$path" 'SELECT * FROM points'; done"#;
+    assert_eq!(ben.run_script(script).await?, "ana\nana\nben\nben\n");
+    Ok(())
 }

@@ -106,6 +106,11 @@ impl Draft {
         self.size < saved_size || self.dirty_ranges.first().is_some_and(|range| range.start < saved_size)
     }
 
+    /// Returns the ranges that have not been written since the last save.
+    pub fn list_clean_ranges(&self) -> Vec<Range<u64>> {
+        self.dirty_ranges.gaps(&(0..self.size)).collect()
+    }
+
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.check_writable()?;
         if offset > self.size {

@@ -146,7 +146,7 @@ pub struct InodeState {
     pub database_role: Option<DatabaseRole>,
     /// The size that `stat` shows for a database with a write-ahead log.
     pub checkpointed_size: Option<u64>,
-    /// The key of the shapefile whose edit in progress owns this inode.
+    /// The slot key of the shapefile whose edit in progress owns this inode.
     pub shapefile_key: Option<String>,
 }
 
@@ -265,6 +265,8 @@ pub struct InodeTable {
     by_number: HashMap<INodeNo, (Arc<Inode>, u64)>,
     /// The inode to which each path leads, by [`create_path_key`].
     by_path: BTreeMap<(String, String), Arc<Inode>>,
+    /// The first inode of each directory that the kernel still has, by directory ID.
+    by_directory_id: HashMap<String, Arc<Inode>>,
     /// The kernel forgets the inode of a new version at once and looks it up again, when the peer may have died.
     forgotten_versions: LruCache<DrivePath, Arc<VersionInfo>>,
     next_number: u64,
@@ -277,6 +279,7 @@ impl InodeTable {
         let mut table = Self {
             by_number: HashMap::new(),
             by_path: BTreeMap::new(),
+            by_directory_id: HashMap::new(),
             forgotten_versions: LruCache::new(MAX_FORGOTTEN_VERSIONS),
             next_number: INodeNo::ROOT.0,
             kernel_entries,
@@ -307,6 +310,21 @@ impl InodeTable {
     /// Returns the inode that the spellings of the directory `path` share.
     pub fn find_directory(&self, path: &DrivePath) -> Option<Arc<Inode>> {
         self.list_spellings(path).into_iter().filter(|inode| inode.is_directory()).min_by_key(|inode| inode.number.0)
+    }
+
+    pub fn find_directory_by_id(&self, directory_id: &str) -> Option<Arc<Inode>> {
+        self.by_directory_id.get(directory_id).filter(|inode| inode.state.lock().is_at_path()).cloned()
+    }
+
+    /// Returns the directory that has `inode`, also if its path is outdated.
+    pub fn find_parent(&self, inode: &Inode) -> Option<Arc<Inode>> {
+        // A file ID is a directory ID and a name hash of the same length.
+        let find_by_id =
+            |saved: Arc<VersionInfo>| self.find_directory_by_id(saved.file_id.get(..saved.file_id.len() / 2)?);
+        inode
+            .get_saved_version()
+            .and_then(find_by_id)
+            .or_else(|| self.find_directory(&inode.get_path().split_last()?.0))
     }
 
     /// Returns the inode that the kernel has at `path`.
@@ -347,14 +365,15 @@ impl InodeTable {
         }
     }
 
-    /// Records that `inode` is at `path` after the move of a directory. If a path led to it, `path` does now, unless the
-    /// kernel has found the same directory there or a program is changing the file there.
+    /// Records that `inode` is at `path` after the move of a directory. If it is a directory or a path led to it, `path`
+    /// does now, unless the kernel has found the same directory there or a program is changing the file there.
     pub fn update_path(&mut self, inode: &Arc<Inode>, path: DrivePath) {
         let is_in_use = self.find_inode(&path).is_some_and(|other| {
             let is_same_directory = other.is_directory() && other.get_directory_id() == inode.get_directory_id();
             other.number != inode.number && (is_same_directory || other.is_being_changed())
         });
-        if self.is_linked(inode) && !is_in_use {
+        let is_live_directory = inode.is_directory() && inode.state.lock().is_at_path();
+        if (self.is_linked(inode) || is_live_directory) && !is_in_use {
             return self.move_inode(inode, path);
         }
         self.unlink_path(inode);
@@ -406,6 +425,11 @@ impl InodeTable {
         let Some(inode) = self.find_inode(&path).filter(|inode| is_still_valid(inode, &version)) else {
             let serial_number = self.find_serial_number(&path, &version);
             let inode = self.create_inode(path, Metadata::from(&version), serial_number);
+            if let Some(directory_id) =
+                version.directory_id.clone().filter(|id| self.find_directory_by_id(id).is_none())
+            {
+                self.by_directory_id.insert(directory_id, Arc::clone(&inode));
+            }
             inode.set_saved_version(version);
             return self.link_new_inode(inode);
         };
@@ -452,9 +476,13 @@ impl InodeTable {
             return;
         }
         self.kernel_entries.remove_entry(number);
-        if let Some((inode, _)) = self.by_number.remove(&number)
-            && self.is_linked(&inode)
+        let Some((inode, _)) = self.by_number.remove(&number) else { return };
+        if let Some(directory_id) = inode.get_directory_id()
+            && self.by_directory_id.get(&directory_id).is_some_and(|indexed| indexed.number == number)
         {
+            self.by_directory_id.remove(&directory_id);
+        }
+        if self.is_linked(&inode) {
             if let Some(version) = inode.get_saved_version() {
                 self.forgotten_versions.insert(inode.get_path(), version);
             }

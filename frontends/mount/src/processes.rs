@@ -1,6 +1,7 @@
 //! What `/proc` tells about the process behind a request. FUSE itself gives only a thread ID.
 
 pub mod descriptors;
+pub mod shells;
 
 use std::collections::HashSet;
 use std::os::unix::process::ExitStatusExt;

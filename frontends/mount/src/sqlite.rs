@@ -23,6 +23,9 @@ pub const LOG_READ_LOCK_RANGE: Range<u64> = 123..128;
 /// The two copies of the header of the `-shm` file. SQLite rebuilds the file from the log if they are invalid.
 pub const LOG_INDEX_HEADER_BYTES: usize = 96;
 
+/// The counter in the header of a database that each change of the schema increments.
+pub const SCHEMA_COOKIE_RANGE: Range<u64> = 40..44;
+
 pub const MIN_PAGE_BYTES: u64 = 512;
 const INTERIOR_TABLE_PAGE_TYPE: u8 = 5;
 /// Bounds the comparison of a corrupt or huge schema table.

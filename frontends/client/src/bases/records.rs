@@ -66,6 +66,16 @@ impl Bases {
         self.read_etags.first()
     }
 
+    /// Returns whether the reader has ever read the file, and has saved a later version than `version`.
+    pub fn has_read_and_saved_after(&self, version: u64) -> bool {
+        self.has_read && self.held_etag.as_deref().and_then(parse_etag_version) > Some(version)
+    }
+
+    /// Returns whether the reader has saved the file, or has a base from a file that it succeeds.
+    pub fn has_save_or_inherited_base(&self) -> bool {
+        self.held_etag.is_some() || self.read_etags.iter().any(|etag| parse_etag_version(etag).is_none())
+    }
+
     pub(super) fn iterate_etags(&self) -> impl Iterator<Item = &String> {
         self.read_etags.iter().chain(&self.held_etag)
     }
@@ -83,6 +93,14 @@ pub struct FileBases {
 impl FileBases {
     /// Records that the program received content of the version with `etag`.
     pub fn record_read(&mut self, etag: &str) {
+        // A user who has saved without ever reading has a copy elsewhere, which later edits of the file do not update.
+        let is_own_version = self.user.own_changes.as_ref().is_some_and(|(first_etag, last_etag)| {
+            last_etag == etag
+                && parse_etag_version(first_etag) <= self.user.held_etag.as_deref().and_then(parse_etag_version)
+        });
+        if !self.user.has_read && self.has_saved_other_version(etag) && !is_own_version {
+            self.user.superseded_etag.clone_from(&self.user.held_etag);
+        }
         self.user.record_read(etag);
         self.program.record_read(etag);
     }
@@ -153,6 +171,28 @@ impl FileBases {
                 *bases = Bases { read_etags, held_etag, has_read, ..bases.clone() };
             }
         }
+    }
+
+    /// As [`Self::inherit_bases`], also for a user who has read the file with `file_id` since.
+    pub fn merge_bases(&mut self, earlier: Self, file_id: &str) {
+        let read_etags = std::mem::take(&mut self.user.read_etags);
+        self.user.has_read &= read_etags.is_empty();
+        self.inherit_bases(earlier, file_id);
+        read_etags.iter().for_each(|etag| self.user.record_read(etag));
+    }
+
+    /// Records that an edit by a user who has read the file may rest on `current_etag` as well as on their other bases.
+    /// Its save then leaves a conflict copy instead of being refused.
+    pub fn add_possible_base(&mut self, current_etag: &str) {
+        if let Some(last_etag) = self.user.get_last_etag().filter(|_| self.user.has_read).cloned() {
+            self.user.record_read(&last_etag);
+            self.user.record_read(current_etag);
+        }
+    }
+
+    /// Returns whether the user's last save is another version than the one with `etag`.
+    pub fn has_saved_other_version(&self, etag: &str) -> bool {
+        self.user.held_etag.as_ref().is_some_and(|held_etag| held_etag != etag)
     }
 
     /// Records that the program renamed a file to this one, as `saved_etag`, although the user may lack a colleague's

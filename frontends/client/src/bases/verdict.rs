@@ -10,7 +10,7 @@ use meshdrive_core::path::DrivePath;
 
 use super::comparison::{Ancestry, infer_ancestry};
 use super::versions::VersionSource;
-use super::{Bases, ConflictCopy, FileBases, parse_etag_version};
+use super::{ConflictCopy, FileBases, parse_etag_version};
 use crate::lock_files::is_lock_file;
 use crate::sqlite_files::is_other_lineage;
 
@@ -28,8 +28,12 @@ pub struct Verdict {
     possible_etags: Vec<String>,
     /// Older content on which the edit is presumed not to rest, unless the new content shows that it does.
     unlikely_etags: Vec<String>,
-    /// The one of `unlikely_etags` that the saving program, or else the user, saved last without reading the file since.
-    own_etag: Option<String>,
+    /// The one of `unlikely_etags` that the saving program saved last without reading the file since.
+    programs_etag: Option<String>,
+    /// The one of `unlikely_etags` that the user saved last.
+    users_etag: Option<String>,
+    /// Whether the user has read the file since that save.
+    has_user_read: bool,
     /// Whether the saving program has loaded `displaced` as a document.
     is_loaded: bool,
 }
@@ -84,12 +88,21 @@ impl FileBases {
             parse_etag_version(etag).is_some_and(|version| version + MAX_SUPERSEDED_DISTANCE >= displaced.version)
         };
         unlikely_etags.extend(self.user.superseded_etag.clone().filter(is_recent));
-        let get_unread_save = |bases: &Bases| bases.held_etag.clone().filter(|_| bases.read_etags.is_empty());
         let is_replacement = current.is_some() || self.user.removed_etag.as_ref() == Some(&displaced.etag);
-        let users_etag =
-            get_unread_save(&self.user).filter(|_| is_replacement && !is_temporary(path) && !is_lock_file(path));
-        let own_etag = get_unread_save(&self.program).filter(|_| current.is_some()).or(users_etag);
-        Ok(Verdict { own_etag, ..Verdict::new(displaced, possible_etags, unlikely_etags) })
+        Ok(Verdict {
+            programs_etag: self
+                .program
+                .held_etag
+                .clone()
+                .filter(|_| current.is_some() && self.program.read_etags.is_empty()),
+            users_etag: self
+                .user
+                .held_etag
+                .clone()
+                .filter(|_| is_replacement && !is_temporary(path) && !is_lock_file(path)),
+            has_user_read: !self.user.read_etags.is_empty(),
+            ..Verdict::new(displaced, possible_etags, unlikely_etags)
+        })
     }
 
     /// Judges changes by a program that has read `current` under its lease. It may have read only a header, and then
@@ -191,7 +204,7 @@ impl Verdict {
     /// Judges a save that replaces `displaced`, for a front end that knows by itself on which older versions the edit
     /// may rest. The new content must rule out `possible_etags`, and must not point to one of `unlikely_etags`.
     pub fn new(displaced: VersionInfo, possible_etags: Vec<String>, unlikely_etags: Vec<String>) -> Self {
-        Self { displaced: Some(displaced), possible_etags, unlikely_etags, own_etag: None, is_loaded: false }
+        Self { displaced: Some(displaced), possible_etags, unlikely_etags, ..Self::default() }
     }
 
     /// Adds the evidence that the saving program has loaded the version with `etag` as a document, and not merely read it.
@@ -202,6 +215,11 @@ impl Verdict {
             self.unlikely_etags.append(&mut self.possible_etags);
             self.is_loaded = true;
         }
+    }
+
+    /// Adds the evidence that the user has read only a part of the displaced version, and in another program.
+    pub fn record_partial_read(&mut self) {
+        self.has_user_read = false;
     }
 
     /// Returns whether the user has read both the displaced content and an older one since their last save.
@@ -231,13 +249,16 @@ impl Verdict {
         let is_text = |(newest, edited): &(Bytes, Bytes)| {
             [newest, edited].iter().all(|bytes| str::from_utf8(bytes).is_ok() && !bytes.contains(&0))
         };
-        let uncomparable_etag = self.own_etag.as_ref().filter(|_| !contents.as_ref().is_some_and(is_text));
+        let users_etag = self.users_etag.as_ref().filter(|_| !self.has_user_read);
+        let uncomparable_etag =
+            self.programs_etag.as_ref().or(users_etag).filter(|_| !contents.as_ref().is_some_and(is_text));
         for etag in self.possible_etags.iter().chain(&self.unlikely_etags) {
             let is_conflict = match compare_with_version(source, etag, contents.clone()).await {
                 Some(Ancestry::Newest) => false,
                 Some(Ancestry::Older) => true,
                 Some(Ancestry::Either) => !self.is_loaded,
-                None => self.possible_etags.contains(etag) || uncomparable_etag == Some(etag),
+                None if self.possible_etags.contains(etag) || uncomparable_etag == Some(etag) => true,
+                None => users_etag == Some(etag) && is_extended_version(source, etag, contents.as_ref()).await,
             };
             if is_conflict {
                 return ConflictCopy::plan(source, displaced).await.map(Some);
@@ -277,6 +298,17 @@ async fn compare_with_version(
         infer_ancestry(&older, &newest, &edited).or_else(is_older_database)
     };
     tokio::task::spawn_blocking(compare_contents).await.ok()?
+}
+
+/// Returns whether the first of `contents` is the version with `older_etag` with added lines. A colleague has then edited
+/// that version, and not generated the file again.
+async fn is_extended_version(source: VersionSource<'_>, older_etag: &str, contents: Option<&(Bytes, Bytes)>) -> bool {
+    let Some(((newest, _), older)) = contents.zip(read_content(source, older_etag).await) else { return false };
+    let is_line_end = |byte: &u8| *byte == b'\n';
+    let mut newest_lines = newest.split_inclusive(is_line_end);
+    let mut older_lines = older.split_inclusive(is_line_end);
+    (1..newest.len()).contains(&older.len())
+        && (newest.starts_with(&older) || older_lines.all(|line| newest_lines.any(|newest_line| newest_line == line)))
 }
 
 async fn read_content(source: VersionSource<'_>, etag: &str) -> Option<Bytes> {

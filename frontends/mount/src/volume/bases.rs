@@ -26,6 +26,7 @@ impl Volume {
             && !file.has_been_read.swap(true, Ordering::Relaxed)
             && let Some(version) = file.inode.get_saved_version()
         {
+            self.begin_partial_read(file, &version);
             self.update_file_bases(file.opener, &version, |bases| bases.record_read(&version.etag));
             self.record_part_read(file.opener, &version);
         }
@@ -33,7 +34,7 @@ impl Volume {
 
     /// Returns the bases by which a replacement or a removal of `current` by `caller` is judged.
     pub(super) fn get_judged_bases(&self, caller: Caller, current: &VersionInfo) -> FileBases {
-        self.get_inherited_bases(caller, &current.path, &current.file_id)
+        self.get_inherited_bases(caller, &current.path, &current.file_id, Some(&current.etag))
     }
 
     /// Returns whether `file` may be read from the kernel's cache, which hides its reads from the mount.
@@ -124,8 +125,11 @@ impl Volume {
                 result => result?.file_id,
             },
         };
-        let bases = self.get_inherited_bases(caller, path, &file_id);
+        let bases = self.get_inherited_bases(caller, path, &file_id, current.map(|current| &*current.etag));
         let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
+        if self.has_only_partial_read(&bases) {
+            verdict.record_partial_read();
+        }
         if let Some(etag) = self.get_loaded_etag(caller, &file_id).filter(|etag| bases.is_known_to_program(etag)) {
             verdict.record_load(&etag);
         }

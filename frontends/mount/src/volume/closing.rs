@@ -11,6 +11,7 @@ use super::{OpenFile, Volume};
 use crate::error::MountResult;
 use crate::inodes::Writer;
 use crate::processes::descriptors::DescriptorTarget;
+use crate::processes::shells::has_only_simple_redirections;
 use crate::processes::{
     ChildRole, find_child_role, find_fatal_signal, find_parent_id, find_process_id, is_exiting, is_killed,
 };
@@ -47,8 +48,8 @@ impl Volume {
     ///
     /// A shell's `>` closes a duplicate before anything is written, and each child process closes what it inherited.
     /// Saving then would publish an empty or partial version. So a save needs the last descriptor of the opener, or of a
-    /// process whose parent has none. What another process has written is saved only if it is appended, and else
-    /// becomes durable on the local disk.
+    /// process whose parent has none. What another process has written is saved only if it is appended or no other
+    /// command can follow, and else becomes durable on the local disk.
     pub async fn flush_file(&self, thread_id: u32, file: &OpenFile, owner: LockOwner) -> MountResult<()> {
         if file.inode.is_database_file() {
             return self.flush_database_file(thread_id, file, owner).await;
@@ -97,7 +98,11 @@ impl Volume {
             }
             writer.interrupted_key.clone_from(&writer.change_key);
         }
-        if has_later_close && file.is_replacing() && !writer.is_interrupted() {
+        if has_later_close
+            && file.is_replacing()
+            && !writer.is_interrupted()
+            && !self.is_only_command(thread_id, file).await
+        {
             return self.defer_save(file.opener, &file.inode, writer).await;
         }
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
@@ -134,6 +139,13 @@ impl Volume {
     async fn is_open_in_parent(&self, thread_id: u32, file: &OpenFile) -> bool {
         let Some(parent_id) = find_parent_id(thread_id).await else { return false };
         self.create_descriptor_target(file).find_in_process(parent_id).await
+    }
+
+    /// Returns whether the parent of the thread is a shell that has opened `file` for this command alone.
+    async fn is_only_command(&self, thread_id: u32, file: &OpenFile) -> bool {
+        let opener_id = file.opener.process.process_id;
+        find_parent_id(thread_id).await == Some(opener_id)
+            && has_only_simple_redirections(opener_id, self.mount_point.clone()).await
     }
 
     async fn is_inherited(&self, file: &OpenFile) -> bool {

@@ -43,7 +43,10 @@ impl Volume {
             self.check_edit_read(file).await?;
         }
         self.record_read(file).await;
-        let result = self.read_content(&file.inode, range).await;
+        let result = self.read_content(&file.inode, range.clone()).await;
+        if result.is_ok() {
+            self.record_read_range(file, range);
+        }
         if let Some(database) = file.inode.get_database().filter(|_| result.is_err())
             && let Some(writer) = file.inode.writer.write().await.as_mut()
         {

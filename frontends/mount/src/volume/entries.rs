@@ -100,6 +100,7 @@ impl Volume {
         let mut writer_slot = inode.writer.write().await;
         if let Some(saved) = inode.get_saved_version() {
             self.check_removal(caller, &saved).await?;
+            self.keep_refused_creation(caller, &inode)?;
             let lease_epoch = writer_slot.as_ref().and_then(|writer| writer.get_lease_epoch());
             let options = WriteOptions { lease_epoch, releases_lease: true, ..self.create_write_options(Some(&saved)) };
             retry_write(options, |options| self.drive.delete_file(&path, options)).await?;

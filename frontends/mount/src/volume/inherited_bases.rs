@@ -8,6 +8,7 @@ use meshdrive_core::path::DrivePath;
 
 use super::Volume;
 use super::bases::is_repository_change;
+use super::renaming::get_folded_name;
 use crate::processes::Caller;
 
 /// A colleague's rename is found if the file has had at most this many versions since.
@@ -78,11 +79,28 @@ impl Volume {
     }
 
     /// Returns the bases by which a save or a removal of the file with `file_id` at `path` by `caller` is judged.
-    pub(super) fn get_inherited_bases(&self, caller: Caller, path: &DrivePath, file_id: &str) -> FileBases {
+    pub(super) fn get_inherited_bases(
+        &self,
+        caller: Caller,
+        path: &DrivePath,
+        file_id: &str,
+        current_etag: Option<&str>,
+    ) -> FileBases {
         let mut bases = self.bases.get_bases(caller.process, file_id);
-        let path_bases = self.get_path_bases(caller, path);
-        let has_no_later_row = path_bases.user.get_last_etag().is_none() && self.create_path_key(path).1;
-        bases.inherit_bases(if has_no_later_row { self.get_format_3_bases(caller, path) } else { path_bases }, file_id);
+        let (mut path_bases, (key, is_original)) = (self.get_path_bases(caller, path), self.create_path_key(path));
+        if path_bases.user.get_last_etag().is_none() && is_original {
+            path_bases = self.get_format_3_bases(caller, path);
+        }
+        let is_new_to_user = bases.user == Bases::default();
+        bases.inherit_bases(path_bases, file_id);
+        // The user has renamed the directory of the file that they know. Whether they are still editing that is unknown.
+        if let Some(etag) = current_etag
+            && is_new_to_user
+            && !is_original
+            && self.bases.get_user_bases(&key).get_last_etag().is_none()
+        {
+            bases.add_possible_base(etag);
+        }
         bases
     }
 
@@ -99,27 +117,69 @@ impl Volume {
         }
     }
 
-    /// Gives `current`, unless the user knows it, the bases that they have for a name from which a colleague renamed it.
+    /// Gives `current`, unless the user has saved it, the bases that they have for a name from which a colleague renamed it.
     pub(super) async fn inherit_renamed_bases(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
         if self.traced_etags.lock().contains_key(&current.etag)
             || is_repository_change(caller, &current.path)
-            || self.get_judged_bases(caller, current).user.get_last_etag().is_some()
+            || self.get_judged_bases(caller, current).user.has_save_or_inherited_base()
         {
             return Ok(());
         }
-        let page = PageRequest { limit: Some(MAX_TRACED_VERSIONS), ..PageRequest::default() };
-        let (moves, timeout) = (MoveTracing::Follow, self.timeout);
-        let options = ReadOptions { moves, newest_first: true, timeout, ..ReadOptions::default() };
-        let history = self.peer_view.run_online(self.drive.list_history(&current.path, page, options)).await?;
+        let versions = self.list_recent_versions(current, MoveTracing::Follow).await?;
         let is_same_file = |version: &&VersionInfo| !version.deleted || version.file_id != current.file_id;
-        let source_bases = history.versions.iter().take_while(is_same_file).find_map(|version| {
+        let sources = versions.iter().take_while(is_same_file).filter(|version| version.file_id != current.file_id);
+        let source_bases = sources.filter(|version| !version.deleted).find_map(|version| {
             let bases = self.bases.get_bases(caller.process, &version.file_id);
-            bases.is_known_to_user(&version.etag).then(|| bases.qualify_etags(&version.file_id))
+            if bases.is_known_to_user(&version.etag) {
+                return Some(bases.qualify_etags(&version.file_id));
+            }
+            // A save under the old name has erased the user's reads, which may have included this version.
+            let mut possible_bases = FileBases::default();
+            possible_bases.user.record_read(&format!("{}{}", version.file_id, version.etag));
+            possible_bases.add_possible_base(&current.etag);
+            bases.user.has_read_and_saved_after(version.version).then_some(possible_bases)
         });
         self.traced_etags.lock().insert(current.etag.clone(), ());
         if let Some(source_bases) = source_bases {
-            self.update_file_bases(caller, current, |bases| bases.inherit_bases(source_bases, &current.file_id));
+            self.update_file_bases(caller, current, |bases| bases.merge_bases(source_bases, &current.file_id));
         }
         Ok(())
+    }
+
+    /// A rotation or a backup replaces the earlier one from the same name, and is no edit of it. So `replaced` loses the
+    /// bases that it has from the name of `moved`, unless a colleague has edited it under its new name.
+    pub(super) async fn remove_rotated_bases(
+        &self,
+        caller: Caller,
+        moved: &VersionInfo,
+        replaced: &VersionInfo,
+    ) -> DriveResult<()> {
+        let remove_bases = |bases: &mut FileBases| bases.remove_inherited_bases(&moved.file_id, &replaced.etag);
+        let bases = self.get_judged_bases(caller, replaced);
+        let mut remaining_bases = bases.clone();
+        remove_bases(&mut remaining_bases);
+        if remaining_bases == bases {
+            return Ok(());
+        }
+        let versions = self.list_recent_versions(replaced, MoveTracing::Link).await?;
+        let is_arrival = |version: &VersionInfo| {
+            version.moved_from.as_ref().is_some_and(|path| get_folded_name(path) == get_folded_name(&moved.path))
+        };
+        let is_colleagues_edit = |pair: &[VersionInfo]| {
+            pair[0].peer != self.lease_records.own_peer && pair[0].content_id != pair[1].content_id
+        };
+        let is_edited = versions.windows(2).take_while(|pair| !is_arrival(&pair[0])).any(is_colleagues_edit);
+        self.update_file_bases(caller, replaced, |bases| match is_edited {
+            true => bases.add_possible_base(&replaced.etag),
+            false => remove_bases(bases),
+        });
+        Ok(())
+    }
+
+    /// Returns the last versions at the path of `current`, newest first.
+    async fn list_recent_versions(&self, current: &VersionInfo, moves: MoveTracing) -> DriveResult<Vec<VersionInfo>> {
+        let page = PageRequest { limit: Some(MAX_TRACED_VERSIONS), ..PageRequest::default() };
+        let options = ReadOptions { moves, newest_first: true, timeout: self.timeout, ..ReadOptions::default() };
+        Ok(self.peer_view.run_online(self.drive.list_history(&current.path, page, options)).await?.versions)
     }
 }

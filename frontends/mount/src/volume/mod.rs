@@ -13,6 +13,7 @@ mod listing;
 mod moved_directories;
 mod open_directories;
 mod opening;
+mod partial_reads;
 mod qgis;
 mod renaming;
 mod saving;
@@ -35,6 +36,7 @@ use meshdrive_client::{FileBases, HttpDrive, Verdict};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use rustix::fs::OFlags;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
@@ -81,6 +83,8 @@ pub struct OpenFile {
     /// Whether its reads must bypass the kernel's cache.
     pub is_direct: bool,
     pub has_been_read: AtomicBool,
+    /// Whether the user has read only a part of its version.
+    is_counting_reads: AtomicBool,
     /// The process ID that the kernel had allocated last when the file was opened for writing.
     last_process_id: Option<u32>,
     /// The processes that have changed the file through this handle and not closed it.
@@ -102,6 +106,7 @@ impl OpenFile {
             is_layer: false,
             is_direct: false,
             has_been_read: false.into(),
+            is_counting_reads: false.into(),
             last_process_id: flags.intersects(OFlags::WRONLY | OFlags::RDWR).then(read_last_process_id).flatten(),
             writing_processes: Mutex::default(),
             last_writing_thread: AtomicU32::default(),
@@ -191,6 +196,12 @@ pub struct Volume {
     pub creations: Creations,
     /// The file that each process created last, which may be the temporary file of a save.
     last_created_files: Mutex<LruCache<ProcessKey, Weak<Inode>>>,
+    /// The file that each process opened for writing last.
+    last_written_paths: Mutex<LruCache<ProcessKey, DrivePath>>,
+    /// The reason for keeping each file that a process created last before a refusal, in case it deletes that file.
+    refused_creations: Mutex<LruCache<(ProcessKey, DrivePath), String>>,
+    /// What the user has read of each partly read version, by etag.
+    read_ranges: Mutex<LruCache<String, RangeSet<u64>>>,
     /// When each process last failed to find, open or read a file because the drive was unreachable.
     read_failure_times: Mutex<LruCache<ProcessKey, Instant>>,
     /// The database that each thread used last at each path.
@@ -247,6 +258,9 @@ impl Volume {
             read_failure_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             creations: Creations::new(),
             last_created_files: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            last_written_paths: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            refused_creations: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            read_ranges: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             drive,
             mount_point,
             timeout,
@@ -331,17 +345,19 @@ impl Volume {
         if let Some(version) = listed_version.filter(|version| prefer_pinned && self.peer_view.record_version(version))
         {
             self.refresh_linked_database(path, &version).await;
+            self.follow_revealed_moves(path, Ok(&version)).await;
             return Ok(self.inodes.lock().resolve_version(path.clone(), version));
         }
         let result = self.peer_view.get_info(path, prefer_pinned).await;
         if let Ok(version) = &result {
             self.refresh_linked_database(path, version).await;
         }
+        if matches!(result, Err(DriveError::NotFound { .. })) && self.inodes.lock().find_directory(path).is_some() {
+            self.directory_move_times.lock().insert(path.fold(), Instant::now());
+        }
+        self.follow_revealed_moves(path, result.as_ref()).await;
         let mut inodes = self.inodes.lock();
         if let Err(DriveError::NotFound { version, .. }) = &result {
-            if inodes.find_inode(path).is_some_and(|inode| inode.is_directory()) {
-                self.directory_move_times.lock().insert(path.fold(), Instant::now());
-            }
             inodes.record_absence(path, *version);
         }
         Ok(inodes.resolve_version(path.clone(), result?))

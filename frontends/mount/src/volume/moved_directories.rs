@@ -86,6 +86,27 @@ impl Volume {
         Ok(())
     }
 
+    /// Updates the path of any directory whose move `result`, the peer's answer for `path`, reveals. A second inode for
+    /// it would leave the working directories in the first one without a path.
+    pub(super) async fn follow_revealed_moves(&self, path: &DrivePath, result: Result<&VersionInfo, &DriveError>) {
+        let directory_id = match result {
+            Ok(version) => version.directory_id.as_ref(),
+            Err(error) if is_missing(error) => None,
+            Err(_) => return,
+        };
+        let directories = {
+            let inodes = self.inodes.lock();
+            let departed =
+                inodes.find_directory(path).filter(|inode| inode.get_directory_id().as_ref() != directory_id);
+            let arrived = directory_id.and_then(|directory_id| inodes.find_directory_by_id(directory_id));
+            [departed, arrived.filter(|inode| inode.get_path().fold() != path.fold())]
+        };
+        for directory in directories.iter().flatten() {
+            // After a failure, the next call in the directory follows it.
+            let _ = self.follow_directory(directory, &directory.get_path()).await;
+        }
+    }
+
     /// Updates the path of `directory`, and returns whether it differs from `path`.
     async fn follow_directory(&self, directory: &Arc<Inode>, path: &DrivePath) -> MountResult<bool> {
         if directory.get_path() == *path && !self.is_directory_at(directory, path, Consistency::Local).await? {
@@ -128,7 +149,6 @@ impl Volume {
         let mut inodes = self.inodes.lock();
         if directory.get_path() == *old_path && path.fold() != old_path.fold() {
             inodes.move_tree(directory, &path);
-            self.shapefile_edits.move_directory(old_path, &path);
             self.directory_move_times.lock().insert(path.fold(), std::time::Instant::now());
             self.trigger_lookup(&path);
         }

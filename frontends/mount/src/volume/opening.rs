@@ -38,6 +38,7 @@ impl Volume {
         // The mount changes the attributes of such a file without a reply to the kernel.
         if file.is_writable() {
             self.kernel_entries.expire_entry(file.inode.number);
+            self.last_written_paths.lock().insert(file.opener.process, file.inode.get_path());
         }
         let handle = self.allocate_handle();
         self.open_files.lock().insert(handle, Arc::new(file));
@@ -203,7 +204,8 @@ impl Volume {
         if writer.get_lease_epoch().is_none() {
             let InodeState { path, saved, .. } = file.inode.get_state();
             let is_repetition = self.reopening_threads.lock().contains_key(&thread_id);
-            let lease = self.acquire_lease_to_open(thread_id, &path).await?;
+            let directory = self.inodes.lock().find_parent(&file.inode);
+            let lease = self.acquire_lease_to_open(thread_id, &path, directory).await?;
             if !is_lease_on_version(&lease, saved.as_deref()) || writer.is_superseded_before(&lease) {
                 // An earlier handle that has lost or released the lease must not keep the path on this old version.
                 self.inodes.lock().unlink_path(&file.inode);
@@ -227,13 +229,15 @@ impl Volume {
     }
 
     /// Returns the lease of the thread's first attempt, or else a new one.
-    pub(super) async fn acquire_lease_to_open(&self, thread_id: u32, path: &DrivePath) -> MountResult<RecordedLease> {
+    pub(super) async fn acquire_lease_to_open(
+        &self,
+        thread_id: u32,
+        path: &DrivePath,
+        directory: Option<Arc<Inode>>,
+    ) -> MountResult<RecordedLease> {
         match self.take_earlier_lease(thread_id, path) {
             Some(lease) => Ok(lease),
-            None => {
-                let directory = path.split_last().and_then(|(parent, _)| self.inodes.lock().find_directory(&parent));
-                self.acquire_new_lease(path, directory).await
-            }
+            None => self.acquire_new_lease(path, directory).await,
         }
     }
 

@@ -69,6 +69,7 @@ impl Volume {
                 self.remove_snapshot(caller.process, path);
             }
             self.check_shapefile_lease(&from).await?;
+            self.record_part_rename(&from).await?;
             let moved = source.get_saved_version();
             if !(may_replace && self.rename_into_part(thread_id, caller, &source, &to, target.as_deref()).await?) {
                 self.rename_file(caller, &source, (new_parent, to.clone()), target.as_deref(), may_replace).await?;
@@ -196,7 +197,11 @@ impl Volume {
                 self.peer_view.record_version(&current);
                 // Unless the edit is stale, the kernel's repetition after `ESTALE` succeeds, and removes the kept copy.
                 let error = DriveError::StaleVersion(Some(current.clone()));
-                self.keep_temporary_file(caller, source, &current, &error)?;
+                // The error can name another file of the target's shapefile or database.
+                let is_target = get_folded_name(&current.path) == get_folded_name(&to);
+                if let Some(original) = if is_target { Some(&*current) } else { replaced.as_deref() } {
+                    self.keep_temporary_file(caller, source, original, &error)?;
+                }
                 return Err(error.into());
             }
             result => result?,
@@ -224,11 +229,8 @@ impl Volume {
         replaced: Option<&VersionInfo>,
     ) -> Result<VersionInfo, DriveError> {
         if let Some(replaced) = replaced {
-            // A rotation or a backup replaces the earlier one from the same name, and is no edit of it.
             self.inherit_renamed_bases(caller, replaced).await?;
-            self.update_file_bases(caller, replaced, |bases| {
-                bases.remove_inherited_bases(&moved.file_id, &replaced.etag)
-            });
+            self.remove_rotated_bases(caller, moved, replaced).await?;
             self.check_other_parts(caller, replaced).await?;
         } else if let Some(Removal { file_id, etag, .. }) = self.removed_files.lock().get(&request.to.fold()) {
             self.bases
@@ -250,7 +252,8 @@ impl Volume {
         to: DrivePath,
     ) -> MountResult<()> {
         let from = source.get_path();
-        let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from));
+        // The parts of a shapefile have no lease of their own, and that of their edit follows the move.
+        let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from) && state.shapefile_key.is_none());
         let mut writer_slots = Vec::new();
         for inode in &open_inodes {
             let mut writer_slot = inode.writer.write().await;
@@ -293,11 +296,30 @@ impl Volume {
                 && state.path != current.path
                 && get_directory(&state.path) == get_directory(&current.path)
         };
-        let is_temporary = |inode: &Arc<Inode>| may_be_temporary_file(&inode.get_path(), &current.path);
-        if let Some(inode) = last_created.filter(|inode| is_sibling(inode.get_state()) && is_temporary(inode)) {
-            self.keep_temporary_file(caller, &inode, current, &error)?;
+        match last_created.filter(|inode| is_sibling(inode.get_state())) {
+            Some(inode) if may_be_temporary_file(&inode.get_path(), &current.path) => {
+                self.keep_temporary_file(caller, &inode, current, &error)?
+            }
+            Some(inode) => {
+                let reason = format!("its program deleted it after it was refused to remove {}", current.path);
+                self.refused_creations.lock().insert((caller.process, inode.get_path()), reason);
+            }
+            None => {}
         }
         Err(error.into())
+    }
+
+    /// Keeps `inode`, which `caller` is deleting, if that process created it just before a refusal. It may be the edit or
+    /// an unrelated file, so it is kept under its own name.
+    pub(super) fn keep_refused_creation(&self, caller: Caller, inode: &Inode) -> MountResult<()> {
+        let state = inode.get_state();
+        let Some(reason) = self.refused_creations.lock().remove(&(caller.process, state.path.clone())) else {
+            return Ok(());
+        };
+        let Some(size) = state.saved.as_ref().map(|saved| saved.size).filter(|size| *size > 0) else { return Ok(()) };
+        let edit = UnsavedEdit { base_etag: None, size, ..describe_edit(state, generate_idempotency_key(), reason) };
+        let recent_draft = self.recent_drafts.remove_draft(inode.number);
+        Ok(self.keep_edit(&edit, &recent_draft.map_or_else(|| self.create_draft(size), Ok)?)?)
     }
 
     /// Keeps the content that was meant to replace `original`, since the program will now delete its temporary file.
@@ -324,6 +346,10 @@ impl Volume {
         temporary_file.state.lock().kept_copy = Some(Arc::new(edit));
         Ok(())
     }
+}
+
+pub(super) fn get_folded_name(path: &DrivePath) -> String {
+    path.fold().rsplit('/').next().unwrap_or_default().to_owned()
 }
 
 /// Returns whether the name of `path` suggests that the file is written in order to replace `original_path`.

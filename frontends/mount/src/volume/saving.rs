@@ -10,6 +10,7 @@ use meshdrive_core::interface::{
     Administration, Attributes, Drive, DriveError, DriveResult, VersionInfo, WriteOptions,
 };
 
+use super::creating::LEASE_POLL_INTERVAL;
 use super::{Volume, get_current_time};
 use crate::UnsavedEdit;
 use crate::draft::Draft;
@@ -99,31 +100,47 @@ impl Volume {
     }
 
     /// Makes the pending changes durable on the local disk, and leaves their save to a later call. A shell ignores the
-    /// result of its own `close`, so this call fails or saves if the lease, the peer or the free space is in doubt.
+    /// result of its own `close`, so this call fails if that save would fail now.
     pub(super) async fn defer_save(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
         if !writer.has_changes() || inode.state.lock().is_detached {
             return Ok(());
         }
-        let check = async {
-            self.require_lease(inode, writer).await?;
-            self.peer_view.run_online(self.drive.get_lease_holder(&inode.get_path(), self.timeout)).await
-        };
-        match check.await {
-            // A directory above the file was moved.
-            Ok(_) | Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => {}
-            Err(error) => return self.keep_changes(inode, writer, error),
-        }
-        let (status, space) = tokio::join!(self.drive.get_status(), self.drive.get_space());
-        let size = writer.draft.get_size();
-        if !status.is_ok_and(|status| status.ready) || space.is_ok_and(|space| space.available_bytes <= size) {
-            return self.save_or_keep(caller, inode, writer).await;
-        }
+        let check_result = self.check_deferred_save(inode, writer).await;
         let reason = "the mount stopped before the last process had closed the file".to_owned();
         let mut edit = self.describe_changes(inode, writer, generate_idempotency_key(), reason);
         edit.is_interrupted = edit.source.as_ref().is_some_and(|saved| writer.draft.is_overwriting(saved.size));
         match self.unsaved.update_provisional_edit(&mut writer.provisional_edit, edit, &mut writer.draft) {
-            Ok(()) => Ok(()),
+            Ok(()) => Ok(check_result?),
             Err(_) => self.save_or_keep(caller, inode, writer).await,
+        }
+    }
+
+    /// Fails if the lease is lost, the drive is unreachable or full, or the peer does not become ready within the timeout.
+    async fn check_deferred_save(&self, inode: &Inode, writer: &mut Writer) -> DriveResult<()> {
+        let check_lease = async {
+            self.require_lease(inode, writer).await?;
+            self.peer_view.run_online(self.drive.get_lease_holder(&inode.get_path(), self.timeout)).await
+        };
+        match check_lease.await {
+            // A directory above the file was moved.
+            Ok(_) | Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let wait_until_ready = async {
+            while !self.drive.get_status().await.is_ok_and(|status| status.ready) {
+                tokio::time::sleep(LEASE_POLL_INTERVAL).await;
+            }
+        };
+        let (readiness, space) =
+            tokio::join!(tokio::time::timeout(self.timeout, wait_until_ready), self.drive.get_space());
+        readiness.map_err(|_| DriveError::Unavailable(format!("the peer was not ready for {:?}", self.timeout)))?;
+        let size = writer.draft.get_size();
+        match space {
+            Ok(space) if space.available_bytes < size => Err(DriveError::NoSpace(format!(
+                "{size} bytes exceed the drive's {} free bytes",
+                space.available_bytes
+            ))),
+            _ => Ok(()),
         }
     }
 

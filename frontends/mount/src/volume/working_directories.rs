@@ -20,11 +20,11 @@ impl Volume {
     /// Checks the working directories on the mount after each change of a directory, and periodically. It never returns.
     pub async fn follow_working_directories(&self) {
         loop {
-            tokio::time::sleep(MIN_POLL_INTERVAL).await;
             let _ = tokio::time::timeout(POLL_INTERVAL, self.watch.directory_change.notified()).await;
             for path in list_working_directories(self.mount_point.clone()).await {
                 self.follow_working_directory(&path).await;
             }
+            tokio::time::sleep(MIN_POLL_INTERVAL).await;
         }
     }
 

@@ -17,7 +17,7 @@ use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::database::Database;
 use crate::inodes::{Inode, Writer};
-use crate::sqlite::{Sidecar, names_super_journal};
+use crate::sqlite::{DATABASE_LOCK_RANGE, SCHEMA_COOKIE_RANGE, Sidecar, names_super_journal};
 use crate::volume::{ContentChange, OpenFile, Volume};
 
 /// The lease outlasts a transaction by this much, so that a program's consecutive transactions share it.
@@ -252,6 +252,9 @@ impl Volume {
         if has_active_journal || !writer.has_changes() {
             return Ok(());
         }
+        if !is_diverged && self.is_whole_rewrite(main, &writer.draft).await {
+            writer.replacing_caller.get_or_insert(caller);
+        }
         let result =
             if is_diverged { Err(Errno::ESTALE.into()) } else { self.save_or_keep(caller, main, writer).await };
         if result.is_err() {
@@ -262,6 +265,15 @@ impl Volume {
             *time = Instant::now();
         }
         result
+    }
+
+    /// Returns whether a commit replaces every page and the schema, as the backup API does with a copy of any age.
+    async fn is_whole_rewrite(&self, main: &Inode, draft: &Draft) -> bool {
+        // SQLite never writes the page that has its locks.
+        let is_whole = draft.list_clean_ranges().iter().all(|range| range.start == DATABASE_LOCK_RANGE.start);
+        let Some(saved) = main.get_saved_version().filter(|saved| is_whole && saved.size > 0) else { return false };
+        let saved_cookie = self.blocks.read_range(&saved, SCHEMA_COOKIE_RANGE).await.ok();
+        saved_cookie.as_deref() != draft.read_range(SCHEMA_COOKIE_RANGE).ok().as_ref().map(|(cookie, _)| &cookie[..])
     }
 
     /// Handles `fsync` and `close` of the main file.

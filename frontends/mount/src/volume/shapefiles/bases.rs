@@ -6,7 +6,7 @@ use meshdrive_client::{ConflictCopy, insert_label, retry_write};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
-use super::{PartVersions, ShapefileEdit};
+use super::PartVersions;
 use crate::processes::Caller;
 use crate::volume::Volume;
 
@@ -67,18 +67,26 @@ impl Volume {
             .map_or(Ok(()), |holder| Err(DriveError::LeaseHeld(holder)))
     }
 
-    /// Records the state from which `edit` deletes a part.
-    pub(super) fn record_part_removal(&self, edit: &ShapefileEdit) {
+    /// Records the state from which `path` is renamed away, if that is a part of a shapefile.
+    pub(in crate::volume) async fn record_part_rename(&self, path: &DrivePath) -> DriveResult<()> {
+        if let Some(name) = PartName::parse(path) {
+            self.record_part_removal(&name, &self.read_part_versions(&name).await?);
+        }
+        Ok(())
+    }
+
+    /// Records that the part `name` is removed from the state `versions`.
+    pub(super) fn record_part_removal(&self, name: &PartName, versions: &PartVersions) {
         let mut removed_shapefiles = self.removed_shapefiles.lock();
-        let is_recorded = removed_shapefiles.get(&edit.key).is_some_and(|removed| {
-            let mut pairs = edit.bases.iter().zip(&removed.versions);
+        let is_recorded = removed_shapefiles.get(&name.key).is_some_and(|removed| {
+            let mut pairs = versions.iter().zip(&removed.versions);
             pairs.all(|(base, old)| {
                 base.as_ref().is_none_or(|base| old.as_ref().is_some_and(|old| is_same_part(base, old)))
             })
         });
-        if !is_recorded && edit.bases[..RECORD_PART_COUNT].iter().all(Option::is_some) {
-            let removed = RemovedShapefile { versions: edit.bases.clone(), has_conflict_copy: false };
-            removed_shapefiles.insert(edit.key.clone(), removed);
+        if !is_recorded && versions[..RECORD_PART_COUNT].iter().all(Option::is_some) {
+            let removed = RemovedShapefile { versions: versions.clone(), has_conflict_copy: false };
+            removed_shapefiles.insert(name.key.clone(), removed);
         }
     }
 

@@ -15,7 +15,7 @@ use std::time::Instant;
 use fuser::{Errno, FileHandle};
 use futures::TryStreamExt;
 use meshdrive_client::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
-use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::OFlags;
@@ -35,15 +35,15 @@ pub type PartVersions = [Option<VersionInfo>; PART_COUNT];
 type EditSlot = Arc<tokio::sync::Mutex<Option<ShapefileEdit>>>;
 type EditGuard = OwnedMutexGuard<Option<ShapefileEdit>>;
 
-/// The edits in progress, by [`PartName::key`]. An edit is locked before the writers of its inodes.
+/// The edits in progress, by [`Volume::create_slot_key`]. An edit is locked before the writers of its inodes.
 #[derive(Default)]
 pub struct ShapefileEdits {
     slots: Mutex<HashMap<String, EditSlot>>,
-    /// The key under which an edit began, by its key after the move of a directory above it.
-    original_keys: Mutex<HashMap<String, String>>,
 }
 
 pub struct ShapefileEdit {
+    slot_key: String,
+    /// The [`PartName::key`] under which the last member has joined.
     key: String,
     /// The current path of the `.shp`.
     main_path: DrivePath,
@@ -65,6 +65,8 @@ pub struct ShapefileEdit {
     has_been_read: bool,
     /// Why the parts are incomplete. The edit is then never saved.
     failure: Option<DriveError>,
+    /// The parts whose replacement was refused after that of another. The edit is saved only if each is replaced after all.
+    refused_parts: BTreeMap<usize, DriveError>,
     last_use_time: Instant,
 }
 
@@ -73,46 +75,30 @@ fn is_in_use(slot: &EditSlot) -> bool {
 }
 
 impl ShapefileEdits {
-    /// Lets the edits below the directory `old_path` continue at `path`.
-    pub fn move_directory(&self, old_path: &DrivePath, path: &DrivePath) {
-        let (slots, mut original_keys) = (self.slots.lock(), self.original_keys.lock());
-        let unmoved_keys = slots.keys().map(|key| (key.clone(), key.clone()));
-        for (key, original_key) in Vec::from_iter(unmoved_keys.chain(original_keys.clone())) {
-            if let Some(suffix) = key.strip_prefix(&(old_path.fold() + "/")) {
-                original_keys.insert(format!("{}/{suffix}", path.fold()), original_key);
-            }
-        }
-    }
-
-    /// Removes the slots that nobody uses, and returns the others with the key of the one for `key`.
-    fn resolve_key(&self, key: &str) -> (String, MutexGuard<'_, HashMap<String, EditSlot>>) {
-        let (mut slots, mut original_keys) = (self.slots.lock(), self.original_keys.lock());
+    /// Removes the slots that nobody uses, and returns the others.
+    fn lock_slots(&self) -> MutexGuard<'_, HashMap<String, EditSlot>> {
+        let mut slots = self.slots.lock();
         slots.retain(|_, slot| is_in_use(slot));
-        original_keys.retain(|_, original_key| slots.contains_key(original_key));
-        let original_key = original_keys.get(key).filter(|_| !slots.contains_key(key));
-        (original_key.map_or(key, String::as_str).to_owned(), slots)
+        slots
     }
 
-    fn has_slot(&self, key: &str) -> bool {
-        let (key, slots) = self.resolve_key(key);
-        slots.contains_key(&key)
+    fn has_slot(&self, slot_key: &str) -> bool {
+        self.lock_slots().contains_key(slot_key)
     }
 
-    async fn lock_existing(&self, key: &str) -> Option<EditGuard> {
-        let slot = {
-            let (key, slots) = self.resolve_key(key);
-            slots.get(&key).cloned()?
-        };
+    async fn lock_existing(&self, slot_key: &str) -> Option<EditGuard> {
+        let slot = self.lock_slots().get(slot_key).cloned()?;
         Some(slot.lock_owned().await).filter(|guard| guard.is_some())
     }
 
-    async fn lock_slot(&self, key: &str) -> EditGuard {
-        let slot = {
-            let (key, mut slots) = self.resolve_key(key);
-            Arc::clone(slots.entry(key).or_default())
-        };
+    async fn lock_slot(&self, slot_key: &str) -> EditGuard {
+        let slot = Arc::clone(self.lock_slots().entry(slot_key.to_owned()).or_default());
         slot.lock_owned().await
     }
+}
+
+fn format_slot_key(directory: &Inode, name: &PartName) -> String {
+    format!("{}/{}", directory.get_directory_id().unwrap_or_default(), name.key.rsplit('/').next().unwrap_or_default())
 }
 
 impl Inode {
@@ -132,15 +118,16 @@ impl ShapefileEdit {
 
     /// A second replacement of a part begins another state.
     fn record_replacement(&mut self, index: usize) {
+        self.refused_parts.remove(&index);
         if index < RECORD_PART_COUNT && !self.replaced_parts.insert(index) {
             self.replaced_parts = HashSet::from([index]);
         }
     }
 
     /// Records that the replacement of a part was refused. Those that were replaced before it must not be saved alone.
-    fn record_refusal(&mut self, error: &DriveError) {
+    fn record_refusal(&mut self, index: usize, error: &DriveError) {
         if self.has_replaced_part() {
-            self.failure.get_or_insert_with(|| error.clone());
+            self.refused_parts.insert(index, error.clone());
         }
     }
 
@@ -150,32 +137,58 @@ impl ShapefileEdit {
 }
 
 impl Volume {
+    fn find_part_directory(&self, name: &PartName) -> Option<Arc<Inode>> {
+        self.inodes.lock().find_directory(&name.create_path(MAIN_PART).split_last()?.0)
+    }
+
+    /// Returns a key of the shapefile that no rename of a directory changes. Returns `None` if its directory has moved.
+    fn create_slot_key(&self, name: &PartName) -> Option<String> {
+        self.find_part_directory(name).map(|directory| format_slot_key(&directory, name))
+    }
+
+    async fn lock_edit(&self, name: &PartName) -> Option<EditGuard> {
+        self.shapefile_edits.lock_existing(&self.create_slot_key(name)?).await
+    }
+
     /// Returns the edit of the shapefile that `name` is a part of, which `caller` joins, or `None` for an ordinary file.
+    /// Fails with [`DriveError::StaleVersion`] if the directory has moved.
     async fn join_edit(&self, thread_id: u32, caller: Caller, name: &PartName) -> MountResult<Option<EditGuard>> {
         // A part that was opened before its `.shp` existed stays an ordinary file until it is closed.
         let linked_inode = self.inodes.lock().find_inode(&name.create_path(name.index));
         if linked_inode.is_some_and(|inode| inode.is_being_changed()) {
             return Ok(None);
         }
-        let mut guard = self.shapefile_edits.lock_slot(&name.key).await;
+        let directory = self.find_part_directory(name).ok_or(DriveError::StaleVersion(None))?;
+        let slot_key = format_slot_key(&directory, name);
+        let mut guard = self.shapefile_edits.lock_slot(&slot_key).await;
         if guard.is_none() {
             let main_path = name.create_path(MAIN_PART);
             // Without an answer, the ordinary `open` fails.
             let is_file = |info: Option<VersionInfo>| info.is_some_and(|info| info.kind == FileKind::File);
             if name.index != MAIN_PART && !self.peer_view.find_info(&main_path).await.is_ok_and(is_file) {
+                self.check_part_directory(&directory, name).await?;
                 return Ok(None);
             }
-            *guard = Some(self.begin_edit(thread_id, caller, name, main_path).await?);
-            self.watch_edit(name.key.clone());
+            *guard = Some(self.begin_edit(thread_id, caller, name, directory).await?);
+            self.watch_edit(slot_key);
         }
         if let Some(edit) = guard.as_mut() {
             if edit.is_open_by_another(name.index, caller.process) {
                 return Err(Errno::EBUSY.into());
             }
             edit.members.insert(caller.process);
-            (edit.caller, edit.last_use_time) = (caller, Instant::now());
+            (edit.caller, edit.key, edit.last_use_time) = (caller, name.key.clone(), Instant::now());
         }
         Ok(Some(guard))
+    }
+
+    /// Fails if `directory` has left the path in `name`, so that the parts which were read there may not be its own.
+    async fn check_part_directory(&self, directory: &Inode, name: &PartName) -> DriveResult<()> {
+        let path = name.create_path(MAIN_PART).split_last().unwrap_or_default().0;
+        match self.is_directory_at(directory, &path, Consistency::Local).await {
+            Ok(false) => Err(DriveError::StaleVersion(None)),
+            _ => Ok(()),
+        }
     }
 
     async fn begin_edit(
@@ -183,11 +196,12 @@ impl Volume {
         thread_id: u32,
         caller: Caller,
         name: &PartName,
-        main_path: DrivePath,
+        directory: Arc<Inode>,
     ) -> MountResult<ShapefileEdit> {
-        let mut lease_holder = Writer::new(self.create_draft(0)?);
-        let lease = self.acquire_lease_to_open(thread_id, &main_path).await?;
-        let bases = self.read_part_versions(name).await.and_then(|bases| {
+        let (main_path, mut lease_holder) = (name.create_path(MAIN_PART), Writer::new(self.create_draft(0)?));
+        let lease = self.acquire_lease_to_open(thread_id, &main_path, Some(Arc::clone(&directory))).await?;
+        let bases = self.read_part_versions(name).await;
+        let bases = self.check_part_directory(&directory, name).await.and(bases).and_then(|bases| {
             let main = &bases[MAIN_PART];
             let is_current = is_lease_on_version(&lease, main.as_ref())
                 && !self.holds_older_state(caller.process, name, main.as_ref());
@@ -199,6 +213,7 @@ impl Volume {
         let bases = bases?;
         self.hold_lease(&mut lease_holder, lease);
         Ok(ShapefileEdit {
+            slot_key: format_slot_key(&directory, name),
             key: name.key.clone(),
             main_path,
             lease_holder,
@@ -210,6 +225,7 @@ impl Volume {
             replaced_parts: HashSet::new(),
             has_been_read: false,
             failure: None,
+            refused_parts: BTreeMap::new(),
             last_use_time: Instant::now(),
         })
     }
@@ -229,7 +245,7 @@ impl Volume {
         if let Some(saved) = saved {
             inode.set_saved_version(saved);
         }
-        inode.state.lock().shapefile_key = Some(edit.key.clone());
+        inode.state.lock().shapefile_key = Some(edit.slot_key.clone());
         *inode.writer.write().await = Some(Box::new(writer));
         self.replace_part(edit, index, Some(Arc::clone(&inode))).await;
         Ok(inode)
@@ -263,9 +279,16 @@ impl Volume {
         thread_id: u32,
         file: OpenFile,
     ) -> MountResult<Result<FileHandle, OpenFile>> {
-        let path = file.inode.get_path();
-        let Some(name) = PartName::parse(&path) else { return Ok(Err(file)) };
-        let Some(mut guard) = self.join_edit(thread_id, file.opener, &name).await? else { return Ok(Err(file)) };
+        let join_edit = || async {
+            let path = file.inode.get_path();
+            let Some(name) = PartName::parse(&path) else { return Ok(None) };
+            Ok(self.join_edit(thread_id, file.opener, &name).await?.map(|guard| (path, name, guard)))
+        };
+        // The kernel repeats an `open` only once, and the first one of each part uses that to get the edit's inode.
+        let directory = self.inodes.lock().find_parent(&file.inode);
+        let Some((path, name, mut guard)) = self.run_in_directories(directory.as_slice(), join_edit).await? else {
+            return Ok(Err(file));
+        };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
         if let Some(base) = edit.bases[name.index].clone().filter(|_| !edit.parts.contains_key(&name.index)) {
             self.add_part(edit, name.index, path, Metadata::from(&base), Some(base)).await?;
@@ -280,7 +303,7 @@ impl Volume {
             if let Err(error) = self.begin_replacement(file.opener, &inode, writer).await {
                 drop(writer_slot);
                 if let MountError::Drive(error) = &error {
-                    edit.record_refusal(error);
+                    edit.record_refusal(name.index, error);
                 }
                 self.finish_edit_if_closed(&mut guard).await?;
                 return Err(error);
@@ -337,7 +360,7 @@ impl Volume {
     /// Returns whether `process` is a member of an edit of the shapefile that `path` is a part of.
     pub(super) async fn is_editing_shapefile(&self, process: ProcessKey, path: &DrivePath) -> bool {
         let Some(name) = PartName::parse(path) else { return false };
-        let guard = self.shapefile_edits.lock_existing(&name.key).await;
+        let guard = self.lock_edit(&name).await;
         guard.is_some_and(|guard| guard.as_ref().is_some_and(|edit| edit.members.contains(&process)))
     }
 
@@ -353,7 +376,7 @@ impl Volume {
             None => Ok(()),
         };
         if result.is_ok() {
-            self.record_part_removal(edit);
+            self.record_part_removal(&name, &edit.bases);
             self.replace_part(edit, name.index, None).await;
         }
         self.finish_edit_if_closed(&mut guard).await.map_err(MountError::forbid_repetition)?;
@@ -375,7 +398,7 @@ impl Volume {
         let is_respelling = source.path.fold() == to.fold();
         let Some(name) = PartName::parse(to).filter(|_| !is_respelling) else { return Ok(false) };
         let is_record_part = has_target && name.index < RECORD_PART_COUNT;
-        if !is_record_part && self.shapefile_edits.lock_existing(&name.key).await.is_none() {
+        if !is_record_part && self.lock_edit(&name).await.is_none() {
             return Ok(false);
         }
         let Some(mut guard) = self.join_edit(thread_id, caller, &name).await? else { return Ok(false) };
@@ -390,7 +413,7 @@ impl Volume {
             if let Some(base) = &edit.bases[name.index].clone()
                 && let Err(error) = check_base(base).await
             {
-                edit.record_refusal(&error);
+                edit.record_refusal(name.index, &error);
                 self.keep_temporary_file(caller, source_inode, base, &error)?;
                 return Err(error.into());
             }
@@ -466,7 +489,7 @@ impl Volume {
     /// Saves any edit of the shapefile of `path`, so that the part can be renamed. Fails if a part is open for writing.
     pub(super) async fn resolve_edit(&self, path: &DrivePath) -> MountResult<()> {
         let Some(name) = PartName::parse(path) else { return Ok(()) };
-        let Some(mut guard) = self.shapefile_edits.lock_existing(&name.key).await else { return Ok(()) };
+        let Some(mut guard) = self.lock_edit(&name).await else { return Ok(()) };
         match guard.take_if(|edit| edit.handles.is_empty()) {
             Some(edit) => self.finish_edit(edit).await.map_err(MountError::forbid_repetition),
             None if guard.as_ref().is_some_and(|edit| edit.parts.contains_key(&name.index)) => Err(Errno::EBUSY.into()),

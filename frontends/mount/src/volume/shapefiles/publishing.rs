@@ -90,11 +90,11 @@ impl PartUpdate {
 }
 
 impl Volume {
-    /// Ends the edit with `key` once it is idle, unless a `close` does so first.
-    pub(super) fn watch_edit(&self, key: String) {
+    /// Ends the edit with `slot_key` once it is idle, unless a `close` does so first.
+    pub(super) fn watch_edit(&self, slot_key: String) {
         let volume = self.get_shared();
         tokio::spawn(async move {
-            while let Some(mut guard) = volume.shapefile_edits.lock_existing(&key).await {
+            while let Some(mut guard) = volume.shapefile_edits.lock_existing(&slot_key).await {
                 if let Some(edit) = guard.as_mut()
                     && volume.is_edit_idle(edit).await
                     && let Some(edit) = guard.take()
@@ -117,20 +117,17 @@ impl Volume {
             if edit.has_replaced_part() && !self.is_awaiting_parts(edit).await {
                 return true;
             }
-        } else if self.is_receiving_part(edit) {
+        } else if self.is_copying_directory_of(edit).await {
             edit.last_use_time = Instant::now();
         }
         edit.last_use_time.elapsed() > EDIT_IDLE_TIMEOUT
     }
 
-    /// Returns whether the last member has a temporary file such as `.sites.shp.Xa3b9Z`, to which `rsync` transfers a part.
-    fn is_receiving_part(&self, edit: &ShapefileEdit) -> bool {
-        let find_part = || {
-            let state = self.last_created_files.lock().get(&edit.caller.process)?.upgrade()?.get_state();
-            let (directory, name) = state.path.split_last().filter(|_| state.is_at_path())?;
-            PartName::parse(&directory.join(name.strip_prefix('.')?.rsplit_once('.')?.0).ok()?)
-        };
-        find_part().is_some_and(|part| part.key == edit.key)
+    /// Returns whether the last member may still copy a part, and has not gone on to a file outside the edit's directory.
+    async fn is_copying_directory_of(&self, edit: &ShapefileEdit) -> bool {
+        let (directory, _) = edit.main_path.split_last().unwrap_or_default();
+        let last_path = self.last_written_paths.lock().get(&edit.caller.process).cloned();
+        last_path.is_some_and(|path| path.starts_with(&directory)) && is_copying_other_parts(edit).await
     }
 
     /// Ends the edit if no part is open, unless a replaced part is waiting for the others. That part is kept meanwhile.
@@ -196,6 +193,7 @@ impl Volume {
 
     pub(super) async fn finish_edit(&self, mut edit: ShapefileEdit) -> MountResult<()> {
         let (updates, mut idempotency_key) = (list_updates(&edit).await, generate_idempotency_key());
+        edit.failure = edit.failure.take().or(edit.refused_parts.pop_first().map(|(_, error)| error));
         let result = match edit.failure.clone() {
             _ if updates.is_empty() => Ok(Vec::new()),
             Some(error) => Err(error),
@@ -298,8 +296,12 @@ impl Volume {
         let Some(name) = copies.iter().flatten().find_map(|copy| PartName::parse(&copy.path)) else {
             return Ok(Vec::new());
         };
+        // The copy of a removed part belongs to another state than the parts that exist now.
+        let is_replacement = copies.iter().zip(&edit.bases).any(|(copy, base)| copy.is_some() && base.is_some());
         let rename_copy = |(index, copy): (usize, Option<ConflictCopy>)| {
-            let mut copy = copy.or_else(|| Some(ConflictCopy::new(edit.bases[index].clone()?, DrivePath::ROOT)))?;
+            let mut copy = copy.or_else(|| {
+                Some(ConflictCopy::new(edit.bases[index].clone().filter(|_| is_replacement)?, DrivePath::ROOT))
+            })?;
             copy.path = name.create_path(index);
             Some(copy)
         };

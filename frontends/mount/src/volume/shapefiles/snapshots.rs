@@ -81,7 +81,7 @@ impl Volume {
     pub async fn look_up_part(&self, thread_id: u32, path: DrivePath, name: &PartName) -> MountResult<Arc<Inode>> {
         let process = identify_caller(thread_id).await.process;
         let mut is_member = false;
-        if let Some(guard) = self.shapefile_edits.lock_existing(&name.key).await
+        if let Some(guard) = self.lock_edit(name).await
             && let Some(edit) = guard.as_ref()
         {
             is_member = edit.members.contains(&process);
@@ -89,7 +89,12 @@ impl Volume {
             let is_visible =
                 is_member || edit.bases[name.index].is_none() || edit.handles.is_empty() && edit.has_replaced_part();
             if let Some(part) = edit.parts.get(&name.index).filter(|_| is_visible) {
-                return Ok(self.inodes.lock().add_reference(part.clone().ok_or(Errno::ENOENT)?));
+                let inode = self.inodes.lock().add_reference(part.clone().ok_or(Errno::ENOENT)?);
+                // The move of a directory updates only the inodes that the kernel has.
+                if inode.get_path().fold() != path.fold() {
+                    self.update_path(&inode, path);
+                }
+                return Ok(inode);
             }
         }
         let result = self.look_up_path(thread_id, path.clone()).await;
@@ -114,7 +119,7 @@ impl Volume {
         let saved = inode.get_saved_version();
         let is_same =
             |snapshot: &Snapshot| get_etag(snapshot.versions[name.index].as_ref()) == get_etag(saved.as_deref());
-        !self.shapefile_edits.has_slot(&name.key)
+        self.create_slot_key(name).is_some_and(|slot_key| !self.shapefile_edits.has_slot(&slot_key))
             && self.shapefile_snapshots.lock().iter().all(|((_, key), snapshot)| *key != name.key || is_same(snapshot))
     }
 
@@ -122,13 +127,14 @@ impl Volume {
     /// for an ordinary file.
     pub(in crate::volume) async fn is_current_part(&self, file: &OpenFile) -> Option<bool> {
         let (name, process) = (PartName::parse(&file.inode.get_path())?, file.opener.process);
-        while let Some(guard) = self.shapefile_edits.lock_existing(&name.key).await {
+        let deadline = Instant::now() + self.timeout;
+        while let Some(guard) = self.lock_edit(&name).await {
             let edit = guard.as_ref()?;
             if edit.members.contains(&process) || edit.bases[name.index].is_none() {
                 let part = edit.parts.get(&name.index)?;
                 return Some(part.as_ref().is_some_and(|inode| inode.number == file.inode.number));
             }
-            if !edit.handles.is_empty() || !edit.has_replaced_part() {
+            if !edit.handles.is_empty() || !edit.has_replaced_part() || Instant::now() > deadline {
                 break;
             }
             // A part whose `close` has returned is waiting for the others.
