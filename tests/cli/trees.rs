@@ -350,7 +350,9 @@ async fn spatial_index_stays_beside_no_other_geometry() -> Result<()> {
     ana.run_script("rm job/roads.qix; echo 2 > job/roads.dbf; meshdrive put -r job; meshdrive cat job/roads.qix")
         .await?;
     assert_eq!(ben.run_script(get_tree).await?, "roads.dbf\nroads.qix\nroads.shp\n");
-    ana.run_script("echo 2 > job/roads.shp; meshdrive put -r job").await?;
+    let planned_changes = ana.run_script("echo 2 > job/roads.shp; meshdrive put -r --dry-run job").await?;
+    assert!(planned_changes.contains("would delete job/roads.qix\n"), "{planned_changes}");
+    ana.run_script("meshdrive put -r job").await?;
     assert_eq!(ben.run_script(get_tree).await?, "roads.dbf\nroads.shp\n");
     ben.run_script("echo 3 > job/roads.dbf; meshdrive put -r job").await.map(drop)
 }

@@ -166,6 +166,12 @@ impl TreeUpload<'_> {
         let outcome = self.uploader.upload_if_changed(item, self.is_dry_run).await?;
         if matches!(outcome, Outcome::Planned(_)) {
             self.print_planned_change("save", &item.remote_path, FileKind::File)?;
+            // With `deletes_extra_entries`, they are listed among the other deletions.
+            if !self.deletes_extra_entries {
+                for index in self.uploader.find_missing_indexes(item).await? {
+                    self.print_planned_change("delete", &index.path, FileKind::File)?;
+                }
+            }
         }
         Ok(outcome)
     }

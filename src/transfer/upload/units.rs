@@ -19,7 +19,7 @@ use crate::transfer::units::group_by_unit;
 
 /// A journal or log on the drive that the local database no longer has. SQLite would apply it to the new content.
 /// A spatial index of a shapefile is obsolete in the same way.
-pub(super) struct ObsoleteSidecar {
+pub struct ObsoleteSidecar {
     pub path: DrivePath,
     pub base_etag: Option<String>,
 }
@@ -133,15 +133,22 @@ impl Uploader<'_> {
         let mut indexes = Vec::new();
         for Upload { item, .. } in uploads.iter().filter(is_changed).filter(|upload| upload.options.base_etag.is_some())
         {
-            for (path, local_path) in list_spatial_indexes(&item.remote_path, &item.local_path) {
-                if !local_path.exists()
-                    && uploads.iter().all(|upload| upload.item.remote_path.fold() != path.fold())
-                    && let Some(stored) =
-                        allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
-                    && stored.kind == FileKind::File
-                {
-                    indexes.push(ObsoleteSidecar { path, base_etag: Some(stored.etag) });
-                }
+            indexes.extend(self.find_missing_indexes(item).await?);
+        }
+        indexes.retain(|index| uploads.iter().all(|upload| upload.item.remote_path.fold() != index.path.fold()));
+        Ok(indexes)
+    }
+
+    /// Returns the stored spatial indexes that `item` lacks, if it is the `.shp` of a shapefile.
+    pub async fn find_missing_indexes(&self, item: &UploadItem) -> Result<Vec<ObsoleteSidecar>> {
+        let mut indexes = Vec::new();
+        for (path, local_path) in list_spatial_indexes(&item.remote_path, &item.local_path) {
+            if !local_path.exists()
+                && let Some(stored) =
+                    allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
+                && stored.kind == FileKind::File
+            {
+                indexes.push(ObsoleteSidecar { path, base_etag: Some(stored.etag) });
             }
         }
         Ok(indexes)

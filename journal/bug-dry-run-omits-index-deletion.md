@@ -1,0 +1,11 @@
+# A dry run omitted the deletion of a spatial index
+
+**Found by** model-run independent testing, as a lead.
+
+**How it showed.** `put -r --dry-run` of a changed `.shp` did not list the `.qix` that the real run deletes.
+
+**Cause.** Only the save looked for outdated indexes.
+
+**Fix.** The dry run uses the same lookup.
+
+**Test.** `spatial_index_stays_beside_no_other_geometry` in `tests/cli/trees.rs`.
