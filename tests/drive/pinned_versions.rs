@@ -422,30 +422,125 @@ async fn previous_tree_ends_when_a_client_leases_a_file_of_the_new_one() -> Resu
 
 #[tokio::test]
 async fn file_whose_read_has_found_nothing_does_not_return_offline() -> Result<()> {
-    for is_directory_replaced in [false, true] {
-        let (fleet, drives, _) = launch_slow_pin().await?;
-        let (writer, laptop, content) = (&drives[0], &drives[4], build_content(1, 100 * DOWNLOAD_RATE));
-        fleet.peers[4].kill()?;
-        if is_directory_replaced {
-            save_file(writer, "staging/b", None, &content).await?;
-            move_path(writer, "maps", "archive").await?;
-            move_path(writer, "staging", "maps").await?;
-        } else {
-            move_path(writer, "maps/a", "maps/final").await?;
-            let moved = writer.get_info(&parse_path("maps/final"), build_read_options(Consistency::Latest)).await?;
-            save_file(writer, "maps/final", Some(&moved), &content).await?;
-        }
-        fleet.peers[4].start()?;
-        wait_for_download(laptop).await?;
-        let read = fleet.peers[4].client.read("maps/a").with_consistency(meshdrive_testbed::Consistency::Latest);
-        assert_eq!(read.await.err().as_ref().and_then(|error| error.get_code()), Some("not_found"));
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    fleet.peers[4].kill()?;
+    move_path(writer, "maps/a", "maps/final").await?;
+    let moved = writer.get_info(&parse_path("maps/final"), build_read_options(Consistency::Latest)).await?;
+    save_file(writer, "maps/final", Some(&moved), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    fleet.peers[4].start()?;
+    wait_for_download(laptop).await?;
+    let read = fleet.peers[4].client.read("maps/a").with_consistency(meshdrive_testbed::Consistency::Latest);
+    assert_eq!(read.await.err().as_ref().and_then(|error| error.get_code()), Some("not_found"));
 
-        restart_laptop_offline(&fleet, laptop).await?;
-        let offline = build_read_options(Consistency::Offline);
-        assert!(matches!(read_file(laptop, "maps/a", offline).await, Err(DriveError::NotFound { .. })));
-        assert_eq!(read_file(laptop, "maps/b", offline).await?, b"first");
-        assert!(!list_pinned_versions(laptop, "maps", Consistency::Offline).await?.contains(&"a 1".to_owned()));
+    restart_laptop_offline(&fleet, laptop).await?;
+    let offline = build_read_options(Consistency::Offline);
+    assert!(matches!(read_file(laptop, "maps/a", offline).await, Err(DriveError::NotFound { .. })));
+    assert_eq!(read_file(laptop, "maps/b", offline).await?, b"first");
+    assert!(!list_pinned_versions(laptop, "maps", Consistency::Offline).await?.contains(&"a 1".to_owned()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn previous_tree_ends_when_a_reply_shows_the_new_one() -> Result<()> {
+    const REQUESTS: [&str; 9] = ["head", "info", "list", "parent", "history", "missing", "refusal", "event", "control"];
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop, latest) = (&drives[0], &drives[4], build_read_options(Consistency::Latest));
+    for request in REQUESTS {
+        save_file(writer, &format!("maps/{request}/current/withdrawn"), None, b"first").await?;
+        save_file(writer, &format!("staging/{request}/a"), None, b"second").await?;
+        save_file(writer, &format!("staging/{request}/b"), None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
     }
+    wait_for_pinned_bytes(laptop, 10 + 5 * REQUESTS.len() as u64).await?;
+    let mut events = laptop.subscribe_events("maps/event/").await?;
+    for request in REQUESTS {
+        let current = format!("maps/{request}/current");
+        move_path(writer, &current, &format!("archive-{request}")).await?;
+        move_path(writer, &format!("staging/{request}"), &current).await?;
+    }
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = laptop.list_pins().await?.remove(0);
+        ensure!(pin.total_bytes > (REQUESTS.len() * 100 * DOWNLOAD_RATE) as u64, "{pin:?}");
+        Ok(())
+    })
+    .await?;
+    laptop.open_file(&parse_path("maps/head/current/a"), latest).await?;
+    laptop.get_info(&parse_path("maps/info/current/a"), latest).await?;
+    list_names(laptop, "maps/list/current").await?;
+    list_names(laptop, "maps/parent").await?;
+    laptop.list_history(&parse_path("maps/history/current/a"), Default::default(), latest).await?;
+    assert!(laptop.get_info(&parse_path("maps/missing/current/withdrawn"), latest).await.is_err());
+    assert!(save_file(laptop, "maps/refusal/current/a", None, b"refused").await.is_err());
+    tokio::time::timeout(LONG_TIMEOUT, events.try_next()).await??;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    for request in REQUESTS {
+        let path = format!("maps/{request}/current/withdrawn");
+        let result = read_file(laptop, &path, build_read_options(Consistency::Offline)).await;
+        assert_eq!(result.is_ok(), request == "control", "{path}: {result:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn offline_listings_above_a_previous_tree_agree_with_it() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop, offline) = (&drives[0], &drives[4], build_read_options(Consistency::Offline));
+    laptop.remove_pin(&parse_path("maps")).await?;
+    for name in ["a", "b"] {
+        save_file(writer, &format!("site/maps/{name}"), None, b"first").await?;
+    }
+    laptop.add_pin(&parse_path("site/maps")).await?;
+    wait_for_pinned_bytes(laptop, 10).await?;
+    let get_directory_id = async |path| laptop.get_info(&parse_path(path), offline).await.map(|info| info.directory_id);
+    let expected_ids = [get_directory_id("site").await?, get_directory_id("site/maps").await?];
+    save_file(writer, "staging/maps/b", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    move_path(writer, "site", "archive").await?;
+    move_path(writer, "staging", "site").await?;
+    wait_for_download(laptop).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    for ((parent, name), expected_id) in [("", "site"), ("site", "maps")].into_iter().zip(expected_ids) {
+        let page = laptop.list_directory(&parse_path(parent), Default::default(), offline).await?;
+        let entry = page.entries.iter().find(|entry| entry.name == name).context("the directory is not listed")?;
+        assert_eq!(entry.directory_id, expected_id);
+        assert_eq!(laptop.get_info(&parse_path(parent).join(name)?, offline).await?.directory_id, expected_id);
+    }
+    assert_first_tree(laptop, "site/maps").await
+}
+
+#[tokio::test]
+async fn previous_tree_lists_a_file_that_was_listed_but_not_downloaded() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    save_file(writer, "maps/large", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    laptop.list_directory(&parse_path("maps"), Default::default(), build_read_options(Consistency::Latest)).await?;
+    save_file(writer, "staging/b", None, &build_content(2, 200 * DOWNLOAD_RATE)).await?;
+    move_path(writer, "maps", "archive").await?;
+    move_path(writer, "staging", "maps").await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = laptop.list_pins().await?.remove(0);
+        ensure!(pin.total_bytes == 200 * DOWNLOAD_RATE as u64 && pin.local_bytes > 0, "{pin:?}");
+        Ok(())
+    })
+    .await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_eq!(list_pinned_versions(laptop, "maps", Consistency::Offline).await?, ["a 1", "b 1", "large 0"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_that_was_read_just_before_a_crash_is_readable_offline() -> Result<()> {
+    let (fleet, drives) = launch_drives(FleetSpec::new(1, 4, 1)).await?;
+    let (laptop, content) = (&drives[4], build_content(1, 2 << 20));
+    save_file(&drives[0], "plan", None, &content).await?;
+    assert!(read_file(laptop, "plan", build_read_options(Consistency::Latest)).await? == content);
+    fleet.peers[4].kill()?;
+    fleet.peers[..4].iter().try_for_each(|server| server.kill())?;
+    fleet.peers[4].start()?;
+    retry_until_ok(LONG_TIMEOUT, || laptop.list_pins()).await?;
+    assert!(read_file(laptop, "plan", build_read_options(Consistency::Offline)).await? == content);
     Ok(())
 }
 

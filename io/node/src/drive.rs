@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileReader, FileSetPart, HistoryPage,
@@ -31,11 +32,9 @@ impl Node {
         self.finish_reply(result, WRITE_OUTCOME).await
     }
 
-    /// Finishes a write of one version, after which no read shows a tree that its directory has replaced.
-    async fn finish_save(&self, result: DriveResult<VersionInfo>) -> DriveResult<VersionInfo> {
-        if let Ok(saved) = &result {
-            self.pins.record_write(&saved.path).await;
-        }
+    /// Finishes a write to `path`. No later read shows a tree that was replaced before the state in `result`.
+    async fn finish_save(&self, path: &DrivePath, result: DriveResult<VersionInfo>) -> DriveResult<VersionInfo> {
+        self.pins.record_reply(path, &result);
         self.finish_write(result).await
     }
 }
@@ -46,10 +45,9 @@ impl Drive for Node {
         if let Some(result) = self.describe_previous_version(path, options) {
             return self.finish_read(result).await;
         }
-        self.finish_read(
-            self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await,
-        )
-        .await
+        let result = self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await;
+        self.pins.record_read(path, options, &result);
+        self.finish_read(result).await
     }
 
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
@@ -65,7 +63,7 @@ impl Drive for Node {
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
         let (length, save) = (body.length, pin!(self.saver.save_file(path, mode, body, options)));
-        self.finish_save(self.save_metrics.time_save(length, save).await).await
+        self.finish_save(path, self.save_metrics.time_save(length, save).await).await
     }
 
     async fn write_file_set(
@@ -75,9 +73,14 @@ impl Drive for Node {
     ) -> DriveResult<Vec<VersionInfo>> {
         let save = pin!(self.saver.save_file_set(parts, options));
         let result = self.save_metrics.time_save(None, save).await;
-        for saved in result.iter().flatten() {
-            self.pins.record_write(&saved.path).await;
-        }
+        let versions = match &result {
+            Ok(saved) => saved.as_slice(),
+            Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)) => {
+                std::slice::from_ref(&**current)
+            }
+            Err(_) => &[],
+        };
+        versions.iter().for_each(|version| _ = self.pins.record_observation(&version.path));
         self.finish_write(result).await
     }
 
@@ -88,34 +91,35 @@ impl Drive for Node {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_save(self.namespace.save_copy(path, source, version, options).await).await
+        self.finish_save(path, self.namespace.save_copy(path, source, version, options).await).await
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let write = self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await;
-        self.finish_save(self.explain_result(write, WRITE_OUTCOME)?.commit_attributes().await).await
+        let write = async {
+            self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await?.commit_attributes().await
+        };
+        self.finish_save(path, write.await).await
     }
 
     async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let write = self.namespace.begin_write(path, BaseRule::Required, options).await;
-        self.finish_save(self.explain_result(write, WRITE_OUTCOME)?.commit_deletion().await).await
+        let write =
+            async { self.namespace.begin_write(path, BaseRule::Required, options).await?.commit_deletion().await };
+        self.finish_save(path, write.await).await
     }
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let source = request.from.clone();
+        let (source, destination) = (request.from.clone(), request.to.clone());
         let result = self.namespace.move_entry(request, options).await;
-        if result.is_ok() {
-            self.pins.record_write(&source).await;
-        }
-        self.finish_save(result).await
+        self.pins.record_reply(&source, &result);
+        self.finish_save(&destination, result).await
     }
 
     async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(self.namespace.create_directory(path, options).await).await
+        self.finish_save(path, self.namespace.create_directory(path, options).await).await
     }
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(self.namespace.remove_directory(path, options).await).await
+        self.finish_save(path, self.namespace.remove_directory(path, options).await).await
     }
 
     async fn list_directory(
@@ -124,13 +128,7 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<DirectoryPage> {
-        if let Some(result) = self.list_previous_directory(path, &page, options).await {
-            return self.finish_read(result).await;
-        }
-        self.finish_read(
-            self.namespace.list_selection(path, &page, options.into(), self.build_read_policy(path, options)).await,
-        )
-        .await
+        self.finish_read(self.list_pinned_directory(path, &page, options).await).await
     }
 
     async fn list_history(
@@ -139,21 +137,20 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<HistoryPage> {
-        self.finish_read(
-            self.namespace.list_history(path, &page, options.into(), self.build_read_policy(path, options)).await,
-        )
-        .await
+        let policy = self.build_read_policy(path, options);
+        let result = self.namespace.list_history(path, &page, options.into(), policy).await;
+        self.pins.record_read(path, options, &result);
+        self.finish_read(result).await
     }
 
     async fn locate_file(&self, file_id: &str, timeout: Duration) -> DriveResult<DrivePath> {
-        self.explain_result(self.namespace.locate_file(file_id, timeout).await, READ_OUTCOME)
+        let result = self.namespace.locate_file(file_id, timeout).await;
+        self.finish_read(result.inspect(|directory| _ = self.pins.record_observation(directory))).await
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
         let result = self.namespace.acquire_lease(path, ttl, options).await;
-        if result.is_ok() {
-            self.pins.record_write(path).await;
-        }
+        self.pins.record_reply(path, &result);
         self.finish_reply(result, LOCK_OUTCOME).await
     }
 
@@ -187,7 +184,17 @@ impl Drive for Node {
     }
 
     async fn subscribe_events(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
-        self.namespace.subscribe_events(prefix).await
+        let (pins, namespace) = (self.pins.clone(), self.namespace.clone());
+        let record_event = move |version: VersionInfo| {
+            let (has_ended_tree, namespace) = (pins.record_observation(&version.path), namespace.clone());
+            async move {
+                if has_ended_tree {
+                    namespace.sync_watermarks().await;
+                }
+                Ok(version)
+            }
+        };
+        Ok(self.namespace.subscribe_events(prefix).await?.and_then(record_event).boxed())
     }
 
     async fn subscribe_lease_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {

@@ -195,6 +195,8 @@ impl ChunkStore {
             verification_lock: Default::default(),
             quarantine_cursor: Mutex::default(),
             synced_change_count: 0.into(),
+            cache_entry_count: 0.into(),
+            synced_cache_entry_count: 0.into(),
         });
         if packs.files.member_lists.is_some() {
             packs.compare_change_times();
@@ -240,6 +242,16 @@ impl ChunkStore {
             let is_buffered = self.packs.buffer.lock().insert(id, &object, |id| self.packs.is_protected(id));
             is_buffered.then_some(()).ok_or(error)
         })
+    }
+
+    /// Makes the index rows of all cache entries durable, so that they outlive this process. Their bytes are not synced.
+    pub async fn sync_cache_index(&self) -> Result<(), StorageError> {
+        let entry_count = self.packs.cache_entry_count.load(Ordering::SeqCst);
+        if self.packs.synced_cache_entry_count.load(Ordering::SeqCst) < entry_count {
+            self.packs.database.sync().await?;
+            self.packs.synced_cache_entry_count.fetch_max(entry_count, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     fn choose_cache_class(&self, unwritten_bytes: u64) -> WriteClass {
@@ -472,6 +484,7 @@ fn add_cache_entry(packs: &Arc<Packs>, class: WriteClass, id: ObjectId, object: 
     let old = index.get_location(id);
     if !old.is_some_and(Location::is_retained) {
         index.replace_location(id, old, Some(Location { extent, retention_mask: 0 }));
+        packs.cache_entry_count.fetch_add(1, Ordering::SeqCst);
     }
     packs.memory_cache.lock().insert(id, object, extent.length as usize);
     drop(copy);

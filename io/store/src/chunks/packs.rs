@@ -67,6 +67,9 @@ pub(super) struct Packs {
     pub pin_lost: Event,
     /// The value of [`Index::retention_change_count`] that is known to be durable.
     pub synced_change_count: AtomicU64,
+    /// Counts the cache entries that were added to the index, and those of them whose rows are known to be durable.
+    pub cache_entry_count: AtomicU64,
+    pub synced_cache_entry_count: AtomicU64,
 }
 
 impl Packs {

@@ -136,6 +136,15 @@ impl BlockService {
         &self.environment
     }
 
+    /// On a laptop, waits until the cache would outlive this process. Reads go on if the disk is full.
+    pub async fn sync_laptop_cache(&self) {
+        if !self.get_topology().is_server(self.environment.peer_id)
+            && let Err(error) = self.store.sync_cache_index().await
+        {
+            tracing::debug!(%error, "cannot sync the index of the cache");
+        }
+    }
+
     /// Returns the budget that all transfers of this peer's clients share.
     pub fn get_memory_budget(&self) -> Arc<MemoryBudget> {
         self.memory_budget.clone()

@@ -1,15 +1,13 @@
 //! Answers the reads of a disconnected peer from the previous tree of a replaced directory.
+//!
+//! A reply about a path at, above or below a pin either comes from that tree or ends it, so no read goes backward.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
 use meshdrive_core::interface::{
-    Consistency, DirectoryPage, DriveError, DriveResult, DriveStream, FileReader, PageRequest, ReadOptions, VersionInfo,
+    Consistency, DirectoryPage, DriveError, DriveResult, FileReader, PageRequest, ReadOptions, VersionInfo,
 };
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
@@ -43,10 +41,24 @@ impl Pins {
         self.active.lock().iter().filter(|(_, active)| is_selected(&active.path)).map(|(&pin, _)| pin).collect()
     }
 
+    /// Returns the pins at, above and below `path`.
+    fn list_overlapping_pins(&self, path: &DrivePath) -> Vec<PathHash> {
+        self.list_pins_where(|pinned| path.starts_with(pinned) || pinned.starts_with(path))
+    }
+
     /// Resolves `path` in the previous tree of the topmost directory on it that another has replaced, if there is one.
     fn resolve_previous_path(&self, path: &DrivePath) -> Option<DriveResult<PreviousVersion>> {
-        let pins = self.list_pins_where(|pinned| path.starts_with(pinned));
-        if pins.is_empty() || self.preserve_trees().is_empty() {
+        let covering_pins = self.list_pins_where(|pinned| path.starts_with(pinned));
+        if !covering_pins.is_empty() {
+            return self.resolve_in_pins(path, &covering_pins);
+        }
+        // Of a directory above a pin, a tree has only the entry.
+        let resolve_ancestor = |pin| self.resolve_in_pins(path, &[pin]).filter(Result::is_ok);
+        self.list_overlapping_pins(path).into_iter().find_map(resolve_ancestor)
+    }
+
+    fn resolve_in_pins(&self, path: &DrivePath, pins: &[PathHash]) -> Option<DriveResult<PreviousVersion>> {
+        if self.preserve_trees().is_empty() {
             return None;
         }
         let links = self.list_local_links(path);
@@ -91,68 +103,79 @@ impl Pins {
         Ok(PreviousVersion { tree, version, info })
     }
 
-    /// Records that a read has found no file at `path`, or the tombstone `version`. No pin may then serve an earlier one.
-    async fn record_absence(&self, path: &DrivePath, version: Option<Version>) {
+    /// Records that a read has found the tombstone `version` at `path`. No pin may then serve an earlier one.
+    fn record_absence(&self, path: &DrivePath, version: Version) {
         if self.list_pins_where(|pinned| path.starts_with(pinned)).is_empty() {
             return;
         }
         let link = self.list_local_links(path).into_iter().nth(path.iterate_names().count().saturating_sub(1));
-        if let Some((link, version)) = link.zip(version)
+        if let Some(link) = link
             && self.metadata_reader.get_pinned_entry(link).is_some_and(|pinned| pinned.version < version)
             && self.get_newest_entry(link).is_some_and(|newest| newest.version >= version)
         {
             self.metadata_reader.raise_watermark(link, version);
-            self.namespace.sync_watermarks().await;
-        }
-        // The top of a tree is no entry of it, and still exists.
-        if let Some(Ok(PreviousVersion { tree, version, .. })) = self.resolve_previous_path(path)
-            && self.withdraw_previous_entry(tree, version.file_key)
-            && let Err(error) = self.environment.database.sync().await
-        {
-            tracing::debug!(%error, "cannot sync the change of a previous tree");
         }
     }
 
-    /// Ends the previous trees on `path`, where a client has saved or leased something. No later read may show what preceded that.
-    pub async fn record_write(&self, path: &DrivePath) {
-        self.end_previous_trees(path, None).await;
-    }
-
-    /// With `file_id`, the trees end only if `path` now leads to that file.
-    async fn end_previous_trees(&self, path: &DrivePath, file_id: Option<&str>) {
-        let pins = self.list_pins_where(|pinned| path.starts_with(pinned) || pinned.starts_with(path));
+    /// Ends the previous trees on `path`, whose state a client is about to see. Returns whether there were any; the
+    /// reply must then wait for `sync_watermarks`.
+    pub fn record_observation(&self, path: &DrivePath) -> bool {
+        let pins = self.list_overlapping_pins(path);
         if pins.is_empty() || self.preserve_trees().is_empty() {
-            return;
+            return false;
         }
         let links = self.list_local_links(path);
-        if file_id.is_some_and(|file_id| links.last().is_none_or(|link| link.to_string() != file_id)) {
-            return;
-        }
         let trees = pins.iter().flat_map(|&pin| links.iter().map(move |&link| (pin, link)));
-        if trees.filter(|&tree| self.end_previous_tree(tree)).count() > 0
-            && let Err(error) = self.environment.database.sync().await
+        trees.filter(|&tree| self.record_link_observation(tree)).count() > 0
+    }
+
+    /// Calls [`Self::record_observation`] unless `result` says nothing about the state of `path`.
+    pub fn record_reply<T>(&self, path: &DrivePath, result: &DriveResult<T>) {
+        use DriveError::{NotFound, PathConflict, PreconditionRequired, StaleVersion};
+        if matches!(result, Ok(_) | Err(NotFound { .. } | PathConflict(_) | PreconditionRequired(_) | StaleVersion(_)))
         {
-            tracing::debug!(%error, "cannot sync the end of a previous tree");
+            self.record_observation(path);
         }
+    }
+
+    /// Like [`Self::record_reply`]. A read that names a file of another directory by its ID does not depend on `path`.
+    pub fn record_read<T>(&self, path: &DrivePath, options: ReadOptions, result: &DriveResult<T>) {
+        let is_at_path = |file_key| self.list_local_links(path).last() == Some(&file_key);
+        if !self.list_overlapping_pins(path).is_empty() && options.file_key.is_none_or(is_at_path) {
+            self.record_reply(path, result);
+        }
+    }
+
+    /// Returns the trees of the directories that have left their names in the directory at `path`.
+    fn list_child_trees(&self, path: &DrivePath) -> Vec<TreeId> {
+        let directory = match self.list_local_links(path).last() {
+            Some(&link) => self.get_newest_entry(link).as_ref().and_then(get_directory_id),
+            None => Some(DirectoryId::ROOT),
+        };
+        self.preserve_trees().into_iter().filter(|(_, link)| Some(link.directory) == directory).collect()
     }
 }
 
 impl Services {
-    /// Returns the answer of a previous tree to a read of `path`, if `options` permit it.
-    fn find_previous_version(&self, path: &DrivePath, options: ReadOptions) -> Option<DriveResult<PreviousVersion>> {
-        let permits_pinned = match options.consistency {
+    /// Returns whether `options` permit an answer from a previous tree.
+    fn permits_previous_tree(&self, options: ReadOptions) -> bool {
+        let is_recent_enough = match options.consistency {
             Consistency::Offline => true,
-            Consistency::Local => options.prefer_pinned && self.metadata_reader.list_unsynced_shards().is_empty(),
+            Consistency::Local => self.metadata_reader.list_unsynced_shards().is_empty(),
             Consistency::Latest => false,
         };
-        if !permits_pinned || options.min_version > 0 || options.at.is_some() || options.deleted {
-            return None;
-        }
-        let result = self.pins.resolve_previous_path(path)?;
-        let roster = self.roster.get_roster();
-        let is_connected = roster
-            .iterate_servers()
-            .any(|server| server.id != self.environment.peer_id && self.liveness.is_live(server.id));
+        is_recent_enough && options.min_version == 0 && options.at.is_none() && !options.deleted
+    }
+
+    fn is_connected(&self) -> bool {
+        let is_other_live = |id| id != self.environment.peer_id && self.liveness.is_live(id);
+        self.roster.get_roster().iterate_servers().any(|server| is_other_live(server.id))
+    }
+
+    /// Returns the answer of a previous tree to a read of `path`, if `options` permit it.
+    fn find_previous_version(&self, path: &DrivePath, options: ReadOptions) -> Option<DriveResult<PreviousVersion>> {
+        let result = self.pins.resolve_previous_path(path).filter(|_| self.permits_previous_tree(options))?;
+        let is_connected = self.is_connected();
         let is_selected = |PreviousVersion { version, .. }: &PreviousVersion| {
             options.version == Some(version.entry.version)
                 && options.file_key.map_or(!is_connected, |file_key| file_key == version.file_key)
@@ -173,8 +196,61 @@ impl Services {
         Some(self.find_previous_version(path, options)?.map(|previous| previous.info))
     }
 
+    /// Lists `path` from a previous tree, or else from the heads.
+    pub async fn list_pinned_directory(
+        &self,
+        path: &DrivePath,
+        page: &PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<DirectoryPage> {
+        if !self.pins.list_pins_where(|pinned| path.starts_with(pinned)).is_empty()
+            && let Some(result) = self.list_previous_directory(path, page, options).await
+        {
+            return result;
+        }
+        let result = self.namespace.list_selection(path, page, options.into(), self.build_read_policy(path, options));
+        let mut result = result.await;
+        if self.pins.list_overlapping_pins(path).is_empty() || self.pins.preserve_trees().is_empty() {
+            return result;
+        }
+        let mut trees = self.pins.list_child_trees(path);
+        match &mut result {
+            Ok(listing) if self.permits_previous_tree(options) && !self.is_connected() => {
+                self.substitute_previous_entries(path, listing, options).await?;
+                trees.retain(|&(_, link)| {
+                    self.pins.get_newest_entry(link).as_ref().and_then(get_directory_id).is_none()
+                });
+            }
+            Ok(_) => _ = self.pins.record_observation(path),
+            Err(_) => {
+                self.pins.record_reply(path, &result);
+                trees.clear();
+            }
+        }
+        trees.into_iter().for_each(|tree| _ = self.pins.record_link_observation(tree));
+        result
+    }
+
+    /// Replaces each entry of `listing`, a page of `path`, by what a previous tree answers for it.
+    async fn substitute_previous_entries(
+        &self,
+        path: &DrivePath,
+        listing: &mut DirectoryPage,
+        options: ReadOptions,
+    ) -> DriveResult<()> {
+        for entry in std::mem::take(&mut listing.entries) {
+            let previous = path.join(&entry.name).ok().and_then(|child| self.pins.resolve_previous_path(&child));
+            listing.entries.extend(match previous {
+                Some(Ok(previous)) => self.namespace.describe_stored_entry(previous.version, options.timeout).await?,
+                Some(Err(DriveError::NotFound { .. })) => None,
+                _ => Some(entry),
+            });
+        }
+        Ok(())
+    }
+
     /// Lists `path`, if a previous tree answers the read.
-    pub async fn list_previous_directory(
+    async fn list_previous_directory(
         &self,
         path: &DrivePath,
         page: &PageRequest,
@@ -205,44 +281,17 @@ impl Services {
         let Some(previous) = self.find_previous_version(path, options) else {
             let result = self.open_file(path, options).await;
             let is_newest = options.version.is_none() && options.at.is_none();
-            if is_newest && let Err(DriveError::NotFound { version, .. }) = &result {
-                self.pins.record_absence(path, *version).await;
+            if is_newest && let Err(DriveError::NotFound { version: Some(version), .. }) = result {
+                self.pins.record_absence(path, version);
             }
-            return Ok(Arc::new(ObservedReader { reader: result?, pins: self.pins.clone(), path: path.clone() }));
+            self.pins.record_read(path, options, &result);
+            self.namespace.sync_watermarks().await;
+            return result;
         };
         let PreviousVersion { version, info, .. } = previous?;
         if !version.is_file() {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
         Ok(self.open_version(version, info, false))
-    }
-}
-
-/// Ends the previous trees on `path` before it returns content.
-struct ObservedReader {
-    reader: Arc<dyn FileReader>,
-    pins: Arc<Pins>,
-    path: DrivePath,
-}
-
-impl ObservedReader {
-    async fn record_delivery(&self, stream: DriveStream<Bytes>) -> DriveResult<DriveStream<Bytes>> {
-        self.pins.end_previous_trees(&self.path, Some(&self.get_info().file_id)).await;
-        Ok(stream)
-    }
-}
-
-#[async_trait]
-impl FileReader for ObservedReader {
-    fn get_info(&self) -> &VersionInfo {
-        self.reader.get_info()
-    }
-
-    async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
-        self.record_delivery(self.reader.read_range(range, timeout).await?).await
-    }
-
-    async fn stream_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
-        self.record_delivery(self.reader.stream_range(range, timeout).await?).await
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A pin records each directory under its log, its *link*, once it has all files below it. When the link's head no longer
 //! names that directory, the pin's rows below it are copied, before any of them changes. This *previous tree* ends when the
-//! link's new directory is recorded, or when a client gets or saves something in that one.
+//! link's new directory is recorded, or when a reply shows a client anything that follows the departure.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ use crate::pins::Pins;
 const PINNED_DIRECTORIES: Table = Table(102);
 /// Maps a pin's path hash, the link of a previous tree and a file key to a [`PreviousEntry`].
 const PREVIOUS_ENTRIES: Table = Table(106);
+
+const HEAD_PAGE_LENGTH: usize = 1000;
 
 /// A pin and a link.
 pub(super) type TreeId = (PathHash, FileKey);
@@ -47,7 +49,7 @@ pub(super) struct PinnedDirectory {
 pub(super) struct PreviousEntry {
     pub file_key: FileKey,
     pub entry: Entry,
-    /// It is false if a client had got a newer version than the pin.
+    /// It is false if a client had got a newer version than the pin, or had listed a name that the pin lacked.
     pub is_available: bool,
 }
 
@@ -112,16 +114,6 @@ impl Pins {
         self.environment.database.get_value(PREVIOUS_ENTRIES, &[&build_key(tree)[..], &file_key.to_bytes()].concat())
     }
 
-    /// Replaces the entry of `file_key` in `tree` by a tombstone, which no listing shows. Returns whether there was one.
-    pub(super) fn withdraw_previous_entry(&self, tree: TreeId, file_key: FileKey) -> bool {
-        let _guard = self.previous_trees.departed.lock();
-        let Some(mut row) = self.get_previous_entry(tree, file_key) else { return false };
-        (row.entry.kind, row.is_available) = (EntryKind::Tombstone, true);
-        let key = [&build_key(tree)[..], &file_key.to_bytes()].concat();
-        self.environment.database.put_value(PREVIOUS_ENTRIES, key, &row);
-        true
-    }
-
     /// Returns the first `limit` entries of `directory` in `tree` that follow `after`.
     pub(super) fn list_previous_entries(
         &self,
@@ -176,6 +168,8 @@ impl Pins {
             if !visited.insert(directory) {
                 continue;
             }
+            // The rows below replace those of the names that the pin has.
+            self.list_returned_entries(directory).into_iter().for_each(put_entry);
             let files = self.trees.iterate_directory_files(pin, directory);
             for file in files.filter(|file| !self.is_deletion_returned(file.file_key)) {
                 let (entry, is_available) = self.metadata_reader.get_pinned_version(file.file_key)?;
@@ -199,6 +193,21 @@ impl Pins {
             }
         }
         Some(byte_count)
+    }
+
+    /// Returns an unavailable entry for each name of `directory` that this peer has last returned as existing.
+    fn list_returned_entries(&self, directory: DirectoryId) -> Vec<PreviousEntry> {
+        let (mut rows, mut after) = (Vec::new(), None);
+        loop {
+            let heads = self.heads.list_directory(directory, after, HEAD_PAGE_LENGTH);
+            let file_keys = Vec::from_iter(heads.iter().filter_map(|head| head.get_file_key()));
+            let Some(last) = file_keys.last() else { return rows };
+            after = Some(last.name_hash);
+            rows.extend(file_keys.into_iter().filter_map(|file_key| {
+                let entry = self.metadata_reader.get_returned_entry(file_key)?;
+                (entry.kind != EntryKind::Tombstone).then_some(PreviousEntry { file_key, entry, is_available: false })
+            }));
+        }
     }
 
     /// Returns whether the newest version of `file_key` is a tombstone that this peer has returned.
@@ -228,11 +237,32 @@ impl Pins {
     }
 
     /// Records that `pin` has all files below the directory `entry` at `link`. That ends the link's previous tree.
-    pub(super) fn record_directory(&self, (pin, link): TreeId, entry: Entry) {
-        let row = PinnedDirectory { link, entry, state: LinkState::Current };
-        self.store_directory(&mut self.previous_trees.departed.lock(), pin, row);
-        // The head may be newer than `entry`.
+    pub(super) fn record_directory(&self, tree @ (pin, link): TreeId, entry: Entry) {
+        let mut departed = self.previous_trees.departed.lock();
+        // If `entry` has left the link too, only an intact previous tree proves that no client has seen its successor.
+        let is_unobserved = self.get_directory(tree).is_some_and(|old| matches!(old.state, LinkState::Preserved(_)));
+        let mut row = PinnedDirectory { link, entry, state: LinkState::Current };
+        if self.has_departed(&row) && !is_unobserved {
+            row.state = LinkState::Ended;
+        }
+        self.store_directory(&mut departed, pin, row);
         self.previous_trees.changed_links.lock().insert(link);
+    }
+
+    fn has_departed(&self, row: &PinnedDirectory) -> bool {
+        self.get_newest_entry(row.link).is_some_and(|newest| get_directory_id(&newest) != row.entry.directory_id)
+    }
+
+    /// Records that a client has seen the head of the link of `tree`. No reply may then come from an earlier directory.
+    ///
+    /// Returns whether that changes the row.
+    pub(super) fn record_link_observation(&self, tree: TreeId) -> bool {
+        let mut departed = self.previous_trees.departed.lock();
+        let row = self.get_directory(tree).filter(|row| row.state != LinkState::Ended && self.has_departed(row));
+        let Some(row) = row else { return false };
+        self.store_directory(&mut departed, tree.0, PinnedDirectory { state: LinkState::Ended, ..row });
+        self.metadata_reader.require_sync();
+        true
     }
 
     /// Returns whether `tree` was preserved.

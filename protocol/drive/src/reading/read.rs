@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use futures::{StreamExt, stream};
 use meshdrive_blocks::transfer::BlockService;
 use meshdrive_core::content::Holder;
@@ -85,6 +85,7 @@ impl FileReader for VersionReader {
     async fn read_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
         self.namespace.check_not_purged(&self.version)?;
         let range = range.start..range.end.min(self.info.size);
+        let includes_last_byte = range.contains(&self.info.size.saturating_sub(1));
         // Every chunk is local and verified before the first byte is returned, so a failure never truncates a reply.
         let stream = match OpenContent::open(&self.block_service, &self.version, Priority::Interactive, timeout) {
             Some(content) if !range.is_empty() => match content.fetch_range(range.clone(), drop).await {
@@ -102,7 +103,9 @@ impl FileReader for VersionReader {
             }
             _ => stream::empty().boxed(),
         };
-        self.namespace.record_delivered(&self.version).await;
+        // The read watermark is durable. Without the content, a crash would leave no version to read offline.
+        let sync_cache = OptionFuture::from(includes_last_byte.then(|| self.block_service.sync_laptop_cache()));
+        join(self.namespace.record_delivered(&self.version), sync_cache).await;
         Ok(stream)
     }
 

@@ -112,6 +112,9 @@ impl Window {
         };
         self.range.start = end;
         let OpenContent { tree, download } = &self.content;
+        if end == tree.size {
+            block_service.sync_laptop_cache().await;
+        }
         Ok(Some((stream_within_budget(&block_service, tree.clone(), start..end, download.clone()), self)))
     }
 }

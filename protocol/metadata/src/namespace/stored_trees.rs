@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
-use meshdrive_core::interface::{DirectoryPage, DriveResult, PageRequest, VersionInfo};
+use meshdrive_core::interface::{DirectoryEntry, DirectoryPage, DriveResult, PageRequest, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::ListedEntry;
@@ -39,6 +39,16 @@ impl Namespace {
         let version = self.open_version(file_key, entry)?;
         let info = self.describe_version(parent, &version);
         Ok((version, info))
+    }
+
+    /// Describes `version` as an available entry of a listing.
+    pub async fn describe_stored_entry(
+        &self,
+        version: FileVersion,
+        timeout: Duration,
+    ) -> DriveResult<Option<DirectoryEntry>> {
+        let listed = ListedEntry { file_key: version.file_key, entry: version.entry, is_available: true, lease: None };
+        Ok(self.describe_logs(vec![listed], None, false, timeout).await?.pop())
     }
 
     /// Returns one page of `directory`, which is at `path`. `list_entries` gets its ID, a cursor and the page length.

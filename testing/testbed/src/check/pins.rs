@@ -55,7 +55,7 @@ fn iter_pinned_reads<'a>(index: &Index<'a>) -> impl Iterator<Item = (&'a Call, &
     })
 }
 
-fn is_earlier_on_same_disk(index: &Index<'_>, earlier: &Call, call: &Call) -> bool {
+pub(super) fn is_earlier_on_same_disk(index: &Index<'_>, earlier: &Call, call: &Call) -> bool {
     earlier.peer == call.peer
         && earlier.end < call.start
         && !index.faults.iter().any(|fault| fault.resets_peer(&call.peer, earlier.start, call.end))

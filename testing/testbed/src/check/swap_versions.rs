@@ -7,7 +7,7 @@ use super::index::{Index, WriteLog};
 use super::{Rule, Violations};
 use crate::client::Version;
 use crate::content::Content;
-use crate::record::{Call, Change, Reply, Request, WritePart};
+use crate::record::{Call, Change, ReadPart, Reply, Request, WritePart};
 
 /// What the audit has found.
 #[derive(Default)]
@@ -87,7 +87,8 @@ pub(super) fn check_versions(index: &Index<'_>, logs: &[&WriteLog<'_>], violatio
         }
     }
     for &call in &index.calls {
-        if let (Request::Read { path, .. }, Reply::File { etag, content, .. }) = (&call.request, &call.reply)
+        if let (Request::Read { path, part: ReadPart::Whole, .. }, Reply::File { etag, content, .. }) =
+            (&call.request, &call.reply)
             && audited.contents.get(etag.as_str()) != Some(&content)
         {
             violations.add(Rule::Integrity, format!("{path}: the audit has other content for {etag}"), [call]);

@@ -3,6 +3,8 @@
 //! Paths have the form `RUN/DIRECTORY/FILE`. The audit's histories give the final path of each version, and the moves,
 //! which were made one at a time, give the earlier names of its directory.
 
+mod pinned_reads;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::directories::{check_file_write, check_retries};
@@ -113,6 +115,7 @@ pub(super) fn check_swaps(index: &Index<'_>, violations: &mut Violations) {
     }
     check_versions(index, &file_logs, violations);
     check_absences(index, &file_logs, &moves, violations);
+    pinned_reads::check_pinned_reads(index, &file_logs, &moves, &final_paths, violations);
     if moves.is_empty() && move_logs.len() >= MIN_MOVES_FOR_A_SUCCESS {
         violations.add(Rule::Progress, format!("none of {} directory moves succeeded", move_logs.len()), []);
     }

@@ -133,6 +133,11 @@ impl MetadataReader {
         self.visibility_filter.watermarks.get_watermark(file_key).entry
     }
 
+    /// Makes the next [`MetadataReader::sync_watermarks`] cover all rows that have been written so far.
+    pub fn require_sync(&self) {
+        self.visibility_filter.watermarks.require_sync();
+    }
+
     /// Returns the version of `file_key` that a pin keeps, and whether no client has got a newer one.
     pub fn get_pinned_version(&self, file_key: FileKey) -> Option<(Entry, bool)> {
         let PinnedVersion { entry, delivered_version } = self.visibility_filter.read_pinned_version(file_key)?;

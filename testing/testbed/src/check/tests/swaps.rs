@@ -109,3 +109,28 @@ fn latest_read_must_return_a_saved_file_unless_its_directory_has_moved() {
         add_audit(record.add_call("reader", read, reply), directory, &[1]).assert_violations(expected);
     }
 }
+
+#[test]
+fn pinned_read_must_not_go_back_to_a_replaced_directory_or_deny_a_file() {
+    let build_read = |part| Request::Read { path: "run/left/file".to_owned(), mode: ReadMode::Pinned, part };
+    let new_file = || Reply::File { version: 1, etag: "new".to_owned(), key_version: 1, content: Content::default() };
+    let not_found = || build_problem(404, "not_found");
+    let cases = [
+        (build_file(1, &[]), build_file(1, &[1]), &[][..]),
+        (build_file(1, &[]), not_found(), &[]),
+        (new_file(), build_file(1, &[1]), &[Rule::MonotonicReads]),
+        (new_file(), not_found(), &[Rule::OfflineReads]),
+    ];
+    for (first_reply, second_reply, expected) in cases {
+        let mut record = create_record();
+        add_append(&mut record, Reply::Versions(vec![build_version(1, 1)]));
+        add_move(&mut record, 10, "left", "archive");
+        add_move(&mut record, 11, "right", "left");
+        record.add_call("laptop", build_read(ReadPart::Metadata), first_reply);
+        record.add_call("laptop", build_read(ReadPart::Whole), second_reply);
+        let new_version = Version { etag: "new".to_owned(), file_id: "new".to_owned(), ..build_version(1, 1) };
+        let history = Request::History { path: "run/left/file".to_owned(), is_latest: true };
+        add_audit(&mut record, "archive", &[1]).add_call("auditor", history, Reply::Versions(vec![new_version]));
+        record.assert_violations(expected);
+    }
+}
