@@ -92,6 +92,22 @@ fn unavailable_part_blocks_the_other_and_never_falls_back_behind_it() {
 }
 
 #[test]
+fn part_passes_if_the_stored_head_of_the_other_is_superseded_and_collected() {
+    for policy in [LOCAL, LATEST] {
+        let laptop = get_laptop(SLOW_SITE);
+        let (cluster, pair) = prepare_pair(laptop);
+        // The first change of a file is pushed, and ends its subscription.
+        cluster.commit_intent(&pair);
+        cluster.commit_primary(&pair);
+        cluster.run_for(VISIBILITY_LIMIT);
+        cluster.write_file(pair.primary.0);
+        cluster.run_for(VISIBILITY_LIMIT);
+        cluster.set_available(pair.primary.0, 2, false);
+        assert_eq!(cluster.read_version(laptop, pair.secondary.0, policy), Ok(2));
+    }
+}
+
+#[test]
 fn latest_read_of_an_intent_asks_the_primary_log() {
     for reader in list_readers() {
         let (cluster, pair) = prepare_pair(reader);

@@ -320,10 +320,21 @@ impl VisibilityFilter {
     /// Checks that every part of the transaction of `entry` is known here with its directories, and is superseded
     /// or passes.
     async fn check_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> Readiness {
-        let Some(parts) = self.fetch_transaction(file_key, entry, read).await else { return Readiness::Incomplete };
-        let parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).chain([(file_key, entry)]).collect();
+        let Some(mut parts) = self.fetch_transaction(file_key, entry, read).await else { return Readiness::Incomplete };
+        parts.push((file_key, entry.clone()));
+        let mut parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).collect();
         let results = self.check_dependencies(&parts, read).await;
-        if results.iter().zip(&parts).all(|(result, (_, part))| result.is_ok() || self.may_be_lost(part)) {
+        let is_blocking = |&(result, (_, part)): &(&Result<(), Blocker>, &(FileKey, &Entry))| {
+            result.is_err() && !self.may_be_lost(part)
+        };
+        let blocking_keys = Vec::from_iter(results.iter().zip(&parts).filter(is_blocking).map(|(_, &(key, _))| key));
+        // The local head of another part may be old, and the content of a superseded version is collected.
+        let other_keys = Vec::from_iter(blocking_keys.iter().copied().filter(|&part_key| part_key != file_key));
+        self.transactions.refresh_parts(other_keys, self.limit_wait(read)).await;
+        parts.retain(|&(part_key, part)| {
+            part_key == file_key || self.transactions.read_entry(part_key, part.version + 1).is_none()
+        });
+        if !parts.iter().any(|(part_key, _)| blocking_keys.contains(part_key)) {
             return Readiness::Ready;
         }
         let find_replaced_file = |&(part_key, part): &(FileKey, &Entry)| {

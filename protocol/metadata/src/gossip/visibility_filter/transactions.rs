@@ -139,7 +139,6 @@ impl Transactions {
     /// Fetches the heads of the missing ones among `parts`: from this laptop's servers, or else from a quorum.
     /// The parts that it cannot fetch stay missing.
     pub async fn fetch_parts(&self, mut parts: Vec<(FileKey, Version)>, read: Read) {
-        let Context { environment, consensus, .. } = &*self.context;
         let mut list_missing = || {
             parts.retain(|&(file_key, version)| self.read_entry(file_key, version).is_none());
             parts.iter().map(|&(file_key, _)| file_key).collect::<Vec<_>>()
@@ -147,12 +146,26 @@ impl Transactions {
         if !read.is_latest() {
             let _ = self.source.refresh_files(&list_missing(), read).await;
         }
+        self.read_at_quorums(list_missing(), read).await;
+    }
+
+    /// Makes the heads of `file_keys` as recent as `read` asks for, if that is possible.
+    pub async fn refresh_parts(&self, file_keys: Vec<FileKey>, read: Read) {
+        if read.is_latest() {
+            self.read_at_quorums(file_keys, read).await;
+        } else if !file_keys.is_empty() {
+            let _ = self.source.refresh_files(&file_keys, read).await;
+        }
+    }
+
+    async fn read_at_quorums(&self, file_keys: Vec<FileKey>, read: Read) {
+        let Context { environment, consensus, .. } = &*self.context;
         let read_head = |file_key| async move {
             let _ = consensus
                 .reader
                 .read_latest(LogId::File(file_key), environment.get_remaining_time(read.deadline))
                 .await;
         };
-        stream::iter(list_missing()).for_each_concurrent(MAX_CONCURRENT_FETCHES, read_head).await;
+        stream::iter(file_keys).for_each_concurrent(MAX_CONCURRENT_FETCHES, read_head).await;
     }
 }
