@@ -13,10 +13,9 @@ async fn a_lease_excludes_every_write_without_its_epoch() -> Result<()> {
     let (_fleet, holder, rival) = launch_small_fleet().await?;
     let base = holder.create("file", "a").await?;
     let lease = holder.acquire_lease("file", LONG_TIMEOUT).await?;
-    assert_eq!(
-        (lease.lease_epoch, lease.ttl_ms, lease.version, lease.etag.as_ref()),
-        (2, 60_000, Some(1), Some(&base.etag))
-    );
+    let epoch = lease.lease_epoch;
+    assert!((base.lease_epoch + 1..1 << 53).contains(&epoch), "{epoch}");
+    assert_eq!((lease.ttl_ms, lease.version, lease.etag.as_ref()), (60_000, Some(1), Some(&base.etag)));
     for client in [&holder, &rival] {
         assert_problem(client.acquire_lease("file", LONG_TIMEOUT).await, 423, "lease_held");
         assert_problem(client.delete("file", &base.etag).await, 423, "lease_held");
@@ -26,14 +25,27 @@ async fn a_lease_excludes_every_write_without_its_epoch() -> Result<()> {
         assert!(body["remaining_ms"].as_u64().is_some_and(|remaining| (1..=60_000).contains(&remaining)), "{body}");
     }
 
-    holder.renew_lease("file", 2).await?;
-    assert_eq!(holder.append("file", "b").with_lease(2).await?.lease_epoch, 2);
-    assert_problem(holder.overwrite("file", &base.etag, "x").with_lease(2).await, 412, "stale_version");
+    holder.renew_lease("file", epoch).await?;
+    assert_eq!(holder.append("file", "b").with_lease(epoch).await?.lease_epoch, epoch);
+    assert_problem(holder.overwrite("file", &base.etag, "x").with_lease(epoch).await, 412, "stale_version");
     assert_problem(rival.append("file", "x").await, 423, "lease_held");
-    holder.release_lease("file", 2).await?;
-    assert_problem(holder.append("file", "x").with_lease(2).await, 409, "stale_lease");
-    assert_eq!(rival.append("file", "c").await?.lease_epoch, 3);
+    holder.release_lease("file", epoch).await?;
+    assert_problem(holder.append("file", "x").with_lease(epoch).await, 409, "stale_lease");
+    assert_eq!(rival.append("file", "c").await?.lease_epoch, epoch + 1);
     assert_eq!(read_latest(&holder, "file").await?, "abc");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_in_the_root_directory_refuses_the_ended_lease_of_its_other_end() -> Result<()> {
+    let (_fleet, holder, _) = launch_small_fleet().await?;
+    let (source, destination) = (holder.create("from", "a").await?, holder.create("to", "b").await?);
+    let ended_epoch = holder.acquire_lease("to", LONG_TIMEOUT).await?.lease_epoch;
+    holder.release_lease("to", ended_epoch).await?;
+    let live_epoch = holder.acquire_lease("from", LONG_TIMEOUT).await?.lease_epoch;
+    let build_move = |epoch| holder.move_path("from", &source.etag, "to", Some(&destination.etag)).with_lease(epoch);
+    assert!(build_move(ended_epoch).await.is_err());
+    build_move(live_epoch).await?;
     Ok(())
 }
 

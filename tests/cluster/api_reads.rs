@@ -184,3 +184,21 @@ async fn a_write_refuses_the_parameters_of_other_routes_and_changes_nothing() ->
     writer.delete("file", &etag).with_consistency(Consistency::Latest).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn a_parameter_or_condition_that_would_be_ignored_is_refused() -> Result<()> {
+    let (_fleet, writer, _) = launch_small_fleet().await?;
+    let etag = writer.create("directory/file", "text").await?.etag;
+    for name in ["version", "min_version"] {
+        assert_problem(writer.list_directory("directory").with_query(name, 7).await, 400, "invalid_request");
+    }
+    assert_problem(writer.get_history("directory/file").with_version(1).await, 400, "invalid_request");
+    assert_problem(writer.read("directory/file").with_query("offset", 1).await, 400, "invalid_request");
+    let append =
+        writer.append("directory/file", "X").with_header("If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT");
+    assert_problem(append.await, 400, "invalid_request");
+    let rename = writer.move_path("directory/file", &etag, "other", None).with_header("Meshdrive-Mode", "600");
+    assert_problem(rename.await, 400, "invalid_request");
+    assert_eq!(read_latest(&writer, "directory/file").await?, "text");
+    Ok(())
+}

@@ -99,7 +99,9 @@ impl Drive for HttpDrive {
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
         let call = Call::new(self, Method::POST, "/v1/moves").with_json(&request);
-        call.with_write_options(WriteOptions { lease_epoch: None, ..options })?.receive_json().await
+        let options =
+            WriteOptions { lease_epoch: None, releases_lease: false, attributes: Default::default(), ..options };
+        call.with_write_options(options)?.receive_json().await
     }
 
     async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {

@@ -71,6 +71,26 @@ impl FromHead for ReadOptions {
     }
 }
 
+/// The options of a read of a directory's entries, which have no common version.
+pub struct ListingOptions(pub ReadOptions);
+
+impl FromHead for ListingOptions {
+    fn from_head(head: &Parts) -> DriveResult<Self> {
+        let options = ReadOptions::from_head(head)?;
+        let selectors = [
+            ("version", options.version.is_some()),
+            ("min_version", options.min_version > 0),
+            ("file_id", options.file_key.is_some()),
+        ];
+        match selectors.into_iter().find(|&(_, is_set)| is_set) {
+            Some((name, _)) => Err(DriveError::InvalidRequest(format!(
+                "a listing does not take the parameter {name}; use at, or consistency=latest"
+            ))),
+            None => Ok(Self(options)),
+        }
+    }
+}
+
 impl FromHead for WriteOptions {
     fn from_head(head: &Parts) -> DriveResult<Self> {
         // A `PUT` without `If-Match` only creates. Any other precondition must not be ignored.
@@ -78,6 +98,14 @@ impl FromHead for WriteOptions {
         let check_value = |text: &str| (is_creation && text == "*").then_some(());
         let condition =
             parse_header(&head.headers, &header::IF_NONE_MATCH, "*, on a PUT without If-Match", check_value)?;
+        // RFC 9110 ignores it beside `If-Match`, and where nothing exists.
+        if head.headers.contains_key(header::IF_UNMODIFIED_SINCE)
+            && !head.headers.contains_key(header::IF_MATCH)
+            && head.method != Method::PUT
+        {
+            let detail = "a write does not take the header If-Unmodified-Since; send If-Match";
+            return Err(DriveError::InvalidRequest(detail.to_owned()));
+        }
         let options = WriteHeaders::decode(&head.headers)?.into_options(Duration::from_head(head)?);
         Ok(Self { must_create: condition.is_some(), ..options })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshdrive_consensus::paxos::{Draft, LatestState, LiveLease};
 use meshdrive_core::environment::Senders;
-use meshdrive_core::ids::{DirectoryId, LeaseEpoch};
+use meshdrive_core::ids::LeaseEpoch;
 use meshdrive_core::interface::{DriveError, DriveResult, LeaseGrant, LeaseHolder, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{LogId, Record, RecordKind};
@@ -67,10 +67,10 @@ impl Namespace {
         write.describe_grant(&committed.record).await
     }
 
-    /// Clients send an epoch with a path, which the move of a directory can lead to another log. So below the root
-    /// directory, each log's first lease takes an epoch from the clock, in microseconds, that no other log has had.
+    /// Clients send an epoch with a path, which the move of a directory can lead to another log, or with a move, which
+    /// has two. So each log's first lease takes an epoch from the clock, in microseconds, that no other log has had.
     fn choose_min_epoch(&self, state: &LogState) -> LeaseEpoch {
-        if state.file_key.directory == DirectoryId::ROOT || state.lease_epoch > MIN_INITIAL_EPOCH {
+        if state.lease_epoch > MIN_INITIAL_EPOCH {
             return 0;
         }
         let time_us = (self.environment.runtime.get_wall_time_ns() / 1000).unsigned_abs();

@@ -4,13 +4,13 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use meshdrive_client::wire::{PageQuery, ReadQuery, WriteHeaders};
-use meshdrive_core::interface::{DirectoryPage, PageRequest, ReadOptions, WriteOptions};
+use meshdrive_core::interface::{DirectoryPage, PageRequest, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
 use super::writes::Saved;
 use crate::api::Backend;
 use crate::api::error::ApiResult;
-use crate::api::extract::{EntryPath, Parsed};
+use crate::api::extract::{EntryPath, ListingOptions, Parsed};
 
 /// List a directory
 ///
@@ -25,7 +25,7 @@ pub async fn list_directory(
     State(backend): State<Backend>,
     Parsed(path): Parsed<DrivePath>,
     Parsed(page): Parsed<PageRequest>,
-    Parsed(options): Parsed<ReadOptions>,
+    Parsed(ListingOptions(options)): Parsed<ListingOptions>,
     request_headers: HeaderMap,
 ) -> ApiResult<Response> {
     let page = backend.drive.list_directory(&path, page, options).await?;

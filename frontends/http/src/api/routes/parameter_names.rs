@@ -13,27 +13,20 @@ use super::openapi::list_query_parameters;
 use crate::api::error::ApiResult;
 use crate::api::extract::Parameters;
 
-/// The token check reads these from a download link.
-const LINK_PARAMETERS: [&str; 2] = ["expires", "signature"];
-/// Any write takes these, because ignoring them changes no data: it acts on the newest version, and a renewal keeps
+/// Any read takes these. The token check reads the first two from a download link, and `stream` changes no reply.
+const READ_PARAMETERS: [&str; 3] = ["expires", "signature", "stream"];
+/// Any call takes these, because ignoring them changes no data: a write acts on the newest version, and a renewal keeps
 /// the lease's lifetime.
 const HARMLESS_PARAMETERS: [&str; 4] = ["consistency", "min_version", "prefer_pinned", "ttl_ms"];
 
-struct ExpectedNames {
-    /// A read takes the parameters of any route.
-    reads: BTreeSet<String>,
-    /// By the route's pattern and the method.
-    writes: HashMap<(String, Method), BTreeSet<String>>,
-}
-
-static EXPECTED_NAMES: LazyLock<ExpectedNames> = LazyLock::new(|| {
-    let mut expected = ExpectedNames { reads: LINK_PARAMETERS.map(String::from).into(), writes: HashMap::new() };
+/// By the route's pattern and the method.
+static EXPECTED_NAMES: LazyLock<HashMap<(String, Method), BTreeSet<String>>> = LazyLock::new(|| {
+    let mut expected = HashMap::new();
     for (template, method, mut names) in list_query_parameters() {
-        expected.reads.extend(names.clone());
         names.extend(HARMLESS_PARAMETERS.map(String::from));
-        for pattern in expand_template(&template).into_iter().filter(|_| !method.is_safe()) {
-            expected.writes.insert((pattern, method.clone()), names.clone());
-        }
+        names.extend(READ_PARAMETERS.map(String::from).into_iter().filter(|_| method.is_safe()));
+        expected
+            .extend(expand_template(&template).into_iter().map(|pattern| ((pattern, method.clone()), names.clone())));
     }
     expected
 });
@@ -43,8 +36,9 @@ pub(super) async fn check_parameter_names(
     Parameters(query): Parameters<BTreeMap<String, String>>,
     request: Request,
 ) -> ApiResult<Request> {
-    let route = (pattern.as_str().to_owned(), request.method().clone());
-    let expected = EXPECTED_NAMES.writes.get(&route).unwrap_or(&EXPECTED_NAMES.reads);
+    let method = if request.method() == Method::HEAD { Method::GET } else { request.method().clone() };
+    // The router refuses a method that the route does not have.
+    let Some(expected) = EXPECTED_NAMES.get(&(pattern.as_str().to_owned(), method)) else { return Ok(request) };
     match query.keys().find(|name| !expected.contains(*name)) {
         Some(name) => {
             Err(DriveError::InvalidRequest(format!("unknown query parameter {name:?}; expected one of {expected:?}"))

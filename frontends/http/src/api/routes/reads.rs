@@ -10,7 +10,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use meshdrive_client::stream_across_outages;
 use meshdrive_client::wire::{FileLocation, PageQuery, ProblemDetails, ReadQuery, StreamQuery, parse_header};
-use meshdrive_core::interface::{DriveResult, FileReader, HistoryPage, PageRequest, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{
+    DriveError, DriveResult, FileReader, HistoryPage, PageRequest, ReadOptions, VersionInfo,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::api::Backend;
@@ -160,6 +162,10 @@ pub async fn list_history(
     Parsed(page): Parsed<PageRequest>,
     Parsed(options): Parsed<ReadOptions>,
 ) -> ApiResult<Json<HistoryPage>> {
+    if options.version.is_some() {
+        let detail = "a history does not take the parameter version; use /v1/info";
+        return Err(DriveError::InvalidRequest(detail.to_owned()).into());
+    }
     Ok(Json(backend.drive.list_history(&path, page, options).await?))
 }
 

@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::tree_requests::{TreeOperation, TreeRequest};
 use crate::api::Backend;
 use crate::api::error::ApiResult;
-use crate::api::extract::{EntryPath, Parameters, Parsed, parse_time};
+use crate::api::extract::{EntryPath, ListingOptions, Parameters, Parsed, parse_time};
 
 /// The most items of each list in a reply.
 const MAX_ITEM_COUNT: usize = 1000;
@@ -105,7 +105,7 @@ pub async fn search_tree(
     Parsed(path): Parsed<DrivePath>,
     Parameters(query): Parameters<SearchQuery>,
     Parsed(page): Parsed<PageRequest>,
-    Parsed(options): Parsed<ReadOptions>,
+    Parsed(ListingOptions(options)): Parsed<ListingOptions>,
 ) -> ApiResult<Json<SearchResult>> {
     let limit = select_limit(&page);
     let matches = meshdrive_client::trees::search_tree(&*backend.drive, path, query.pattern.parse()?, options).boxed();
@@ -126,7 +126,7 @@ pub async fn list_changes(
     Parsed(path): Parsed<DrivePath>,
     Parameters(ChangeQuery { member, since }): Parameters<ChangeQuery>,
     Parsed(page): Parsed<PageRequest>,
-    Parsed(options): Parsed<ReadOptions>,
+    Parsed(ListingOptions(options)): Parsed<ListingOptions>,
 ) -> ApiResult<Json<ChangeList>> {
     let filter = ChangeFilter { member, since_ns: since.map(|text| parse_time("since", &text)).transpose()? };
     let limit = select_limit(&page);

@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
 use meshdrive_core::interface::{
-    DriveError, DriveResult, MoveRequest, VersionInfo, WriteMode, WriteOptions, parse_file_id,
+    Attributes, DriveError, DriveResult, MoveRequest, VersionInfo, WriteMode, WriteOptions, parse_file_id,
 };
 use utoipa::IntoResponses;
 
@@ -208,6 +208,10 @@ pub async fn move_entry(
     Parsed(options): Parsed<WriteOptions>,
     JsonBody(mut request): JsonBody<MoveRequest>,
 ) -> ApiResult<Saved> {
+    if options.releases_lease || options.attributes != Attributes::default() {
+        let detail = "a move sets no attributes and releases no lease; send those headers with another call";
+        return Err(DriveError::InvalidRequest(detail.to_owned()).into());
+    }
     // No precondition in a header is ignored.
     let build_error = |name| DriveError::InvalidRequest(format!("the header {name} matches neither end of the move"));
     if let Some(etag) = options.base_etag.as_ref().filter(|&etag| request.to_etag.as_ref() != Some(etag))
