@@ -182,3 +182,30 @@ async fn retry_of_an_incomplete_tree_request_is_refused_if_another_directory_has
     assert_problem(change_tree(Method::POST, "job").await, 400, "invalid_request");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_retry_of_a_tree_deletion_changes_only_what_its_first_call_planned() -> Result<()> {
+    let (_fleet, ana, ben) = launch_small_fleet().await?;
+    // The plan of the first call has two pages.
+    let creations =
+        (0..1010).map(|index| ana.create(&format!("job/old/{index}"), "").with_timeout(LONG_TIMEOUT).into_future());
+    futures::stream::iter(creations).buffer_unordered(32).try_collect::<Vec<_>>().await?;
+    ben.create("job/open", "a").await?;
+    ben.create("results/survey", "survey").await?;
+    let results = ben.create_directory("results").await?;
+    let empty = ben.create_directory("empty").await?;
+    let epoch = ben.acquire_lease("job/open", LONG_TIMEOUT * 10).await?.lease_epoch;
+    let delete_tree = || {
+        let call = ana.build_call::<serde_json::Value>(Method::DELETE, "/v1/trees/job");
+        call.with_idempotency_key("key").with_timeout(LONG_TIMEOUT)
+    };
+    assert_eq!(delete_tree().await?["deleted_count"], 1011);
+    ben.move_path("results", results["etag"].as_str().context("the reply has no etag")?, "job/results", None).await?;
+    ben.move_path("empty", empty["etag"].as_str().context("the reply has no etag")?, "job/empty", None).await?;
+    ben.release_lease("job/open", epoch).await?;
+
+    let report = delete_tree().await?;
+    assert_eq!((&report["deleted_count"], &report["changes"][0]["path"]), (&1.into(), &"job/open".into()), "{report}");
+    assert_eq!(read_latest(&ben, "job/results/survey").await?, "survey");
+    Ok(())
+}

@@ -105,3 +105,30 @@ async fn only_an_admin_breaks_a_lease() -> Result<()> {
     assert_eq!(rival.create("missing", "a").await?.version, 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn the_keyed_retry_of_a_release_gets_the_first_result() -> Result<()> {
+    let (_fleet, holder, rival) = launch_small_fleet().await?;
+    let epoch = holder.acquire_lease("job/plan", LONG_TIMEOUT).with_idempotency_key("key").await?.lease_epoch;
+    holder.release_lease("job/plan", epoch).with_idempotency_key("key").await?;
+    let later_epoch = rival.acquire_lease("job/plan", LONG_TIMEOUT).await?.lease_epoch;
+    holder.release_lease("job/plan", epoch).with_idempotency_key("key").await?;
+    assert_problem(holder.release_lease("job/plan", epoch).with_idempotency_key("other").await, 409, "stale_lease");
+    rival.renew_lease("job/plan", later_epoch).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_live_lease_is_not_reported_as_stale() -> Result<()> {
+    let (_fleet, holder, rival) = launch_small_fleet().await?;
+    let etag = holder.create("job/draft", "a").await?.etag;
+    let epoch = holder.acquire_lease("job/draft", LONG_TIMEOUT).await?.lease_epoch;
+    rival.acquire_lease("job/final", LONG_TIMEOUT).await?;
+    assert_problem(holder.move_path("job/draft", &etag, "job/final", None).with_lease(epoch).await, 423, "lease_held");
+
+    let epoch = holder.acquire_lease("site/new", LONG_TIMEOUT).await?.lease_epoch;
+    rival.remove_directory("site").await?;
+    rival.create("site", "file").await?;
+    assert_problem(holder.create("site/new", "a").with_lease(epoch).await, 409, "path_conflict");
+    Ok(())
+}

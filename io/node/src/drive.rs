@@ -162,6 +162,10 @@ impl Drive for Node {
         self.explain_result(self.namespace.release_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
     }
 
+    async fn release_lease_once(&self, path: &DrivePath, lease_epoch: u64, options: WriteOptions) -> DriveResult<()> {
+        self.explain_result(self.namespace.release_lease_once(path, lease_epoch, options).await, REQUEST_OUTCOME)
+    }
+
     async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>> {
         self.explain_result(self.namespace.get_lease_holder(path, timeout).await, READ_OUTCOME)
     }

@@ -1,5 +1,6 @@
 //! Operations on whole trees, built from those of a [`meshdrive_core::interface::Drive`]. The command line and the HTTP API share them.
 
+mod baseline;
 mod changes;
 mod comparison;
 mod displacements;
@@ -13,6 +14,7 @@ mod steps;
 mod undeletions;
 mod walk;
 
+pub use self::baseline::Baseline;
 pub use self::changes::{ChangeFilter, list_changes, stream_history};
 pub use self::comparison::{hash_content, list_earlier_encryptions};
 pub use self::plans::{TreeAction, TreeChange, TreePlan};

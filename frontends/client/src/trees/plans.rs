@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::trees::baseline::compute_fingerprint;
 use crate::trees::displacements::{Displacement, plan_displacements};
 use crate::trees::file_sets::group_changes;
 use crate::trees::steps::TreeStep;
@@ -64,6 +65,9 @@ pub struct TreeChange {
     /// The `content_id` of the file that a restore overwrites.
     #[serde(skip)]
     pub(super) replaced_content_id: Option<String>,
+    /// The fingerprint of the entry that is replaced or deleted.
+    #[serde(skip)]
+    pub(super) fingerprint: Option<String>,
     /// The rename that frees `path`, or a path above it, for an entry of the other kind.
     #[serde(skip)]
     pub(super) displacement: Option<Arc<Displacement>>,
@@ -78,13 +82,15 @@ impl TreeChange {
             past: Some(Box::new(past)),
             base_etag: current.and_then(|current| current.etag.clone()),
             replaced_content_id: current.and_then(|current| current.content_id.clone()),
+            fingerprint: current.and_then(compute_fingerprint),
             displacement: None,
         }
     }
 
     pub(super) fn build_deletion(path: DrivePath, current: DirectoryEntry) -> Self {
+        let fingerprint = compute_fingerprint(&current);
         let (action, kind, base_etag) = (TreeAction::Delete, current.kind, current.etag);
-        Self { path, action, kind, past: None, base_etag, replaced_content_id: None, displacement: None }
+        Self { path, action, kind, past: None, base_etag, replaced_content_id: None, fingerprint, displacement: None }
     }
 
     pub(super) fn get_order(&self) -> (Phase, Stage) {
@@ -131,6 +137,11 @@ impl TreePlan {
     /// Returns the steps in their order.
     pub fn get_steps(&self) -> &[TreeStep] {
         &self.steps
+    }
+
+    /// Returns a fingerprint of each entry that the plan replaces or deletes, for a [`crate::trees::Baseline::Plan`].
+    pub fn get_fingerprints(&self) -> Vec<&str> {
+        self.steps.iter().flat_map(TreeStep::get_changes).filter_map(|change| change.fingerprint.as_deref()).collect()
     }
 
     /// Calls `apply` for each step, `job_count` at once, and streams the results. A failure does not stop the others.

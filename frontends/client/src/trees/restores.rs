@@ -12,7 +12,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{StartTime, TreeChange, TreePlan, list_tree};
+use crate::trees::{Baseline, TreeChange, TreePlan, list_tree};
 
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
 
@@ -38,12 +38,12 @@ pub(super) fn build_quorum_options(timeout: Duration) -> ReadOptions {
 
 /// Plans the writes that make the file or tree at `root` as it was at `time_ns`. It must have existed then.
 ///
-/// The write to a file that was saved since `start_time` is refused.
+/// The write to an entry outside `baseline` is refused.
 pub async fn plan_restore(
     drive: &dyn Drive,
     root: &DrivePath,
     time_ns: i64,
-    start_time: StartTime,
+    baseline: impl Into<Baseline>,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
@@ -59,21 +59,21 @@ pub async fn plan_restore(
         result => Some(convert_version(result?)),
     };
     let root = EntryPair { path: past.path.clone(), past: Some(convert_version(past)), current };
-    compare_trees(drive, root, Some(time_ns), start_time, options).await
+    compare_trees(drive, root, Some(time_ns), &baseline.into(), options).await
 }
 
 /// Plans the deletion of the file or tree at `root`.
 pub async fn plan_deletion(
     drive: &dyn Drive,
     root: &DrivePath,
-    start_time: StartTime,
+    baseline: impl Into<Baseline>,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
     let current = drive.get_info(root, options).await?;
     let root =
         EntryPair { path: current.path.clone(), current: Some(convert_version(current)), ..EntryPair::default() };
-    compare_trees(drive, root, None, start_time, options).await
+    compare_trees(drive, root, None, &baseline.into(), options).await
 }
 
 pub(super) fn convert_version(info: VersionInfo) -> DirectoryEntry {
@@ -89,14 +89,14 @@ async fn compare_trees(
     drive: &dyn Drive,
     root: EntryPair,
     time_ns: Option<i64>,
-    start_time: StartTime,
+    baseline: &Baseline,
     options: ReadOptions,
 ) -> DriveResult<TreePlan> {
     let visit = |directory: EntryPair| async move {
         let (mut findings, mut directories) = (Vec::new(), Vec::new());
         match list_children(drive, &directory, time_ns, options).await {
             Ok(children) => {
-                directories.extend(children.filter_map(|child| compare_entries(child, start_time, &mut findings)))
+                directories.extend(children.filter_map(|child| compare_entries(child, baseline, &mut findings)))
             }
             Err(error) => return (vec![Err(error)], directories),
         }
@@ -116,7 +116,7 @@ async fn compare_trees(
         })
     };
     let mut root_findings = Vec::new();
-    let root_directory = compare_entries(root, start_time, &mut root_findings);
+    let root_directory = compare_entries(root, baseline, &mut root_findings);
     let findings = stream::iter(root_directory).flat_map(|root| visit_concurrently(root, visit, |_| true));
     let findings = stream::iter(root_findings).map(Ok).chain(findings);
     let mut results = findings.map_ok(confirm_finding).try_buffer_unordered(MAX_CONCURRENT_COMPARISONS).boxed();
@@ -137,11 +137,8 @@ fn is_directory(entry: Option<&DirectoryEntry>) -> bool {
 }
 
 /// Adds the findings about `pair` itself. Returns it if there is a directory below it to compare.
-fn compare_entries(mut pair: EntryPair, start_time: StartTime, findings: &mut Vec<Finding>) -> Option<EntryPair> {
-    // Without an etag, a write to this file is refused.
-    if let Some(current) = pair.current.as_mut().filter(|current| start_time.precedes_save(current)) {
-        current.etag = None;
-    }
+fn compare_entries(mut pair: EntryPair, baseline: &Baseline, findings: &mut Vec<Finding>) -> Option<EntryPair> {
+    pair.current.iter_mut().for_each(|current| baseline.protect_entry(current));
     match (pair.past.clone(), pair.current.clone()) {
         (Some(past), Some(current)) if past.kind == current.kind => {
             let build_change = || TreeChange::build_restore(pair.path.clone(), past.clone(), Some(&current));

@@ -96,6 +96,11 @@ pub trait Drive: Send + Sync {
     /// Ends the lease with `lease_epoch`.
     async fn release_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<()>;
 
+    /// Like [`Self::release_lease`]. On a peer, a retry with the idempotency key in `options` gets the first result.
+    async fn release_lease_once(&self, path: &DrivePath, lease_epoch: u64, options: WriteOptions) -> DriveResult<()> {
+        self.release_lease(path, lease_epoch, options.timeout).await
+    }
+
     /// Asks a quorum who holds the lease of `path` now.
     async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>>;
 

@@ -89,8 +89,23 @@ impl Namespace {
 
     /// Ends the lease of `path` that has `lease_epoch`.
     pub async fn release_lease(&self, path: &DrivePath, lease_epoch: LeaseEpoch, timeout: Duration) -> DriveResult<()> {
-        let write = self.begin_leased_write(path, lease_epoch, timeout).await?;
-        write.commit_draft(write.build_request(), |_| Ok(Draft::Release)).await.map(drop)
+        self.release_lease_once(path, lease_epoch, WriteOptions { timeout, ..WriteOptions::default() }).await
+    }
+
+    /// Like [`Self::release_lease`], but a retry with the idempotency key in `options` gets the first result.
+    pub async fn release_lease_once(
+        &self,
+        path: &DrivePath,
+        lease_epoch: LeaseEpoch,
+        options: WriteOptions,
+    ) -> DriveResult<()> {
+        // A client may use one key for the acquisition, a save and the release. No header has a line break.
+        let idempotency_key = options.idempotency_key.map(|key| format!("{key}\nrelease {lease_epoch}"));
+        let (lease_epoch, timeout) = (Some(lease_epoch), options.timeout);
+        let options = WriteOptions { lease_epoch, idempotency_key, timeout, ..WriteOptions::default() };
+        let write = self.begin_write(path, BaseRule::OptionalButExists, options).await?;
+        let committed = write.commit_draft(write.build_request(), |_| Ok(Draft::Release)).await?;
+        write.check_unfenced(&committed)
     }
 
     /// Asks a quorum who holds the lease of `path`.

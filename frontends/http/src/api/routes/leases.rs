@@ -84,7 +84,7 @@ pub async fn release_lease(
     Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<EmptyReply>> {
     if query.force != Some(true) {
-        backend.drive.release_lease(&path, require_lease_epoch(&options)?, options.timeout).await?;
+        backend.drive.release_lease_once(&path, require_lease_epoch(&options)?, options).await?;
     } else if options.lease_epoch.is_none() {
         backend.administration.break_lease(&path, options.timeout).await?;
     } else {

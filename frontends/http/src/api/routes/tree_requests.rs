@@ -1,10 +1,12 @@
 //! Applies a restore or deletion of a tree once for each idempotency key.
 //!
-//! The drive stores when the first call began, and its report once it has succeeded whole. A retry returns that report.
-//! Without one it does the rest, and leaves alone every file that was saved since the first call began.
+//! The drive stores which entries the first call has planned to change, and its report once it has succeeded whole. A retry
+//! returns that report. Without one it does the rest, and leaves alone every other entry.
 
-use futures::TryStreamExt;
-use meshdrive_client::trees::{StartTime, stream_history};
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::trees::{Baseline, StartTime, TreePlan, stream_history};
 use meshdrive_core::interface::{
     Consistency, DriveError, DriveResult, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -16,6 +18,8 @@ use crate::api::Backend;
 
 /// Every server keeps each note. A longer report is stored without its list of changes.
 const MAX_REPORT_BYTES: usize = 16 << 10;
+const FINGERPRINTS_PER_NOTE: usize = 1000;
+const MAX_CONCURRENT_NOTES: usize = 16;
 const START_NOTE: u64 = 1;
 const REPORT_NOTE: u64 = 2;
 
@@ -34,6 +38,17 @@ struct Note {
     /// The file ID and the version of the path before the first call, if it had one.
     root: Option<(String, u64)>,
     report: Option<Value>,
+    /// Format 4 stored none.
+    #[serde(default)]
+    plan: Option<StoredPlan>,
+}
+
+/// The fingerprints of a plan, in pages that separate them by spaces.
+#[derive(Serialize, Deserialize)]
+struct StoredPlan {
+    first_page: String,
+    /// Each later page is a note of its own.
+    page_count: usize,
 }
 
 /// One call of a request. Without an idempotency key it stores nothing.
@@ -54,7 +69,7 @@ impl<'a> TreeRequest<'a> {
         options: &'a WriteOptions,
         operation: TreeOperation,
     ) -> DriveResult<Self> {
-        let note = Note { operation, start_time: StartTime::read_clock(), root: None, report: None };
+        let note = Note { operation, start_time: StartTime::read_clock(), root: None, report: None, plan: None };
         let mut request = Self { backend, path, options, note, is_retry: false };
         let Some(key) = &options.idempotency_key else { return Ok(request) };
         let Some(text) = backend.administration.read_request_note(path, options).await? else {
@@ -70,9 +85,25 @@ impl<'a> TreeRequest<'a> {
         }
     }
 
-    /// Returns when the first call began.
-    pub fn get_start_time(&self) -> StartTime {
-        self.note.start_time
+    /// Returns the entries that this call may change.
+    pub async fn read_baseline(&self) -> DriveResult<Baseline> {
+        let Some(plan) = &self.note.plan else { return Ok(self.note.start_time.into()) };
+        let read_page = |index| async move {
+            let page =
+                self.backend.administration.read_request_note(self.path, &self.build_page_options(index)).await?;
+            page.ok_or_else(|| DriveError::Unavailable(format!("page {index} of the first call's plan is missing")))
+        };
+        let pages = stream::iter(1..plan.page_count).map(read_page).buffer_unordered(MAX_CONCURRENT_NOTES);
+        let pages: Vec<String> = pages.try_collect().await?;
+        let fingerprints = pages.iter().chain([&plan.first_page]).flat_map(|page| page.split_whitespace());
+        Ok(Baseline::Plan(BTreeSet::from_iter(fingerprints.map(str::to_owned))))
+    }
+
+    /// No header has a line break, so no client has the key of a page. The time separates concurrent first calls.
+    fn build_page_options(&self, index: usize) -> WriteOptions {
+        let start_time = serde_json::to_value(self.note.start_time).expect("a time is a number");
+        let idempotency_key = self.options.idempotency_key.as_ref().map(|key| format!("{key}\n{start_time}\n{index}"));
+        WriteOptions { idempotency_key, timeout: self.options.timeout, ..WriteOptions::default() }
     }
 
     /// Returns the report of an earlier call that has succeeded whole.
@@ -119,9 +150,21 @@ impl<'a> TreeRequest<'a> {
         }
     }
 
-    /// Precedes the first write.
-    pub async fn record_start(&self) -> DriveResult<()> {
-        if self.is_retry { Ok(()) } else { self.add_note(START_NOTE).await }
+    /// Precedes the first write of `plan`.
+    pub async fn record_start(&mut self, plan: &TreePlan) -> DriveResult<()> {
+        if self.is_retry || self.options.idempotency_key.is_none() {
+            return Ok(());
+        }
+        let pages = Vec::from_iter(plan.get_fingerprints().chunks(FINGERPRINTS_PER_NOTE).map(|page| page.join(" ")));
+        let (request, pages) = (&*self, &pages);
+        let add_page = |index: usize| async move {
+            let options = request.build_page_options(index);
+            request.backend.administration.add_request_note(request.path, &options, START_NOTE, &pages[index]).await
+        };
+        stream::iter(1..pages.len()).map(add_page).buffer_unordered(MAX_CONCURRENT_NOTES).try_collect::<()>().await?;
+        self.note.plan =
+            Some(StoredPlan { first_page: pages.first().cloned().unwrap_or_default(), page_count: pages.len() });
+        self.add_note(START_NOTE).await
     }
 
     /// Stores the `report` of a call that has succeeded whole.
@@ -129,7 +172,7 @@ impl<'a> TreeRequest<'a> {
         if report.to_string().len() > MAX_REPORT_BYTES {
             report["changes"] = Value::Array(Vec::new());
         }
-        self.note.report = Some(report);
+        (self.note.report, self.note.plan) = (Some(report), None);
         self.add_note(REPORT_NOTE).await.or(Err(DriveError::OutcomeUnknown))
     }
 

@@ -183,11 +183,11 @@ async fn change_tree(
     if let Some(report) = request.take_report() {
         return Ok(Json(report));
     }
-    let (drive, start_time, timeout) = (&*backend.drive, request.get_start_time(), options.timeout);
+    let (drive, baseline, timeout) = (&*backend.drive, request.read_baseline().await?, options.timeout);
     let plan = match operation {
-        TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, start_time, timeout).await,
+        TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, baseline, timeout).await,
         TreeOperation::Restore { at: None } => plan_undeletion(drive, path, timeout).await,
-        TreeOperation::Delete => plan_deletion(drive, path, start_time, timeout).await,
+        TreeOperation::Delete => plan_deletion(drive, path, baseline, timeout).await,
     };
     let plan = match plan {
         // An earlier call has deleted the tree, but did not store its report.
@@ -197,7 +197,7 @@ async fn change_tree(
         plan => plan?,
     };
     request.check_root().await?;
-    request.record_start().await?;
+    request.record_start(&plan).await?;
     let report = run_plan(drive, &plan, query, timeout).await;
     let (is_complete, report) =
         (report.failed_count == 0, serde_json::to_value(report).expect("a report has only text keys"));

@@ -220,14 +220,25 @@ pub async fn move_entry(
         return Err(build_error("If-Match").into());
     }
     let named_epochs = [request.from_lease_epoch, request.to_lease_epoch];
+    let mut source_request = None;
     if let Some(lease_epoch) = options.lease_epoch {
         let epoch = match backend.drive.get_lease_holder(&request.to, options.timeout).await? {
-            Some(_) => request.to_lease_epoch.get_or_insert(lease_epoch),
+            Some(_) => {
+                let is_unassigned = named_epochs == [None, None];
+                source_request =
+                    is_unassigned.then(|| MoveRequest { from_lease_epoch: Some(lease_epoch), ..request.clone() });
+                request.to_lease_epoch.get_or_insert(lease_epoch)
+            }
             None => request.from_lease_epoch.get_or_insert(lease_epoch),
         };
         if *epoch != lease_epoch && !named_epochs.contains(&options.lease_epoch) {
             return Err(build_error("Meshdrive-Lease-Epoch").into());
         }
     }
-    Ok(backend.drive.move_entry(request, options).await?.into())
+    let result = match (backend.drive.move_entry(request, options.clone()).await, source_request) {
+        // The lease of `to` is another, so the header may name that of `from`.
+        (Err(DriveError::StaleLease(_)), Some(request)) => backend.drive.move_entry(request, options).await,
+        (result, _) => result,
+    };
+    Ok(result?.into())
 }

@@ -167,6 +167,8 @@ impl Namespace {
             return Err(DriveError::NotFound { detail, version: None });
         }
         let missing_error = match (options.lease_epoch, base_rule, &options.base_etag) {
+            // The lease may be live, in a removed directory whose name the file has taken.
+            (Some(_), BaseRule::Optional | BaseRule::RequiredIfExists, None) if path.find_file().is_some() => None,
             (Some(lease_epoch), ..) => Some(DriveError::StaleLease(lease_epoch)),
             (None, BaseRule::Required | BaseRule::OptionalButExists, _) => {
                 Some(build_not_found(&path.location.path, None))
