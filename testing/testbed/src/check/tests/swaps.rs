@@ -128,8 +128,9 @@ fn pinned_read_must_not_go_back_to_a_replaced_directory_or_deny_a_file() {
         add_move(&mut record, 11, "right", "left");
         record.add_call("laptop", build_read(ReadPart::Metadata), first_reply);
         record.add_call("laptop", build_read(ReadPart::Whole), second_reply);
-        let new_version = Version { etag: "new".to_owned(), file_id: "new".to_owned(), ..build_version(1, 1) };
-        let history = Request::History { path: "run/left/file".to_owned(), is_latest: true };
+        let (path, etag) = ("run/left/file".to_owned(), "new".to_owned());
+        let new_version = Version { path: path.clone(), file_id: etag.clone(), etag, ..build_version(1, 1) };
+        let history = Request::History { path, is_latest: true };
         add_audit(&mut record, "archive", &[1]).add_call("auditor", history, Reply::Versions(vec![new_version]));
         record.assert_violations(expected);
     }
