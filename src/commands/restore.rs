@@ -5,6 +5,8 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
+use meshdrive_client::shapefile::PartName;
+use meshdrive_client::shapefile_restores::{PartRestore, ShapefileRestore};
 use meshdrive_client::trees::{StartTime, TreeStep, plan_restore, plan_undeletion, stream_history};
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions, parse_file_id,
@@ -111,6 +113,17 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
     if source.kind == FileKind::Directory {
         bail!(create_usage_error(format!("/{path} is a directory: add --recursive")));
     }
+    // An undeletion replaces no part, and a part whose content is lost prevents the comparison of the others.
+    if (arguments.version.is_some() || arguments.at.is_some())
+        && PartName::parse(path).is_some()
+        && !matches!(session.get_version(path, None).await, Err(DriveError::Unavailable(_)))
+    {
+        let plan = ShapefileRestore::plan(&session.drive, path, &source, arguments.at, session.timeout).await;
+        if let Some(mut restore) = plan.context(path.clone())? {
+            restore.0[0].base_etag = allow_missing(newest).context(path.clone())?.map(|base| base.etag);
+            return restore_shapefile(session, &restore, arguments.dry_run).await.context(path.clone());
+        }
+    }
     let description = format!("version {} of {}", source.version, source.path);
     if arguments.dry_run {
         return Ok(session.format.print_result(&source, format!("would restore {description}"))?);
@@ -120,6 +133,40 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
     let saved = retry_write(session.create_write_options(path, base.map(|base| base.etag)), restore).await;
     let saved = saved.context(path.clone())?;
     Ok(session.format.print_result(&saved, format!("restored {description} as version {}", saved.version))?)
+}
+
+async fn restore_shapefile(session: &Session, restore: &ShapefileRestore, is_dry_run: bool) -> Result<()> {
+    let describe_source = |source: &VersionInfo| format!("version {} of {}", source.version, source.path);
+    if is_dry_run {
+        for PartRestore { path, source, .. } in &restore.0 {
+            match source {
+                Some(source) => {
+                    session.format.print_result(source, format!("would restore {}", describe_source(source)))?
+                }
+                None => {
+                    let deletion = VersionInfo { path: path.clone(), deleted: true, ..VersionInfo::default() };
+                    session.format.print_result(&deletion, format!("would delete {path}"))?;
+                }
+            }
+        }
+        return Ok(());
+    }
+    let bases = session.open_base_versions().await?;
+    let get_lease_epoch = |path: &DrivePath| session.get_lease_epoch(path);
+    let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+    let versions = retry_write(options, |options| restore.apply_to(&session.drive, options, &get_lease_epoch)).await?;
+    for (part, saved) in restore.0.iter().zip(versions) {
+        let text = match &part.source {
+            Some(source) => format!("restored {} as version {}", describe_source(source), saved.version),
+            None => {
+                forget_bases(session, &bases, &saved.path, saved.version - 1).await;
+                format!("deleted {}", saved.path)
+            }
+        };
+        bases.set_min_version(&saved.path, saved.version);
+        session.format.print_result(&saved, text)?;
+    }
+    Ok(())
 }
 
 /// Returns what the newest deletion of `path` deleted, also if another directory has taken the path of its own since.

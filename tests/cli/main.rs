@@ -23,6 +23,7 @@ mod mount_shapefiles;
 mod mount_stale_saves;
 mod mounted_user;
 mod saving;
+mod shapefile_restores;
 mod sync_datasets;
 mod sync_passes;
 mod sync_processes;

@@ -33,6 +33,7 @@ mod reader;
 mod request_body;
 mod retry;
 pub mod shapefile;
+pub mod shapefile_restores;
 pub mod sqlite_files;
 pub mod sync;
 pub mod trees;

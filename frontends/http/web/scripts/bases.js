@@ -3,14 +3,13 @@
 /** @import { VersionInfo } from "#schemas" */
 import { buildUrl, callApi, getNewestVersion } from "#scripts/api.js";
 import { status } from "#scripts/identity.js";
-import { foldPath } from "#scripts/paths.js";
+import { foldPath, getShapefileStem } from "#scripts/paths.js";
 
 const KEY_PREFIX = "meshdrive-base:";
 /** FAT stores modification times in steps of this length. */
 const TIME_RESOLUTION_MS = 2000;
 /** The peer compares no larger content. */
 const MAX_COMPARED_BYTES = 8 << 20;
-const SHAPEFILE_PART_PATTERN = /^(.+)\.(shp|shx|dbf|prj|cpg|qix|sbn|sbx)$/isu;
 /** The parts with one record for each feature. Without the first, there is no shapefile. */
 const RECORD_PART_EXTENSIONS = ["shp", "shx", "dbf"];
 
@@ -98,16 +97,22 @@ export async function continuesLastUpload({ path, version, content_id }, file, s
  * @param {Set<string>} savingPaths The folded paths of the uploads in progress, whose results are not recorded yet.
  */
 export async function findStalePart(path, savingPaths) {
-  const stem = SHAPEFILE_PART_PATTERN.exec(path)?.[1];
+  const stem = getShapefileStem(path);
   const partPaths = stem ? RECORD_PART_EXTENSIONS.map((extension) => foldPath(`${stem}.${extension}`)) : [];
+  const serializeRecord = (/** @type {string} */ partPath) => JSON.stringify(getBaseRecord(partPath));
+  const earlierRecords = new Map(partPaths.map((partPath) => [partPath, serializeRecord(partPath)]));
   const parts = await Promise.all(partPaths.map(getNewestVersion));
   const isStale = (/** @type {VersionInfo | null} */ part) => {
     if (!part || savingPaths.has(foldPath(part.path))) {
       return false;
     }
+    // An upload that has ended during the lookup is newer than `part`. Version numbers restart in another directory.
     const { minVersion, read, saved } = getBaseRecord(part.path);
+    if (part.version <= minVersion && serializeRecord(part.path) !== earlierRecords.get(foldPath(part.path))) {
+      return false;
+    }
     const contentIds = Object.keys({ ...read, ...saved });
-    return contentIds.length > 0 && part.version > minVersion && !contentIds.includes(part.content_id ?? "");
+    return contentIds.length > 0 && !contentIds.includes(part.content_id ?? "");
   };
   return parts[0] ? parts.find(isStale) : undefined;
 }

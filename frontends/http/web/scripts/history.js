@@ -7,6 +7,7 @@ import { downloadVersion } from "#scripts/downloads.js";
 import { describeError, formatSize, formatTime } from "#scripts/format.js";
 import { canWrite } from "#scripts/identity.js";
 import { connectButton, createButton, showMessage } from "#scripts/messages.js";
+import { restoreShapefile } from "#scripts/operations.js";
 import { foldPath } from "#scripts/paths.js";
 import { requestRefresh } from "#scripts/routes.js";
 
@@ -82,9 +83,14 @@ function renderVersion({ path, info, baseEtag }) {
  */
 async function restoreVersion(path, info, baseEtag) {
   try {
-    const saved = await copyVersion(info, path, baseEtag);
+    const { version, file_id } = info;
+    const parts = await restoreShapefile(path, { version, file_id }, baseEtag);
+    const saved = parts?.[0] ?? (await copyVersion(info, path, baseEtag));
     await openHistory(path);
-    showMessage("good", `Restored version ${info.version} as version ${saved.version}.`);
+    showMessage(
+      "good",
+      `Restored version ${info.version} as version ${saved.version}${parts ? ", with the other parts of the shapefile" : ""}.`,
+    );
   } catch (error) {
     if (!hasCode(error, "stale_version", "precondition_required")) {
       throw error;

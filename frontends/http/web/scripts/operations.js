@@ -1,10 +1,10 @@
 /** Creating, renaming, moving, deleting and restoring entries. */
 
-/** @import { TreeEntry, TreeReport } from "#schemas" */
-import { buildUrl, callApi, createWriteHeaders, hasCode } from "#scripts/api.js";
+/** @import { LeaseState, TreeEntry, TreeReport, VersionInfo } from "#schemas" */
+import { buildUrl, callApi, createWriteHeaders, getNewestVersion, hasCode } from "#scripts/api.js";
 import { describeError, formatCount, formatTime } from "#scripts/format.js";
 import { askQuestion, showMessage } from "#scripts/messages.js";
-import { getParent, joinPath, validateName } from "#scripts/paths.js";
+import { foldPath, getParent, getShapefileStem, joinPath, validateName } from "#scripts/paths.js";
 import { changeRoute, requestRefresh } from "#scripts/routes.js";
 
 const MAX_CONCURRENT_OPERATIONS = 4;
@@ -16,24 +16,76 @@ function summarizeFailures(failures, count = failures.length) {
 }
 
 /**
+ * Returns the parts of each shapefile as one group that begins with its `.shp`, and every other entry alone.
+ *
+ * @param {TreeEntry[]} entries
+ */
+function groupByShapefile(entries) {
+  /** @type {Map<string, TreeEntry[]>} */
+  const units = new Map();
+  for (const entry of entries) {
+    const [path, stem] = [foldPath(entry.path), entry.kind === "file" && getShapefileStem(entry.path)];
+    const key = stem ? foldPath(`${stem}.shp`) : path;
+    const unit = units.get(key) ?? [];
+    units.set(key, key === path ? [entry, ...unit] : [...unit, entry]);
+  }
+  return [...units.values()];
+}
+
+/**
+ * Fails if `parts` belong to a shapefile that is leased, or if the move or deletion of one of them would be refused.
+ *
+ * @param {TreeEntry[]} parts
+ * @param {string} [directory] The destination of a move.
+ */
+async function checkShapefile(parts, directory) {
+  const stem = parts[0].kind === "file" && getShapefileStem(parts[0].path);
+  if (!stem) {
+    return;
+  }
+  for (const path of new Set([`${stem}.shp`, ...parts.map((part) => part.path)])) {
+    /** @type {LeaseState} */
+    const { holder } = await callApi("GET", buildUrl("/v1/leases", path));
+    if (holder) {
+      throw new Error(`${holder.member} holds the lease of ${path}`);
+    }
+  }
+  for (const { path, name, etag } of parts) {
+    if ((await getNewestVersion(path))?.etag !== etag) {
+      throw new Error(`${path} has changed since it was listed`);
+    }
+    if (directory !== undefined && (await getNewestVersion(joinPath(directory, name)))) {
+      throw new Error(`${joinPath(directory, name)} exists`);
+    }
+  }
+}
+
+/**
  * Applies `operation` to each of `entries`. A failure does not stop the others.
  *
  * @param {TreeEntry[]} entries
  * @param {string} pastTenseVerb
  * @param {(entry: TreeEntry) => Promise<unknown>} operation
+ * @param {(unit: TreeEntry[]) => Promise<void>} [checkUnit] With it, the parts of a shapefile are checked together, and
+ *   a failure stops the remaining parts.
  */
-async function runBatch(entries, pastTenseVerb, operation) {
+async function runBatch(entries, pastTenseVerb, operation, checkUnit) {
   /** @type {string[]} */
   const failures = [];
   let successCount = 0;
-  const queue = entries.values();
+  const queue = (checkUnit ? groupByShapefile(entries) : entries.map((entry) => [entry])).values();
   const runWorker = async () => {
-    for (const entry of queue) {
+    for (const unit of queue) {
       showMessage("muted", `${pastTenseVerb} ${successCount} of ${entries.length}…`);
-      await operation(entry).then(
-        () => successCount++,
-        (error) => failures.push(`${entry.path}: ${describeError(error)}`),
-      );
+      try {
+        await checkUnit?.(unit);
+        for (; unit.length > 0; unit.shift()) {
+          await operation(unit[0]);
+          successCount++;
+        }
+      } catch (error) {
+        failures.push(...unit.map((entry) => `${entry.path}: ${describeError(error)}`));
+      }
     }
   };
   await Promise.all(Array.from({ length: MAX_CONCURRENT_OPERATIONS }, runWorker));
@@ -87,7 +139,7 @@ export async function renameEntry(entry) {
   const name = await askQuestion({ title: `New name of ${entry.name}`, label: "Rename", value: entry.name });
   if (name !== null && name !== entry.name) {
     const destination = joinPath(getParent(entry.path), validateName(name.trim()));
-    await runBatch([entry], "Renamed", () => moveEntry(entry, destination));
+    await runBatch([entry], "Renamed", () => moveEntry(entry, destination), checkShapefile);
   }
 }
 
@@ -97,7 +149,12 @@ export async function renameEntry(entry) {
  */
 export function moveEntries(entries, directory) {
   const movedEntries = entries.filter((entry) => getParent(entry.path) !== directory);
-  return runBatch(movedEntries, "Moved", (entry) => moveEntry(entry, joinPath(directory, entry.name)));
+  return runBatch(
+    movedEntries,
+    "Moved",
+    (entry) => moveEntry(entry, joinPath(directory, entry.name)),
+    (unit) => checkShapefile(unit, directory),
+  );
 }
 
 /** @param {TreeEntry[]} entries */
@@ -107,10 +164,14 @@ export async function deleteEntries(entries) {
   if (
     (await askQuestion({ title, items, text: 'You can undo this under "Show deleted".', label: "Delete" })) !== null
   ) {
-    await runBatch(entries, "Deleted", ({ path, kind, etag }) =>
-      kind === "file"
-        ? callApi("DELETE", buildUrl("/v1/files", path), { headers: createWriteHeaders(etag) })
-        : callApi("DELETE", buildUrl("/v1/trees", path)).then(checkReport),
+    await runBatch(
+      entries,
+      "Deleted",
+      ({ path, kind, etag }) =>
+        kind === "file"
+          ? callApi("DELETE", buildUrl("/v1/files", path), { headers: createWriteHeaders(etag) })
+          : callApi("DELETE", buildUrl("/v1/trees", path)).then(checkReport),
+      checkShapefile,
     );
   }
 }
@@ -137,6 +198,19 @@ export async function unlockEntries(entries) {
 }
 
 /**
+ * Restores the version of `path` that `query` selects, with the other parts of its shapefile.
+ *
+ * @param {string} path
+ * @param {Record<string, string | number>} query
+ * @param {string} [baseEtag]
+ * @returns {Promise<VersionInfo[] | null>} The saved versions, or null if there is no other part and nothing is saved.
+ */
+export async function restoreShapefile(path, query, baseEtag) {
+  const url = buildUrl("/web/shapefile-restores", path, query);
+  return getShapefileStem(path) ? callApi("POST", url, { headers: createWriteHeaders(baseEtag) }) : null;
+}
+
+/**
  * Shows what the restore of the file or tree at `path` would change, and performs it once the user has confirmed the
  * changes that it would still make.
  *
@@ -158,7 +232,7 @@ export async function restoreTree(path, at) {
     }
     const answer = await askQuestion({
       title: `Restore ${path || "the whole drive"} to ${formatTime(Date.parse(at) * 1e6)}?`,
-      text: `${confirmedPlan ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. The present state stays in the history.`,
+      text: `${confirmedPlan ? "Files have changed since the last question. " : ""}This restores ${formatCount(plan.restored_count, "item")} and deletes ${plan.deleted_count}, for everyone. ${getShapefileStem(path) ? "The other parts of a shapefile are restored too. " : ""}The present state stays in the history.`,
       items: listChanges(plan),
       label: "Restore",
     });
@@ -168,6 +242,11 @@ export async function restoreTree(path, at) {
     confirmedPlan = plan;
   }
   showMessage("muted", "Restoring. Keep this page open…");
+  const parts = await restoreShapefile(path, { at });
+  if (parts) {
+    changeRoute({ at: "" });
+    return showMessage("good", `Restored ${formatCount(parts.length, "part")} of the shapefile.`);
+  }
   const report = checkReport(await callApi("POST", buildUrl("/v1/trees", path, { at })));
   changeRoute({ at: "" });
   showMessage("good", `Restored ${formatCount(report.restored_count, "item")} and deleted ${report.deleted_count}.`);

@@ -53,3 +53,12 @@ export function foldPath(path) {
 export function isInTree(path, root) {
   return root === "" || `${foldPath(path)}/`.startsWith(`${foldPath(root)}/`);
 }
+
+/**
+ * Returns `path` without its extension, if that is the extension of a part of a shapefile.
+ *
+ * @param {string} path
+ */
+export function getShapefileStem(path) {
+  return /^(.+)\.(shp|shx|dbf|prj|cpg|qix|sbn|sbx)$/isu.exec(path)?.[1];
+}

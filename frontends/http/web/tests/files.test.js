@@ -96,6 +96,18 @@ test("entries are renamed, moved, deleted and brought back", async () => {
   assert.deepEqual(listLatest("job/target"), expected);
 });
 
+test("the parts of a shapefile are moved only if all of them can be", async () => {
+  const names = ["a.dbf", "a.shp", "b.dbf", "b.shp", "c.dbf", "c.shp"];
+  createFiles(...names.map((name) => `maps/${name}`), "maps/target/b.dbf");
+  await startCommand("--peer", "kiruna-1", "lock", "--ttl", "5m", "maps/a.shp", "--", "sh", "-c", "echo locked; cat");
+  await openDirectory("maps");
+  await applyToEntries("Move", ...names);
+  await page.getByRole("link", { name: "target/" }).click();
+  await clickButton("Move 6 items here");
+  await waitForText(/^Moved \d items\./);
+  assert.deepEqual(listLatest("maps/target"), ["b.dbf", "c.dbf", "c.shp"]);
+});
+
 test("a search finds names in subdirectories", async () => {
   createFiles("search/north/Scan 1.LAS", "search/north/notes.txt", "search/scan 2.las");
   await openDirectory("search");

@@ -89,3 +89,15 @@ test("a member's changes are listed, and the tree is restored to before the firs
   await waitForText("Restored 2 items and deleted 2");
   runAsColleague(["check", "local/job", "job"]);
 });
+
+test("the restore of a part of a shapefile restores the other parts", async () => {
+  const names = ["sites.shp", "sites.dbf"];
+  for (const content of ["first", "second"]) {
+    runAsColleague(["put", "--atomic", ...names.map((name) => writeLocalFile(name, content)), "maps/"]);
+  }
+  await openDirectory("maps");
+  await clickButton("History", findEntry("sites.dbf"));
+  await clickButton("Restore", page.locator("#versions tr").last());
+  await waitForText("Restored version 1 as version 3");
+  assert.equal(readLatest("maps/sites.shp"), "first");
+});

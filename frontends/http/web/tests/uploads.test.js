@@ -112,6 +112,21 @@ test("every part of a shapefile is a conflict if one is stale", async () => {
   assert.equal(readLatest("parts/sites.shp"), "current");
 });
 
+test("a part of a shapefile is stale also if its new version has no higher number", async () => {
+  createFiles("swap/sites.shp", "swap/sites.dbf");
+  await openDirectory("swap");
+  await downloadRow(findEntry("sites.dbf"));
+  runAsColleague(["mv", "swap", "swap.old"]);
+  runAsColleague(["put", "-", "swap/sites.dbf"], "ben's table");
+  runAsColleague(["put", "-", "swap/sites.shp"], "ben's shapes");
+  await catchUp("swap");
+  await page.reload();
+  await openDirectory("swap");
+  await downloadRow(findEntry("sites.shp"));
+  await chooseUpload("sites.shp", "edited");
+  await waitForText("Conflict: ben saved version 1 of sites.dbf");
+});
+
 test("an upload replaces only the version that the user confirmed", async () => {
   runAsColleague(["append", "plan.dwg"], "first");
   await chooseUpload("plan.dwg", "mine");

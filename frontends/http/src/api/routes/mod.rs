@@ -27,7 +27,7 @@ use utoipa_axum::routes;
 pub use self::reads::{Delivery, respond_with_content};
 use crate::api::Backend;
 use crate::api::error::{ApiError, respond_with_problem};
-use crate::api::web::compare_upload;
+use crate::api::web::{compare_upload, restore_shapefile};
 
 pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
     vec![
@@ -88,6 +88,7 @@ pub fn create_router(backend: Backend) -> Router {
     router
         .route_layer(map_request(parameter_names::check_parameter_names))
         .route("/web/comparisons/{*path}", post(compare_upload))
+        .route("/web/shapefile-restores/{*path}", post(restore_shapefile))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
         .with_state(backend)

@@ -3,7 +3,9 @@
 mod comparisons;
 mod download_links;
 mod page;
+mod shapefile_restores;
 
 pub use comparisons::compare_upload;
 pub use download_links::{LinkSigner, create_download_link};
 pub use page::render_page;
+pub use shapefile_restores::restore_shapefile;

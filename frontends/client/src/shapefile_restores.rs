@@ -1,0 +1,176 @@
+//! Restores all parts of a shapefile in one transaction, when the user has named a past version of one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::interface::{
+    Attributes, Consistency, Drive, DriveError, DriveResult, FileKind, FileSetPart, PartChange, ReadOptions,
+    VersionInfo, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+
+use crate::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
+use crate::trees::stream_history;
+
+/// The change of one part.
+pub struct PartRestore {
+    /// The path of the part.
+    pub path: DrivePath,
+    /// The version to save again, or `None` to delete the part.
+    pub source: Option<VersionInfo>,
+    /// The etag of the part that exists now.
+    pub base_etag: Option<String>,
+}
+
+/// The changes of one shapefile. The first is that of the part which the user has named.
+pub struct ShapefileRestore(pub Vec<PartRestore>);
+
+/// The versions of one part in a period, newest first. The last may have been saved before the period.
+type PartVersions = Vec<VersionInfo>;
+
+impl ShapefileRestore {
+    /// Plans the restore of `source` at `path`, with the other parts as they were at `time_ns`, or else with `source`.
+    ///
+    /// Returns `None` unless `path` is the `.shp`, `.shx` or `.dbf` of a shapefile with several parts.
+    pub async fn plan(
+        drive: &dyn Drive,
+        path: &DrivePath,
+        source: &VersionInfo,
+        time_ns: Option<i64>,
+        timeout: Duration,
+    ) -> DriveResult<Option<Self>> {
+        let is_record_part = |name: &PartName| name.index < RECORD_PART_COUNT && is_file(source);
+        let Some(name) = PartName::parse(path).filter(is_record_part) else { return Ok(None) };
+        let options = ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() };
+        // A save by rename has an earlier version under a temporary name.
+        let past_name = PartName::parse(&source.path).filter(|past_name| past_name.index == name.index);
+        let mut sources = find_sources(drive, past_name.as_ref().unwrap_or(&name), source, time_ns, options).await?;
+        sources[name.index] = Some(source.clone());
+        if sources[MAIN_PART].is_none() {
+            return Ok(None);
+        }
+        let paths = Vec::from_iter((0..PART_COUNT).map(|index| name.create_path(index)));
+        let current_parts = try_join_all(paths.iter().map(|path| find_file(drive, path, options))).await?;
+        let get_content = |info: &Option<VersionInfo>| info.as_ref().map(|info| info.content_id.clone());
+        let mut parts = Vec::new();
+        for (index, (source, current)) in sources.into_iter().zip(current_parts).enumerate() {
+            // The lease and the etag of the `.shp` stand for all parts.
+            if index == name.index || index == MAIN_PART || get_content(&source) != get_content(&current) {
+                let part_path = match (&current, &source) {
+                    (Some(current), _) => current.path.clone(),
+                    (_, Some(source)) if source.path.fold() == paths[index].fold() => source.path.clone(),
+                    _ => paths[index].clone(),
+                };
+                let part = PartRestore { path: part_path, source, base_etag: current.map(|current| current.etag) };
+                parts.insert(if index == name.index { 0 } else { parts.len() }, part);
+            }
+        }
+        Ok((parts.len() > 1).then_some(Self(parts)))
+    }
+
+    /// Commits all changes or none, and returns the version that each has saved.
+    ///
+    /// `options` gives the idempotency key and the timeout, and `get_lease_epoch` the leases that the caller holds.
+    pub async fn apply_to(
+        &self,
+        drive: &dyn Drive,
+        options: WriteOptions,
+        get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let build_part = |PartRestore { path, source, base_etag }: &PartRestore| FileSetPart {
+            path: path.clone(),
+            base_etag: base_etag.clone(),
+            lease_epoch: get_lease_epoch(path),
+            attributes: Attributes::default(),
+            change: source.as_ref().map_or(PartChange::Delete, |source| PartChange::Copy {
+                file_id: source.file_id.clone(),
+                version: source.version,
+            }),
+            body: Bytes::new().into(),
+        };
+        let parts = Vec::from_iter(self.0.iter().map(build_part));
+        drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await
+    }
+}
+
+fn is_file(info: &VersionInfo) -> bool {
+    !info.deleted && info.kind == FileKind::File
+}
+
+async fn find_file(drive: &dyn Drive, path: &DrivePath, options: ReadOptions) -> DriveResult<Option<VersionInfo>> {
+    match drive.get_info(path, options).await {
+        Err(DriveError::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?).filter(is_file)),
+    }
+}
+
+/// Returns the version of each part of `name` that belongs with `source`.
+async fn find_sources(
+    drive: &dyn Drive,
+    name: &PartName,
+    source: &VersionInfo,
+    time_ns: Option<i64>,
+    options: ReadOptions,
+) -> DriveResult<Vec<Option<VersionInfo>>> {
+    let start_ns = time_ns.unwrap_or(source.saved_ns);
+    let paths = Vec::from_iter((0..PART_COUNT).map(|index| name.create_path(index)));
+    let past_options = ReadOptions { at: Some(start_ns), ..options };
+    let is_source = |info: &VersionInfo| info.etag == source.etag;
+    // Another directory may have taken the path since, and then has other histories.
+    if time_ns.is_some() && find_file(drive, &paths[name.index], past_options).await?.as_ref().is_some_and(is_source) {
+        return try_join_all(paths.iter().map(|path| find_file(drive, path, past_options))).await;
+    }
+    let mut histories = try_join_all(paths.iter().map(|path| list_versions(drive, path, start_ns, options))).await?;
+    let has_same_time = |index: usize| histories[index].last().is_some_and(|info| info.saved_ns == source.saved_ns);
+    // The parts of a transaction have one time.
+    if time_ns.is_some() || (0..PART_COUNT).any(|index| index != name.index && has_same_time(index)) {
+        let get_first = |versions: &mut PartVersions| versions.pop().filter(|info| info.saved_ns <= start_ns);
+        return Ok(Vec::from_iter(histories.iter_mut().map(|versions| get_first(versions).filter(is_file))));
+    }
+    let is_successor = |info: &&VersionInfo| info.saved_ns > start_ns && info.content_id != source.content_id;
+    let end_ns = histories[name.index].iter().rfind(is_successor).map_or(i64::MAX, |info| info.saved_ns);
+    histories.iter_mut().for_each(|versions| versions.retain(|info| info.saved_ns < end_ns));
+    select_separate_versions(histories, name.index).ok_or_else(|| {
+        DriveError::InvalidRequest(format!(
+            "the parts of this shapefile were saved one at a time, and version {} of {} has existed with several \
+             versions of another part; restore it to a time instead",
+            source.version, source.path
+        ))
+    })
+}
+
+/// Selects among the versions that existed together with one of the part `named_index`, unless that needs a guess.
+fn select_separate_versions(histories: Vec<PartVersions>, named_index: usize) -> Option<Vec<Option<VersionInfo>>> {
+    let has_main_part = histories[MAIN_PART].iter().any(is_file);
+    let select_version = |(index, versions): (usize, PartVersions)| {
+        if index == named_index || index >= RECORD_PART_COUNT {
+            return Some(versions.into_iter().next().filter(is_file));
+        }
+        let content_ids =
+            BTreeSet::from_iter(versions.iter().filter(|info| is_file(info)).map(|info| &info.content_id));
+        (content_ids.len() <= 1 || !has_main_part).then(|| versions.into_iter().find(is_file))
+    };
+    histories.into_iter().enumerate().map(select_version).collect()
+}
+
+/// Returns the versions of `path` from the one that it had at `start_ns`.
+async fn list_versions(
+    drive: &dyn Drive,
+    path: &DrivePath,
+    start_ns: i64,
+    options: ReadOptions,
+) -> DriveResult<PartVersions> {
+    let mut history = stream_history(drive, path.clone(), ReadOptions { newest_first: true, ..options });
+    let mut versions = PartVersions::new();
+    while versions.last().is_none_or(|info| info.saved_ns > start_ns) {
+        match history.try_next().await {
+            Ok(Some(info)) => versions.push(info),
+            Ok(None) | Err(DriveError::NotFound { .. }) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(versions)
+}

@@ -1,0 +1,52 @@
+//! `restore` of one part of a shapefile restores all parts.
+
+use anyhow::Result;
+
+use crate::user::{assert_contains, launch_drive};
+
+const PRINT_PARTS: &str = "for name in $(meshdrive ls --consistency latest job); do echo $name $(meshdrive cat --consistency latest job/$name); done";
+
+#[tokio::test]
+async fn parts_that_were_saved_together_are_restored_together() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(
+        "save() { text=$1; shift; for name; do echo $text > $name; done; meshdrive put --atomic \"$@\" job/; }
+        save first a.shp a.shx a.DBF a.prj; date --iso-8601=ns | tr , . > time; save second a.shp a.shx a.DBF a.qix",
+    )
+    .await?;
+    let first_state = "a.DBF first\na.prj first\na.shp first\na.shx first\n";
+    let plan = ana.run_script("meshdrive restore --dry-run job/a.shx 1").await?;
+    assert_contains(&plan, &["would restore version 1 of job/a.DBF", "would delete job/a.qix"]);
+
+    let mut lock = ben.spawn_command("meshdrive lock --ttl 1m job/a.shp -- sh -c 'echo locked; cat'")?;
+    lock.read_until("locked").await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore job/a.dbf 1", 3).await?, &["user-1"]);
+    lock.wait_for_exit_code().await?;
+
+    ana.run_script("meshdrive restore job/a.shp --at $(cat time)").await?;
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, first_state);
+    ana.run_script("meshdrive restore job/a.dbf 2").await?;
+    let second_state = "a.DBF second\na.prj first\na.qix second\na.shp second\na.shx second\n";
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, second_state);
+
+    ana.run_script("for extension in shp shx DBF prj qix; do meshdrive mv job/a.$extension job/b.$extension; done")
+        .await?;
+    ana.run_script("meshdrive restore job/b.shp --at $(cat time)").await?;
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, first_state.replace("a.", "b."));
+    Ok(())
+}
+
+#[tokio::test]
+async fn version_of_a_separately_saved_part_is_restored_only_if_it_identifies_the_others() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "for text in first second; do for name in a.shp a.shx a.dbf table.dbf; do
+            echo $text | meshdrive put --force - job/$name
+        done; done",
+    )
+    .await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore job/a.shx 1", 2).await?, &["saved one at a time"]);
+    ana.run_script("meshdrive restore job/a.shp 1; meshdrive restore job/table.dbf 1").await?;
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, "a.dbf first\na.shp first\na.shx first\ntable.dbf first\n");
+    Ok(())
+}
