@@ -16,5 +16,13 @@ Found by model-run independent testing.
 
 | Find | Why no fix was made |
 | --- | --- |
-| A listing moves the ranges of an open `rclone mount` read to a newer version. | The next range of the old descriptor and a range of a new one are the same request. Serving the old version to a range that continues an earlier one would mix versions for a parallel download with the same boundaries. Refusing it would fail new reads, and neither covers a seek. |
-| An edit with the size and the second of a colleague's save is skipped. | rclone sends nothing. It compares checksums only if the times differ, or with `--checksum`. |
+| After a listing, a seek in an open file of `rclone mount` reads the newer version. | It is the same request as the first read of a new descriptor. Refusing it would fail new reads until one starts at byte 0. |
+| An edit with the size and the second of the drive's version is skipped. | rclone sends nothing. It compares checksums only if the times differ, or with `--checksum`. A time that never matches would upload every file in every run. |
+| Without a vendor, an edit of equal size is skipped. | rclone then compares only sizes. Refusing its uploads would stop every such remote. |
+
+## What it can detect
+
+A range that begins where the last one ended, but would come from another version, gets 412 (`range_does_not_continue_one_of_another_version_after_a_listing`). Serving the old version would mix versions for a new parallel download.
+
+An ordinary edit can keep the second of an upload only if that upload began in this second. It is stored with the previous one (`upload_in_the_second_of_its_modification_is_listed_with_another_time`).
+The cost is one more upload of such a file, and a time that is 1 s early until then.

@@ -1,6 +1,7 @@
 //! WebDAV on a running drive, checked through the HTTP API of a peer at another site.
 #![cfg(test)]
 
+mod bases;
 mod conditions;
 mod conformance;
 mod drive;

@@ -84,7 +84,7 @@ async fn file_created_between_the_renames_of_a_save_is_not_replaced() {
     assert_eq!(drive.read_latest("plan").await, Some((3, "colleague".into())));
 }
 
-async fn list_conflict_copies(drive: &TestDrive) -> Vec<String> {
+pub async fn list_conflict_copies(drive: &TestDrive) -> Vec<String> {
     let listing = drive.get_colleague().list_directory("").with_consistency(Consistency::Latest).collect_pages().await;
     listing.unwrap().into_iter().map(|entry| entry.name).filter(|name| name.contains(" (version ")).collect()
 }

@@ -1,6 +1,6 @@
 """Two people with one WebDAV user name share base versions, so a stale save replaces a newer one.
 
-Trigger: two clients with the same user name and program read a file through one peer, and then save it in turn.
+Trigger: two clients with the same user name, program and address read a file through one peer, and then save it in turn.
 Expected: the second save is refused, or the first is kept as a conflict copy. With --control the user names differ.
 """
 

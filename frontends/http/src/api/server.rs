@@ -7,6 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::ConnectInfo;
+use axum::http::Request;
 use axum::serve::{Listener, ListenerExt};
 use axum::{Router, middleware};
 use futures::future::{self, Either};
@@ -96,7 +98,11 @@ fn add_address(error: io::Error, address: impl std::fmt::Display) -> io::Error {
     io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
 }
 
-async fn accept_connections(mut listener: impl Listener, router: Router, idle_timeout: Option<Duration>) -> Infallible {
+async fn accept_connections(
+    mut listener: impl Listener<Addr: Copy + Sync + 'static>,
+    router: Router,
+    idle_timeout: Option<Duration>,
+) -> Infallible {
     let request_slots = Arc::new(RequestSlots::default());
     let router = router.layer(middleware::from_fn_with_state(request_slots, limit_concurrency));
     // `with_state` builds each route's service once, instead of for each request.
@@ -106,11 +112,14 @@ async fn accept_connections(mut listener: impl Listener, router: Router, idle_ti
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            (stream, _) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
+            (stream, address) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
                 let ((stream, guard), service) = (FragmentGuard::inspect_stream(stream), service.clone());
-                let guarded_service = service_fn(move |request| match guard.check_next_request() {
+                let guarded_service = service_fn(move |mut request: Request<_>| match guard.check_next_request() {
                     Some(refusal) => Either::Left(future::ok(refusal)),
-                    None => Either::Right(service.call(request)),
+                    None => {
+                        request.extensions_mut().insert(ConnectInfo(address));
+                        Either::Right(service.call(request))
+                    }
                 });
                 connections.spawn(builder.serve_connection(TokioIo::new(stream), guarded_service));
             }

@@ -1,10 +1,12 @@
 //! Detects that the stored base versions were deleted, or replaced by an older copy.
 //!
 //! Their table counts its syncs, and so does a file outside the state directory. The file is written last.
+//! It also has its own creation time, which differs in a copy of the whole data directory.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use meshdrive_core::interface::DriveResult;
 use meshdrive_core::path::DrivePath;
@@ -32,7 +34,16 @@ impl BaseSequence {
     pub(crate) fn open(table: &PathTable, file_path: PathBuf, now_ns: i64) -> Self {
         let mut row: SequenceRow = table.get_row(&DrivePath::ROOT, ROW_SUFFIX).unwrap_or_default();
         let bytes = fs::read(&file_path).unwrap_or_default();
-        let written_count = bytes.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
+        let read_number = |offset| Some(u64::from_be_bytes(*bytes.get(offset..)?.first_chunk()?));
+        let mut written_count = read_number(0).unwrap_or(0);
+        let creation_times = read_number(size_of::<u64>()).zip(get_creation_time(&file_path));
+        if creation_times.is_some_and(|(recorded_ns, actual_ns)| recorded_ns != actual_ns) {
+            // The higher count shows the loss again, until the row that records it is synced.
+            written_count = written_count.max(row.sync_count).saturating_add(1);
+        }
+        if let Err(error) = write_file(&file_path, written_count) {
+            tracing::warn!(%error, path = %file_path.display(), "cannot write the count of WebDAV's syncs");
+        }
         if written_count > row.sync_count {
             row = SequenceRow { sync_count: written_count, loss_time_ns: Some(now_ns) };
             table.put_row(&DrivePath::ROOT, ROW_SUFFIX, &row);
@@ -63,10 +74,20 @@ impl BaseSequence {
     fn write_count(&self, sync_count: u64) -> io::Result<()> {
         let mut written_count = self.written_count.lock();
         if sync_count > *written_count {
-            let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.file_path)?;
-            file.write_all(&sync_count.to_be_bytes())?;
+            write_file(&self.file_path, sync_count)?;
             *written_count = sync_count;
         }
         Ok(())
     }
+}
+
+/// Returns nanoseconds since 1970, unless the file system does not record them.
+fn get_creation_time(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
+}
+
+fn write_file(path: &Path, sync_count: u64) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+    let numbers = [sync_count].into_iter().chain(get_creation_time(path));
+    file.write_all(&Vec::from_iter(numbers.flat_map(u64::to_be_bytes)))
 }

@@ -3,6 +3,7 @@
 //! Each value is stored by path and by file ID. After a directory is moved, the second row applies to the file at its new
 //! path, and the first one to whichever file gets the old path.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -32,6 +33,8 @@ pub(crate) const UNKNOWN_ETAG: &str = "\"unknown\"";
 pub(crate) struct Client {
     user_id: [u8; 9],
     program_id: [u8; 9],
+    /// That of the program on one machine. It separates people who share a user name.
+    host_id: [u8; 9],
     version_1_id: [u8; 8],
     /// Those of the user and of the program in rows without a file ID.
     version_2_ids: [[u8; 9]; 2],
@@ -39,13 +42,16 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub(crate) fn from_headers(headers: &HeaderMap) -> Self {
+    /// `address` is that of a TCP client, or of its proxy.
+    pub(crate) fn from_request(headers: &HeaderMap, address: Option<IpAddr>) -> Self {
         let user_name = parse_basic_credentials(headers).map(|(user_name, _)| user_name);
         let user_agent = headers.get(header::USER_AGENT).map_or(&[][..], |value| value.as_bytes());
         let name = user_agent.split(|byte| *byte == b'/').next().unwrap_or_default();
+        let forwarded_address = headers.get("x-forwarded-for").map(|value| value.as_bytes());
         Self {
             user_id: truncate_hash(hash_value("webdav user row", &user_name)),
             program_id: truncate_hash(hash_value("webdav program row", &(name, &user_name))),
+            host_id: truncate_hash(hash_value("webdav host row", &(name, &user_name, address, forwarded_address))),
             version_1_id: truncate_hash(hash_value("webdav client", &(name, &user_name))),
             version_2_ids: [
                 truncate_hash(hash_value("webdav user", &user_name)),
@@ -88,8 +94,8 @@ pub(crate) struct PendingSave {
     pub(crate) modified_ns: i64,
 }
 
-/// The row of one user or program.
-#[derive(Default, Serialize, Deserialize)]
+/// The row of one user, program or host.
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Row {
     bases: Bases,
     /// The file at the path when the row was written, if it is known.
@@ -137,6 +143,24 @@ impl BaseStore {
         merge_rows(&self.load_rows(client, path, file_id))
     }
 
+    /// As [`Self::get_bases`], as if only the program on the client's machine had this user name.
+    pub(crate) fn get_host_bases(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> ClientBases {
+        convert_host_row(&self.load_host_row(client, path, file_id))
+    }
+
+    fn load_host_row(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> Row {
+        self.select_row(self.table.get_row(path, &client.host_id), client.host_id, file_id)
+    }
+
+    /// Returns the row of `reader_id` for the file with `file_id`, unless `path_row` describes another file.
+    fn select_row(&self, path_row: Option<Row>, reader_id: [u8; 9], file_id: Option<&str>) -> Row {
+        let is_other_file = path_row.as_ref().is_some_and(|row| {
+            row.bases != Bases::default() && row.file_id.is_some() && row.file_id.as_deref() != file_id
+        });
+        let load_file_row = |file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, reader_id));
+        file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default()
+    }
+
     /// Returns the rows of the user and of the program.
     fn load_rows(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> [Row; 2] {
         let convert_version_1 = || self.table.get_row(path, &client.version_1_id).map(OpenedVersionV1::convert_row);
@@ -149,43 +173,41 @@ impl BaseStore {
         let user_row = self.table.get_row(path, &client.user_id).or_else(convert_user_row);
         let program_row =
             self.table.get_row(path, &client.program_id).or_else(convert_program_row).or_else(convert_version_1);
-        [(user_row, client.user_id), (program_row, client.program_id)].map(|(path_row, id): (Option<Row>, _)| {
-            let is_other_file = path_row.as_ref().is_some_and(|row| {
-                row.bases != Bases::default() && row.file_id.is_some() && row.file_id.as_deref() != file_id
-            });
-            let load_file_row = |file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, id));
-            file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default()
-        })
+        [self.select_row(user_row, client.user_id, file_id), self.select_row(program_row, client.program_id, file_id)]
     }
 
-    /// Applies `update`, and returns whether it changed anything. The change is durable after [`Self::sync_rows`].
+    /// Applies `update` to the client's bases and to those of its host, and returns whether it changed anything. The
+    /// change is durable after [`Self::sync_rows`].
     pub(crate) fn update_bases(
         &self,
         client: &Client,
         path: &DrivePath,
         file_id: Option<&str>,
-        update: impl FnOnce(&mut ClientBases),
+        update: impl Fn(&mut ClientBases),
     ) -> bool {
         let _guard = self.update_lock.lock();
-        let [user_row, program_row] = self.load_rows(client, path, file_id);
-        let old_file_ids = [user_row.file_id.clone(), program_row.file_id.clone()];
-        let old_bases = merge_rows(&[user_row, program_row]);
+        let ([user_row, program_row], host_row) =
+            (self.load_rows(client, path, file_id), self.load_host_row(client, path, file_id));
+        let old_file_ids = [&user_row, &program_row, &host_row].map(|row| row.file_id.clone());
+        let old_bases = [merge_rows(&[user_row, program_row]), convert_host_row(&host_row)];
         let mut new_bases = old_bases.clone();
-        update(&mut new_bases);
+        new_bases.iter_mut().for_each(update);
         // A client that has found the file at a new path has no row there yet.
         let is_new_path =
-            || old_bases != ClientBases::default() && self.table.get_row::<Row>(path, &client.program_id).is_none();
+            || old_bases[0] != ClientBases::default() && self.table.get_row::<Row>(path, &client.program_id).is_none();
         if new_bases == old_bases && !is_new_path() {
             return false;
         }
-        let ClientBases { bases, is_reported_missing, pending_save, last_save } = new_bases;
-        let rows = [
-            (client.user_id, Row { bases: bases.user, ..Row::default() }),
-            (
-                client.program_id,
-                Row { bases: bases.program, file_id: None, is_reported_missing, pending_save, last_save },
-            ),
-        ];
+        let user_row = Row { bases: new_bases[0].bases.user.clone(), ..Row::default() };
+        let [program_row, host_row] =
+            new_bases.map(|ClientBases { bases, is_reported_missing, pending_save, last_save }| Row {
+                bases: bases.program,
+                file_id: None,
+                is_reported_missing,
+                pending_save,
+                last_save,
+            });
+        let rows = [(client.user_id, user_row), (client.program_id, program_row), (client.host_id, host_row)];
         for ((id, row), old_file_id) in rows.into_iter().zip(old_file_ids) {
             let row = Row { file_id: file_id.map(str::to_owned).or(old_file_id), ..row };
             self.table.put_row(path, &id, &row);
@@ -205,7 +227,7 @@ impl BaseStore {
     /// Records that `client` has moved the directory `source`. It may create its files again, but replace no others.
     pub(crate) fn move_directory(&self, client: &Client, source: &DrivePath, destination: &DrivePath) {
         let _guard = self.update_lock.lock();
-        for suffix in [client.user_id, client.program_id] {
+        for suffix in [client.user_id, client.program_id, client.host_id] {
             self.table.copy_subtree(source, destination, &suffix, |row: &mut Row| row.is_reported_missing = true);
         }
         client.version_2_ids.iter().for_each(|id| self.table.move_subtree(source, Some(destination), id));
@@ -223,6 +245,10 @@ fn merge_rows([user, program]: &[Row; 2]) -> ClientBases {
     }
 }
 
+fn convert_host_row(row: &Row) -> ClientBases {
+    merge_rows(&[row.clone(), row.clone()])
+}
+
 /// The rows by file ID belong to the root, which has no others.
 fn build_file_suffix(file_id: &str, reader_id: [u8; 9]) -> [u8; 11] {
     truncate_hash(hash_value("webdav file row", &(file_id, reader_id)))
@@ -237,7 +263,7 @@ mod tests {
 
     fn create_client(user_agent: &str, authorization: &str) -> Client {
         let headers = [(header::USER_AGENT, user_agent), (header::AUTHORIZATION, authorization)];
-        Client::from_headers(&HeaderMap::from_iter(headers.map(|(name, value)| (name, value.parse().unwrap()))))
+        Client::from_request(&HeaderMap::from_iter(headers.map(|(name, value)| (name, value.parse().unwrap()))), None)
     }
 
     #[test]

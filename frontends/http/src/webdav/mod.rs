@@ -14,6 +14,7 @@ mod methods;
 mod path_table;
 mod properties;
 mod rclone;
+mod renamed_bases;
 mod request;
 mod saving;
 mod urls;

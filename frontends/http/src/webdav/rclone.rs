@@ -5,12 +5,15 @@
 //! | Two spellings of a name are two files | [`check_spelling`] |
 //! | A failed upload leaves a partial file, and a directory stays empty | [`RcloneViews::classify_deletion`] |
 //! | A file does not change between its listing and the ranges of its download | [`WebDav::open_expected_version`] |
+//! | A file with the size and the second of its upload is unchanged | [`adjust_modified_time`] |
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::header;
+use axum::http::{HeaderMap, HeaderValue, header};
+use jiff::Timestamp;
 use meshdrive_client::parse_etag_version;
 use meshdrive_core::interface::{DriveError, DriveResult, FileKind, FileReader, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -22,6 +25,7 @@ use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
 
+const SECOND_NS: i64 = 1_000_000_000;
 /// At least this many views are kept, and at most twice as many.
 const GENERATION_LENGTH: usize = 1 << 16;
 /// rclone repeats a request for about 10 s, so an early one may belong to an upload that this process never received.
@@ -46,7 +50,9 @@ enum View {
 
 /// The etag and the size that rclone last received for a file. An unfinished upload or an alias does not change them.
 type ListedVersion = Option<(String, u64)>;
-type ViewTable = HashMap<[u8; 16], (View, ListedVersion)>;
+/// The etag and the end of the last range that rclone received of a file, unless that was the file's end.
+type OpenRange = Option<(String, u64)>;
+type ViewTable = HashMap<[u8; 16], (View, ListedVersion, OpenRange)>;
 
 /// What a `DELETE` may remove.
 pub(crate) enum Deletion {
@@ -66,25 +72,26 @@ impl RcloneViews {
     }
 
     fn get_view(&self, request: &DavRequest, path: &DrivePath) -> Option<View> {
-        self.get_entry(request, path).map(|(view, _)| view)
+        self.get_entry(request, path).map(|(view, ..)| view)
     }
 
     fn get_listed_version(&self, request: &DavRequest) -> ListedVersion {
-        self.get_entry(request, &request.path).and_then(|(_, version)| version)
+        self.get_entry(request, &request.path).and_then(|(_, version, _)| version)
     }
 
-    fn get_entry(&self, request: &DavRequest, path: &DrivePath) -> Option<(View, ListedVersion)> {
+    fn get_entry(&self, request: &DavRequest, path: &DrivePath) -> Option<(View, ListedVersion, OpenRange)> {
         let key = request.client.hash_path(path);
         self.generations.lock().iter().find_map(|views| views.get(&key).cloned())
     }
 
     fn set_view(&self, request: &DavRequest, path: &DrivePath, view: View, version: ListedVersion) {
         if request.client.is_rclone {
+            let open_range = self.get_entry(request, path).and_then(|(.., open_range)| open_range);
             let [newer, older] = &mut *self.generations.lock();
             if newer.len() >= GENERATION_LENGTH {
                 *older = std::mem::take(newer);
             }
-            newer.insert(request.client.hash_path(path), (view, version));
+            newer.insert(request.client.hash_path(path), (view, version, open_range));
         }
     }
 
@@ -97,6 +104,27 @@ impl RcloneViews {
                 _ => View::File,
             };
             self.set_view(request, path, view, Some((etag.to_owned(), size)));
+        }
+    }
+
+    /// Records that the client receives content of `info`, in a response with `headers`.
+    pub(crate) fn record_content(&self, request: &DavRequest, info: &VersionInfo, headers: &HeaderMap) {
+        self.record_version(request, &request.path, &info.etag, info.size);
+        let range = headers.get(header::CONTENT_RANGE).and_then(|value| parse_content_range(value.to_str().ok()?));
+        if let Some((.., open_range)) = self.generations.lock()[0].get_mut(&request.client.hash_path(&request.path)) {
+            *open_range = range.filter(|range| range.end < info.size).map(|range| (info.etag.clone(), range.end));
+        }
+    }
+
+    /// Refuses a range of `info` that continues one of another version.
+    ///
+    /// A listing in between has changed the version. The request may also come from a new reader, so neither is certain.
+    pub(crate) fn check_continuation(&self, request: &DavRequest, info: &VersionInfo) -> DriveResult<()> {
+        let Some((.., Some((etag, offset)))) = self.get_entry(request, &request.path) else { return Ok(()) };
+        let is_continuation = |range: &HeaderValue| range.as_bytes().starts_with(format!("bytes={offset}-").as_bytes());
+        match etag != info.etag && request.headers.get(header::RANGE).is_some_and(is_continuation) {
+            true => Err(DriveError::StaleVersion(Some(Box::new(info.clone())))),
+            false => Ok(()),
         }
     }
 
@@ -148,11 +176,13 @@ impl WebDav {
             return Ok(None);
         }
         let (info, is_first_range) = (newest.get_existing()?, range.as_bytes().starts_with(b"bytes=0-"));
+        // The etag of an earlier name of the file begins with an ID.
+        let is_own_etag = |etag: &&String| etag.starts_with('"');
         let expected_etag = match self.rclone_views.get_listed_version(request) {
             Some((etag, size)) if size == info.size && etag.is_empty() => None,
             Some((etag, _)) => Some(etag),
             _ if is_first_range && ends_with_file(range.as_bytes(), info.size) => None,
-            _ => self.load_bases(request, newest).bases.program.get_last_etag().cloned(),
+            _ => self.load_bases(request, newest).bases.program.get_last_etag().filter(is_own_etag).cloned(),
         };
         let Some(expected_etag) = expected_etag.filter(|etag| *etag != info.etag) else { return Ok(None) };
         let options = ReadOptions { version: parse_etag_version(&expected_etag), ..ReadOptions::default() };
@@ -162,6 +192,21 @@ impl WebDav {
             Err(error) => Err(error),
         }
     }
+}
+
+/// Parses a header such as `bytes 0-1/4`.
+fn parse_content_range(text: &str) -> Option<Range<u64>> {
+    let (first, last) = text.strip_prefix("bytes ")?.split_once('/')?.0.split_once('-')?;
+    Some(first.parse().ok()?..last.parse::<u64>().ok()? + 1)
+}
+
+/// Returns the time to store for an upload with `modified_ns`, which has whole seconds.
+///
+/// If that second has not ended, the local file can change again and keep it. So the previous second is stored, and
+/// rclone uploads the file once more.
+pub(crate) fn adjust_modified_time(request: &DavRequest, modified_ns: i64, now: Timestamp) -> i64 {
+    let is_current_second = modified_ns / SECOND_NS == now.as_second();
+    if request.client.is_rclone && is_current_second { modified_ns - SECOND_NS } else { modified_ns }
 }
 
 /// Returns whether the `Range` header `range` includes the last byte of a file of `size` bytes.

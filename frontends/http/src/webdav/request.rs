@@ -1,6 +1,8 @@
 //! The parts of a request that every method uses, and the error type.
 
-use axum::extract::{FromRequest, Request};
+use std::net::SocketAddr;
+
+use axum::extract::{ConnectInfo, FromRequest, Request};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use meshdrive_client::parse_etag_version;
@@ -34,10 +36,11 @@ pub(crate) async fn parse_request(request: Request) -> DavResult<(DavRequest, Bo
     if !request.method().is_safe() {
         check_delimiters(&request.uri().to_string())?;
     }
+    let address = request.extensions().get::<ConnectInfo<SocketAddr>>().map(|ConnectInfo(address)| address.ip());
     let dav_request = DavRequest {
         method: request.method().clone(),
         path: decode_url_path(request.uri().path())?,
-        client: Client::from_headers(&headers),
+        client: Client::from_request(&headers, address),
         if_header: parse_header(&headers, &HeaderName::from_static("if"), "lists of conditions", IfHeader::parse_text)?
             .unwrap_or_default(),
         headers,

@@ -40,7 +40,7 @@ impl WebDav {
             options.attributes.modified_ns = Some(modified_ns);
             let pending_save = PendingSave { base_version: target.info.as_ref().map(|info| info.version), modified_ns };
             self.bases.update_bases(&request.client, &target.path, target.get_file_id(), |known| {
-                known.pending_save = Some(pending_save);
+                known.pending_save = Some(pending_save.clone());
             });
             match conflict_copy {
                 Some(copy) => copy.save_with_file(&*self.drive, body, options).await,
@@ -86,17 +86,39 @@ impl WebDav {
             return Ok(None);
         }
         self.check_other_parts(request, target).await?;
-        let mut known = self.load_bases(request, target);
+        let mut known = self.load_traced_bases(request, target).await?;
         // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
         known.bases.ignore_other_programs_saves();
         if target.info.is_none() && !known.is_reported_missing && known.bases.program.get_last_etag().is_some() {
             return Err(DriveError::StaleVersion(None));
         }
         let verdict = known.bases.judge_save(&*self.drive, &target.path, target.info.as_ref(), DEFAULT_TIMEOUT).await?;
-        let copy = verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
+        let mut copy = verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
+        if copy.is_none() {
+            let verdict = self.judge_host_bases(request, target).await?;
+            copy = verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
+        }
         let Some(current) = target.info.as_ref().filter(|_| copy.is_none()) else { return Ok(copy) };
         let verdict = self.judge_unrecorded_bases(&known, current).await?;
         verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await
+    }
+
+    /// Judges by what the client's machine has read, if another one uses the same user name and program.
+    ///
+    /// It refuses nothing, because one machine can have several addresses.
+    async fn judge_host_bases(&self, request: &DavRequest, target: &Resource) -> DriveResult<Verdict> {
+        let (client, path, file_id) = (&request.client, &target.path, target.get_file_id());
+        let bases = self.bases.get_host_bases(client, path, file_id).bases;
+        let Some(last_etag) = bases.program.get_last_etag() else { return Ok(Verdict::default()) };
+        if bases.program == self.bases.get_bases(client, path, file_id).bases.program {
+            return Ok(Verdict::default());
+        }
+        match (bases.judge_save(&*self.drive, path, target.info.as_ref(), DEFAULT_TIMEOUT).await, &target.info) {
+            (Err(DriveError::StaleVersion(_)), Some(current)) => {
+                Ok(Verdict::new(current.clone(), vec![last_etag.clone()], Vec::new()))
+            }
+            (result, _) => result,
+        }
     }
 
     /// The lease of a `.shp` covers all parts. A WebDAV lock on this peer covers only the path that it names.
@@ -126,7 +148,7 @@ impl WebDav {
             let part = self.find_resource(&name.create_path(index)).await?;
             match &part.info {
                 Some(current) if !part.is_directory() => {
-                    let mut bases = self.load_bases(request, &part).bases;
+                    let mut bases = self.load_traced_bases(request, &part).await?.bases;
                     bases.ignore_other_programs_saves();
                     if !is_known_to_program || bases.program.get_last_etag().is_some() {
                         bases.check_replacement(&*self.drive, current, DEFAULT_TIMEOUT).await?;
@@ -176,9 +198,23 @@ impl WebDav {
         if resource.is_etag_asserted {
             return Ok(());
         }
-        let bases = self.load_bases(request, resource).bases;
-        let result = bases.check_removal(&*self.drive, resource.get_existing()?, DEFAULT_TIMEOUT).await;
-        result.inspect_err(|error| self.record_refusal(request, error))
+        let check_bases = async |file: &Resource| {
+            let bases = self.load_traced_bases(request, file).await?.bases;
+            let result = bases.check_removal(&*self.drive, file.get_existing()?, DEFAULT_TIMEOUT).await;
+            result.inspect_err(|error| self.record_refusal(request, error))
+        };
+        check_bases(resource).await?;
+        // A client moves the parts of a shapefile one at a time. None may go if one would be refused.
+        let Some(name) = PartName::parse(&resource.path) else { return Ok(()) };
+        for index in (0..RECORD_PART_COUNT).filter(|index| *index != name.index) {
+            let part = self.find_resource(&name.create_path(index)).await?;
+            match part.info {
+                Some(_) if !part.is_directory() => check_bases(&part).await?,
+                None if index == MAIN_PART => break,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Durably records that the client is about to receive the version `info`.
@@ -195,7 +231,7 @@ impl WebDav {
         &self,
         request: &DavRequest,
         info: &VersionInfo,
-        update: impl FnOnce(&mut FileBases),
+        update: impl Fn(&mut FileBases),
     ) {
         self.update_durably(request, info, |known| {
             update(&mut known.bases);
@@ -208,7 +244,7 @@ impl WebDav {
         &self,
         request: &DavRequest,
         info: &VersionInfo,
-        update: impl FnOnce(&mut ClientBases),
+        update: impl Fn(&mut ClientBases),
     ) {
         if self.bases.update_bases(&request.client, &info.path, Some(&info.file_id), update) {
             self.sync_bases().await;

@@ -2,6 +2,7 @@
 
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use jiff::Timestamp;
 use meshdrive_client::read_at_least;
 use meshdrive_core::interface::{Attributes, Body, DEFAULT_TIMEOUT, DriveError, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -11,7 +12,7 @@ use crate::webdav::WebDav;
 use crate::webdav::conditions::{Resource, read_newest_or_pinned};
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::properties::format_http_date;
-use crate::webdav::rclone::{Deletion, check_spelling};
+use crate::webdav::rclone::{Deletion, adjust_modified_time, check_spelling};
 use crate::webdav::request::{DavRequest, Depth};
 use crate::webdav::xml::read_text;
 
@@ -38,10 +39,11 @@ impl WebDav {
         if request.method == Method::HEAD {
             return Ok((last_modified, respond_with_headers(info, &request.headers)?).into_response());
         }
+        self.rclone_views.check_continuation(request, info)?;
         let response =
             respond_with_content(&reader, &request.headers, Delivery::AcrossOutages, DEFAULT_TIMEOUT).await?;
         if !response.status().is_client_error() {
-            self.rclone_views.record_version(request, path, &info.etag, info.size);
+            self.rclone_views.record_content(request, info, response.headers());
             self.record_read(request, info).await?;
         }
         Ok((last_modified, response).into_response())
@@ -51,6 +53,7 @@ impl WebDav {
         self.rclone_views.record_upload(request, false);
         let parse_time = |text: &str| text.split('.').next()?.parse::<i64>().ok()?.checked_mul(1_000_000_000);
         let modified_ns = request.parse_header(MODIFIED_TIME_HEADER, "seconds since 1970", parse_time)?;
+        let modified_ns = modified_ns.map(|time_ns| adjust_modified_time(request, time_ns, Timestamp::now()));
         let target = self.find_target(request).await?;
         if target.is_directory() {
             return Err(DavError::new(StatusCode::METHOD_NOT_ALLOWED, format!("/{} is a directory", target.path)));

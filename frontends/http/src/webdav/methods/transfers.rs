@@ -103,7 +103,7 @@ impl WebDav {
                     record_last_save(known, destination.info.as_ref(), saved);
                     known.bases.record_move(&source_bases, Some(&saved.etag), &saved.etag);
                 } else {
-                    known.bases = source_bases;
+                    known.bases = source_bases.clone();
                     known.bases.record_own_change(&moved.etag, &saved.etag);
                 }
             })
