@@ -1,4 +1,4 @@
-//! Reads a copy of a server's `state/`: which objects it retains, and the root of each version that it has a record of.
+//! Reads a copy of a server's `state/`: which objects it retains, and the root and writer of each recorded version.
 //!
 //! This is the only module that links code under test, and it uses that code only to decode stored formats. It reads
 //! neither holds nor any other count of replicas, and hashes each object itself. A corrupt database may end the
@@ -28,6 +28,8 @@ pub(crate) type Object = (String, u8);
 pub struct DiskContents {
     /// By etag, the root of each version. `None` for a version without content.
     pub(crate) roots: BTreeMap<String, Option<Object>>,
+    /// By etag, the ID of the peer whose client saved each version.
+    pub(crate) writers: BTreeMap<String, u32>,
     /// The objects that are retained as replicas and have the right hash.
     pub(crate) replicas: BTreeSet<String>,
     /// The objects that are indexed as replicas, but are missing or have another hash.
@@ -56,7 +58,9 @@ pub async fn inspect_disk(state_directory: &Path) -> Result<DiskContents> {
             for entry in record.list_new_entries().into_iter().chain(&record.entry) {
                 let salt = u64::from_be_bytes(entry.manifest.salt[..8].try_into()?);
                 let root = entry.content.as_ref().map(|content| describe_root(content.root));
-                contents.roots.insert(format!("\"{}-{salt:016x}\"", entry.version), root);
+                let etag = format!("\"{}-{salt:016x}\"", entry.version);
+                contents.writers.insert(etag.clone(), entry.author.0);
+                contents.roots.insert(etag, root);
             }
         }
     }

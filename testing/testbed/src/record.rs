@@ -129,6 +129,9 @@ pub struct DiskCheck {
     /// By etag, each result that differs from the previous check's: `None` if 3 hosts retain every object of the
     /// version, or else the description of an object that fewer do.
     pub changes: BTreeMap<String, Option<String>>,
+    /// By etag, the peer ID that the stored record of each version in `changes` names as its writer.
+    #[serde(default)]
+    pub writers: BTreeMap<String, u32>,
 }
 
 /// One response to `GET /v1/events`. A peer has at most one at a time.

@@ -132,6 +132,7 @@ async fn measure_deployment(options: &BenchOptions, deployment: Arc<Deployment>)
         let idle_resources = measure_resources(&deployment, idle_duration).await;
         resources.extend(idle_resources.into_iter().map(|(name, percentiles)| (format!("idle {name}"), percentiles)));
     }
+    workload.resolve_indeterminate_writes().await?;
     let check = workload.recorder.check_record(Requirements { needs_audit: false })?;
     let groups = report::group_trials(&trials, &faults?, start);
     Ok(BenchReport { options: options.clone(), start, groups, watcher_delay_ms, resources, check })

@@ -1,5 +1,6 @@
 //! The benchmark's files, saves and reads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -19,7 +20,8 @@ use crate::content::CELL_BYTES;
 use crate::deployment::{Deployment, Endpoint};
 use crate::fleet::PeerKind;
 use crate::load::{Recorder, WriteKind, sample_size, sample_weighted, sample_zipf_index};
-use crate::record::{Change, ReadMode, ReadPart, Reply, Request, Timestamp, Write, split_path};
+use crate::record::{Call, Change, Entry, ReadMode, ReadPart, Reply, Request, Timestamp, Write, split_path};
+use crate::retry_until_ok;
 use crate::wan::LinkClass;
 
 const MEDIAN_SIZE: f64 = 10e3;
@@ -137,6 +139,26 @@ impl Workload {
 
     pub fn iter_healthy_endpoints(&self) -> impl Iterator<Item = &Endpoint> + Clone {
         self.healthy.iter().map(|&index| &self.deployment.endpoints[index])
+    }
+
+    /// Reads the history of each file with a write of unknown outcome. The checker then knows whether that write
+    /// justifies a later refusal.
+    pub async fn resolve_indeterminate_writes(&self) -> Result<()> {
+        let paths = self.recorder.read_entries()?.into_iter().flat_map(|entry| match entry {
+            Entry::Call(Call { request: Request::Write(write), reply, .. }) if reply.is_indeterminate() => write.parts,
+            _ => Vec::new(),
+        });
+        let paths: BTreeSet<_> = paths.map(|part| part.path).collect();
+        let reads = paths.into_iter().zip(self.iter_healthy_endpoints().cycle()).map(async |(path, endpoint)| {
+            let request = Request::History { path, is_latest: true };
+            let read_history = async || {
+                let reply = self.recorder.send_call(endpoint, request.clone()).await;
+                ensure!(reply.is_answer(), "{request:?} on {} got {reply:?}", endpoint.name);
+                Ok(())
+            };
+            retry_until_ok(CLIENT_TIMEOUT, read_history).await
+        });
+        futures::stream::iter(reads).buffer_unordered(MIN_SETUP_CONCURRENCY).try_collect().await
     }
 
     /// Returns the directory of popularity `rank`.

@@ -21,14 +21,17 @@ pub(super) fn check_durability(index: &Index<'_>, requirements: Requirements, vi
     }
 }
 
-/// If the write was sent through several peers before a success, any of them can be its writer.
+/// If the write was sent through several peers, the stored record names its writer. Without that record, the writer
+/// is any peer whose attempt began before the success and was not refused.
 pub(super) fn check_replicas(index: &Index<'_>, log: &WriteLog<'_>, violations: &mut Violations) {
     for &call in &log.attempts {
         let Reply::Versions(versions) = &call.reply else { continue };
-        let possible_writers =
-            log.attempts.iter().filter(|attempt| attempt.start <= call.end).map(|attempt| &attempt.peer);
+        let senders =
+            log.iter_unrefused_attempts().filter(|attempt| attempt.start <= call.end).map(|attempt| &attempt.peer);
         for version in versions.iter().filter(|version| !version.deleted) {
-            if !possible_writers.clone().any(|writer| is_redundant(index, &version.replicas, writer)) {
+            let stored_writer = index.writers.get(version.etag.as_str());
+            let mut writers = senders.clone().filter(|sender| stored_writer.is_none_or(|writer| writer == sender));
+            if !writers.any(|writer| is_redundant(index, &version.replicas, writer)) {
                 let message = format!(
                     "{}: too few sites, or replicas or hosts besides the writer, in {:?}",
                     version.path, version.replicas

@@ -1,6 +1,6 @@
 //! A record, grouped by write and by file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use crate::client::Version;
@@ -24,6 +24,11 @@ impl<'a> WriteLog<'a> {
 
     pub fn find_success(&self) -> Option<&'a Call> {
         self.attempts.iter().copied().find(|call| call.reply.is_success())
+    }
+
+    /// Returns the attempts that can have applied the write.
+    pub fn iter_unrefused_attempts(&self) -> impl Iterator<Item = &'a Call> + Clone {
+        self.attempts.iter().copied().filter(|call| call.reply.is_success() || call.reply.is_indeterminate())
     }
 
     /// Returns whether the client never learned if the write was applied.
@@ -156,6 +161,8 @@ pub(super) struct Index<'a> {
     /// `None` if the record does not say where the servers run.
     pub servers: Option<&'a BTreeMap<String, Location>>,
     pub writes: &'a BTreeMap<WriteId, WriteLog<'a>>,
+    /// By etag, the name of the peer that wrote the version, if the servers' disks show it.
+    pub writers: HashMap<&'a str, &'a String>,
     pub files: BTreeMap<String, FileLog<'a>>,
     pub audit_start: Option<Timestamp>,
     /// `None` if no version expires during the run.
@@ -184,6 +191,7 @@ impl<'a> Index<'a> {
             disk_checks: Vec::new(),
             servers: None,
             writes,
+            writers: HashMap::new(),
             files: BTreeMap::new(),
             audit_start: None,
             retention: None,
@@ -206,7 +214,23 @@ impl<'a> Index<'a> {
                 index.get_file_mut(&part.path).writes.push((log, part));
             }
         }
+        index.identify_writers();
         index
+    }
+
+    /// Fills `writers`. The API does not tell which of several senders of a write saved it, but its stored record has
+    /// that peer's ID. The writes with only one sender give the name of each ID.
+    fn identify_writers(&mut self) {
+        let peer_ids: HashMap<_, _> = self.disk_checks.iter().flat_map(|check| &check.writers).collect();
+        let mut names = HashMap::new();
+        for log in self.writes.values() {
+            if let Some(Call { peer, reply: Reply::Versions(versions), .. }) = log.find_success()
+                && log.attempts.iter().all(|attempt| attempt.peer == *peer)
+            {
+                names.extend(versions.iter().filter_map(|version| Some((*peer_ids.get(&version.etag)?, peer))));
+            }
+        }
+        self.writers = peer_ids.iter().filter_map(|(etag, id)| Some((etag.as_str(), *names.get(id)?))).collect();
     }
 
     pub fn is_audit(&self, call: &Call) -> bool {

@@ -95,19 +95,11 @@ fn check_refusals(index: &Index<'_>, log: &WriteLog<'_>, violations: &mut Violat
             version.may_exist_at(call.end)
                 && version.get_write().is_none_or(|(other, _)| other.write.id != log.write.id)
         };
-        // Without an audit, a version can exist that no client has seen.
-        let may_be_unseen_rival = |(other, _): &(&WriteLog<'_>, _)| {
-            index.audit_start.is_none()
-                && other.write.id != log.write.id
-                && other.is_indeterminate()
-                && other.get_start() <= call.end
-        };
         let has_conflict = |part: &WritePart| {
             let file = &index.files[&part.path];
-            let has_unseen_rival = || file.writes.iter().any(may_be_unseen_rival);
             match &part.base {
-                Some(base) => file.versions.get(&(base.version + 1)).map_or_else(has_unseen_rival, is_rival),
-                None => is_create(part) && (file.versions.values().any(is_rival) || has_unseen_rival()),
+                Some(base) => file.versions.get(&(base.version + 1)).is_some_and(is_rival),
+                None => is_create(part) && file.versions.values().any(is_rival),
             }
         };
         let code = call.reply.get_code();

@@ -14,13 +14,13 @@ pub(super) fn check_removals(index: &Index<'_>, violations: &mut Violations) {
     for &call in &index.calls {
         if let (Request::Remove { peers, .. }, &Reply::Rotation { key_version }) = (&call.request, &call.reply) {
             for (path, file) in &index.files {
-                check_file(&Removal { call, peers, key_version }, path, file, violations);
+                check_file(index, &Removal { call, peers, key_version }, path, file, violations);
             }
         }
     }
 }
 
-fn check_file(removal: &Removal<'_>, path: &str, file: &FileLog<'_>, violations: &mut Violations) {
+fn check_file(index: &Index<'_>, removal: &Removal<'_>, path: &str, file: &FileLog<'_>, violations: &mut Violations) {
     // A version above one that a linearizable read returned after the removal was decided after the removal.
     let first_head = file.iter_observations().find(|seen| {
         seen.call.start > removal.call.end && matches!(seen.call.request, Request::Read { mode: ReadMode::Latest, .. })
@@ -46,11 +46,12 @@ fn check_file(removal: &Removal<'_>, path: &str, file: &FileLog<'_>, violations:
             add_violation("was shown by a removed peer", call);
         }
         // A write that a removed peer began may still be saved by a retry through a remaining peer.
-        let attempts = write.into_iter().flat_map(|log| log.attempts.iter().copied());
-        let attempts: Vec<_> =
-            attempts.filter(|call| call.reply.is_success() || call.reply.is_indeterminate()).collect();
-        if !attempts.is_empty() && attempts.iter().all(is_removed) {
-            add_violation("was written by a removed peer", attempts[0]);
+        let attempts = Vec::from_iter(write.into_iter().flat_map(|log| log.iter_unrefused_attempts()));
+        let stored_writer = version.find_field(|seen| index.writers.get(seen.etag?));
+        if stored_writer.is_some_and(|(writer, _)| removal.peers.contains(writer))
+            || (!attempts.is_empty() && attempts.iter().all(is_removed))
+        {
+            add_violation("was written by a removed peer", attempts.first().unwrap_or(&key_call));
         }
     }
 }

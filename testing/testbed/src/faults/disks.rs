@@ -264,7 +264,9 @@ impl<'a> DiskChecker<'a> {
             start < *damage_time || !contents.is_some_and(|contents| contents.corrupt_replicas.is_empty())
         });
         let changes = block_in_place(|| trees.update_shortfalls(&mut disks));
-        let check = DiskCheck { start, end, peer: peer.to_owned(), changes };
+        let writers = disks.into_iter().filter_map(|disk| disk.contents).flat_map(|contents| contents.writers);
+        let writers = writers.filter(|(etag, _)| changes.contains_key(etag)).collect();
+        let check = DiskCheck { start, end, peer: peer.to_owned(), changes, writers };
         self.workload.recorder.append_entry(&Entry::DiskCheck(check));
         Ok(true)
     }
@@ -292,6 +294,7 @@ mod tests {
     fn build_disk(host: &str, replicas: &[&str], corrupt_replicas: &[&str]) -> Disk {
         let contents = DiskContents {
             roots: [("etag".to_owned(), Some(("page".to_owned(), 1)))].into(),
+            writers: BTreeMap::new(),
             replicas: replicas.iter().map(|&id| id.to_owned()).collect(),
             corrupt_replicas: corrupt_replicas.iter().map(|&id| id.to_owned()).collect(),
             children: [("page".to_owned(), vec![("first".to_owned(), 0), ("second".to_owned(), 0)])].into(),

@@ -188,7 +188,13 @@ fn a_clean_status_needs_the_replicas_of_every_version_that_was_seen() {
         let mut record = RecordBuilder::new();
         let now = record.advance_time(Duration::from_secs(60)).now;
         let changes = changes.into_iter().map(|(etag, shortfall)| (etag.into(), shortfall.map(String::from))).collect();
-        record.entries.push(Entry::DiskCheck(DiskCheck { start: now, end: now, peer: "laptop".to_owned(), changes }));
+        record.entries.push(Entry::DiskCheck(DiskCheck {
+            start: now,
+            end: now,
+            peer: "laptop".to_owned(),
+            changes,
+            writers: Default::default(),
+        }));
         record.assert_violations(expected);
     }
 }

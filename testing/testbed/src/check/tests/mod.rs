@@ -13,7 +13,7 @@ use builder::*;
 use super::{Requirements, Rule, check_record};
 use crate::client::Version;
 use crate::record::{
-    Call, Change, Entry, Fault, Location, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart,
+    Call, Change, DiskCheck, Entry, Fault, Location, ReadMode, ReadPart, Reply, Request, Timestamp, Write, WritePart,
 };
 
 const LEASE_TTL: Duration = Duration::from_secs(1);
@@ -62,6 +62,46 @@ fn replicas_need_three_hosts_and_two_sites_of_a_drive_that_has_two() {
 fn a_retry_may_pass_through_a_replica() {
     let reply = Reply::Versions(vec![build_version(2, 2)]);
     RecordBuilder::new().add_call("s1", Request::Write(build_append(2)), reply).assert_violations(&[]);
+}
+
+/// Adds a disk check with the peer IDs of the writers of versions 1, 2 and so on.
+fn add_stored_writers(record: &mut RecordBuilder, peer_ids: &[u32]) {
+    let writers = (1..).map(|version| format!("etag-{version}")).zip(peer_ids.iter().copied()).collect();
+    let (start, end, peer) = (record.now, record.now, "laptop".to_owned());
+    record.entries.push(Entry::DiskCheck(DiskCheck { start, end, peer, changes: Default::default(), writers }));
+}
+
+#[test]
+fn the_stored_writer_of_a_write_with_two_senders_is_no_replica() {
+    for (writer_id, expected) in [(0, &[][..]), (1, &[Rule::Replication])] {
+        let mut record = RecordBuilder::new();
+        let version = Version { replicas: ["s2", "s3", "s4"].map(String::from).to_vec(), ..build_version(3, 3) };
+        record.add_call("s1", Request::Write(build_append(3)), Reply::Versions(vec![version]));
+        record.add_write(build_append(4), Reply::Interrupted(String::new()));
+        record.add_call("s1", Request::Write(build_append(4)), Reply::Versions(vec![build_version(4, 4)]));
+        add_stored_writers(&mut record, &[0, 0, 1, writer_id]);
+        record.assert_violations(expected);
+    }
+}
+
+#[test]
+fn a_refused_sender_is_not_the_writer() {
+    let mut record = RecordBuilder::new();
+    record.add_write(build_append(3), build_problem(503, "unavailable"));
+    record.add_call("s1", Request::Write(build_append(3)), Reply::Versions(vec![build_version(3, 3)]));
+    record.assert_violations(&[Rule::Replication]);
+}
+
+#[test]
+fn the_stored_writer_of_a_version_under_the_new_key_is_no_removed_peer() {
+    for (writer_id, expected) in [(0, &[][..]), (1, &[Rule::Revocation])] {
+        let mut record = RecordBuilder::new();
+        record.add_call("reader", Request::Write(build_append(3)), Reply::Versions(vec![build_version(3, 3)]));
+        record.add_removal().add_call("reader", Request::Write(build_append(4)), Reply::Interrupted(String::new()));
+        record.add_save(build_append(4), Version { key_version: 2, ..build_version(4, 4) });
+        add_stored_writers(&mut record, &[0, 0, 1, writer_id]);
+        record.assert_violations(expected);
+    }
 }
 
 #[test]
@@ -158,11 +198,13 @@ fn a_refusal_needs_a_conflicting_write() {
 }
 
 #[test]
-fn an_unseen_write_justifies_a_refusal_unless_the_audit_disproves_it() {
+fn an_indeterminate_write_justifies_a_refusal_only_if_its_version_is_seen() {
     let mut record = RecordBuilder::new();
     record.add_write(build_append(3), build_problem(504, "outcome_unknown"));
-    record.add_write(build_put(4, Some(2)), build_problem(412, "stale_version")).assert_violations(&[]);
-    record.add_audit().assert_violations(&[Rule::JustifiedRefusal]);
+    record
+        .add_write(build_put(4, Some(2)), build_problem(412, "stale_version"))
+        .assert_violations(&[Rule::JustifiedRefusal]);
+    record.add_read("reader", ReadMode::Latest, build_file(3, &[1, 2, 3])).assert_violations(&[]);
 }
 
 #[test]
