@@ -25,6 +25,7 @@ use crate::congestion::{ControllerInputs, PathProfile};
 use crate::ip::is_private_ip;
 use crate::rate_limit::PRIORITY_COUNT;
 use crate::tls::get_remote_key;
+use crate::topology::MAX_RELAY_COUNT;
 use crate::uplink::{ClockOffset, MAX_ACK_DELAY, Uplink, read_timestamp};
 use crate::wire::{CloseCode, Failure, MAX_MESSAGE_BYTES, RequestHeader, Timestamp};
 
@@ -104,6 +105,39 @@ pub enum LinkProtocol {
     Tls,
 }
 
+/// Bounds the unanswered requests of one class on one link.
+///
+/// A relayed request holds the budget of its previous link while it waits, so a ring of relays with full budgets would
+/// deadlock. It may therefore take a reserved slot instead. The holder of a slot waits only for slots with a lower index.
+struct OutboundBudget {
+    capacity_bytes: usize,
+    bytes: Arc<Semaphore>,
+    /// One request each, indexed by the number of relays that it may still pass.
+    relay_slots: [Arc<Semaphore>; MAX_RELAY_COUNT as usize],
+}
+
+impl OutboundBudget {
+    fn new(capacity_bytes: usize) -> Self {
+        let relay_slots = std::array::from_fn(|_| Arc::new(Semaphore::new(1)));
+        Self { capacity_bytes, bytes: Arc::new(Semaphore::new(capacity_bytes)), relay_slots }
+    }
+
+    async fn reserve_bytes(&self, byte_count: u32, remaining_relay_count: Option<u8>) -> OwnedSemaphorePermit {
+        let slot = remaining_relay_count.and_then(|count| self.relay_slots.get(usize::from(count)));
+        let permit = tokio::select! {
+            biased;
+            permit = self.bytes.clone().acquire_many_owned(byte_count) => permit,
+            Some(permit) = OptionFuture::from(slot.map(|slot| slot.clone().acquire_owned())) => permit,
+        };
+        permit.expect("a budget is never closed")
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.bytes.available_permits() < self.capacity_bytes
+            || self.relay_slots.iter().any(|slot| slot.available_permits() == 0)
+    }
+}
+
 pub(crate) struct Link {
     pub(crate) link_protocol: LinkProtocol,
     pub(crate) connection: Connection,
@@ -122,9 +156,9 @@ pub(crate) struct Link {
     /// Shared by all links of this peer.
     ack_margin: Arc<AckMargin>,
     /// Indexed by [`Priority`].
-    outbound_budgets: [Arc<Semaphore>; PRIORITY_COUNT],
+    outbound_budgets: [OutboundBudget; PRIORITY_COUNT],
     /// Indexed by the successor count.
-    chain_budgets: [Arc<Semaphore>; MAX_CHAIN_LENGTH],
+    chain_budgets: [OutboundBudget; MAX_CHAIN_LENGTH],
     inbound_budget: Semaphore,
     stalled_since: watch::Sender<Option<Instant>>,
 }
@@ -149,8 +183,8 @@ impl Link {
             clock_offset: Default::default(),
             controller,
             ack_margin,
-            outbound_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(OUTBOUND_BUDGET_BYTES))),
-            chain_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(CHAIN_BUDGET_BYTES))),
+            outbound_budgets: std::array::from_fn(|_| OutboundBudget::new(OUTBOUND_BUDGET_BYTES)),
+            chain_budgets: std::array::from_fn(|_| OutboundBudget::new(CHAIN_BUDGET_BYTES)),
             inbound_budget: Semaphore::new(INBOUND_BUDGET_BYTES),
             stalled_since: watch::Sender::new(None),
         }
@@ -191,7 +225,12 @@ impl Link {
         self.connection.close(code.into(), code.get_reason());
     }
 
-    pub(crate) async fn reserve_outbound(&self, header: &RequestHeader) -> Result<OwnedSemaphorePermit, Failure> {
+    /// If this peer relays the request, `remaining_relay_count` is the most relays that it passes after this one.
+    pub(crate) async fn reserve_outbound(
+        &self,
+        header: &RequestHeader,
+        remaining_relay_count: Option<u8>,
+    ) -> Result<OwnedSemaphorePermit, Failure> {
         let budget = match header.successor_count {
             None => &self.outbound_budgets[header.priority as usize],
             Some(count) => self.chain_budgets.get(usize::from(count)).ok_or_else(|| {
@@ -199,7 +238,7 @@ impl Link {
             })?,
         };
         let cost = header.length.max(MIN_MESSAGE_COST) as u32;
-        Ok(budget.clone().acquire_many_owned(cost).await.expect("a budget is never closed"))
+        Ok(budget.reserve_bytes(cost, remaining_relay_count).await)
     }
 
     pub(crate) fn reserve_inbound(&self, length: usize) -> Result<SemaphorePermit<'_>, Failure> {
@@ -211,8 +250,7 @@ impl Link {
     /// Returns whether a request is in progress in either direction.
     pub(crate) fn is_in_use(&self) -> bool {
         self.inbound_budget.available_permits() < INBOUND_BUDGET_BYTES
-            || self.outbound_budgets.iter().any(|budget| budget.available_permits() < OUTBOUND_BUDGET_BYTES)
-            || self.chain_budgets.iter().any(|budget| budget.available_permits() < CHAIN_BUDGET_BYTES)
+            || self.outbound_budgets.iter().chain(&self.chain_budgets).any(OutboundBudget::is_in_use)
     }
 
     pub(crate) fn get_stall_start(&self) -> Option<Instant> {

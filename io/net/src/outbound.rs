@@ -119,7 +119,8 @@ impl Network {
             send_time: read_timestamp(),
         };
 
-        let reservation = route.link.reserve_outbound(&request_header).await?;
+        let remaining_relay_count = message.previous_hop.map(|_| if is_last_hop { 0 } else { route.relay_limit + 1 });
+        let reservation = route.link.reserve_outbound(&request_header, remaining_relay_count).await?;
         let request_header = encode_header(&request_header);
         let _urgency = route.link.track_urgency(priority, length);
         self.metrics.sent_requests.inc();

@@ -1,6 +1,7 @@
 //! Delivery, routes, limits and priorities.
 
 use std::future::pending;
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -108,6 +109,38 @@ async fn last_request_of_a_chain_passes_a_relay_whose_other_budgets_are_full() {
     assert_eq!(started_handlers.available_permits(), 0);
     let error = call_chain(ECHO, MAX_CHAIN_LENGTH as u8).await.unwrap_err();
     assert!(error.to_string().contains("5 successors exceed the limit"), "{error}");
+}
+
+#[tokio::test]
+async fn ring_of_relays_with_full_budgets_delivers_every_request() {
+    const SERVER_COUNT: usize = 5;
+    let mut cluster = Cluster::new(&Vec::from_iter((0..SERVER_COUNT as u16).map(|site| (site, Server))));
+    // Each server has the right addresses of only its two neighbors in the ring.
+    let (addresses, silent_socket) = (cluster.addresses.clone(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    for index in 0..SERVER_COUNT {
+        for (other, peer) in Arc::make_mut(&mut cluster.roster).peers.iter_mut().enumerate() {
+            let is_cut_off = matches!(other.abs_diff(index), 2 | 3);
+            peer.address = if is_cut_off { silent_socket.local_addr().unwrap() } else { addresses[other] }.to_string();
+        }
+        cluster.start_peer(index);
+    }
+    let pairs = (0..SERVER_COUNT).map(|source| (source, (source + 2) % SERVER_COUNT));
+    join_all(pairs.clone().map(|(source, destination)| cluster.wait_until_reachable(source, destination))).await;
+    // No request reaches its relay before that server's own requests have filled its budget.
+    let pauses = join_all((0..SERVER_COUNT).map(|index| cluster.pause_peer(index))).await;
+    let mut calls = Vec::new();
+    for (source, destination) in pairs {
+        let count_requests = || cluster.read_metric(source, "sent_requests_total");
+        let expected_count = count_requests() + 1024;
+        let call_echo =
+            |_| cluster.get_network(source).call(to_peer_id(destination), ECHO, Priority::Bulk, Bytes::new());
+        calls.extend((0..1100).map(call_echo).map(tokio::spawn));
+        wait_until("the budget is full", async || count_requests() >= expected_count).await;
+    }
+    drop(pauses);
+    for result in timeout(TEST_TIMEOUT, join_all(calls)).await.unwrap() {
+        result.unwrap().unwrap();
+    }
 }
 
 #[tokio::test]
