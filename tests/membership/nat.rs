@@ -195,7 +195,10 @@ fn peers_learn_addresses_visits_and_reachability() -> Result<()> {
     let laptop = Machine::create_host(&office_router, "192.168.1.100")?;
     assert_error_contains(laptop.run_meshdrive(&format!("{join_laptop} --link lte")), "only a server or an admin");
     let laptop = laptop.start_peer(&join_laptop)?;
+    let start_time = Instant::now();
     check_lan_read(&laptop, &office_servers, &office_router, "at-home")?;
+    // The laptop's periodic searches at 15 s and 31 s must not be what finds the new site.
+    std::thread::sleep(Duration::from_secs(16).saturating_sub(start_time.elapsed()));
     // The address stays the same, as it may where both LANs use the router's default subnet.
     laptop.connect_switch(&camp_router, "192.168.1.100")?;
     check_lan_read(&laptop, &camp_servers, &camp_router, "visiting")?;

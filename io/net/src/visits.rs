@@ -63,7 +63,10 @@ impl Network {
             lan_servers.retain(|&server| self.has_lan_link(server, CHECK_INTERVAL));
             let has_gateway =
                 self.gateways.lock().clone().iter().any(|&server| self.has_usable_link(server, CHECK_INTERVAL));
-            let state = Some((addresses.clone(), lan_servers, has_gateway));
+            // After a move to a nearby site, a server may answer as quickly as before, but at its public address.
+            let lan_links =
+                Vec::from_iter(lan_servers.into_iter().map(|server| (server, self.get_link_address(server))));
+            let state = Some((addresses.clone(), lan_links, has_gateway));
             if state != last_state {
                 (last_state, backoff) = (state, SEARCH_BACKOFF);
             } else if Instant::now() < search_time {
