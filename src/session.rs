@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use meshdrive_client::{HttpDrive, read_at_least, retry_write};
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, DriveError, DriveResult, FileKind, FileReader, ReadOptions, VersionInfo,
-    WriteOptions,
+    Administration, Consistency, Drive, DriveError, DriveResult, FileKind, FileReader, ReadOptions, Status,
+    VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -128,7 +128,7 @@ impl Session {
         let result = self.get_version(path, None).await;
         // No read shows such a version, but the refusal of a deletion without a base names it.
         if let Err(DriveError::Unavailable(_)) = result
-            && self.drive.get_status().await?.ready
+            && is_ready_except_for_space(&self.drive.get_status().await?)
             && let Err(DriveError::PreconditionRequired(current)) =
                 self.drive.delete_file(path, self.create_write_options(path, None)).await
         {
@@ -148,10 +148,15 @@ impl Session {
         }
         match self.find_local_version(path).await {
             // Only a file has content that can be lost.
-            Err(DriveError::Unavailable(_)) if self.drive.get_status().await?.ready => Ok(false),
+            Err(DriveError::Unavailable(_)) if is_ready_except_for_space(&self.drive.get_status().await?) => Ok(false),
             result => Ok(result?.is_some_and(|info| info.kind == FileKind::Directory)),
         }
     }
+}
+
+/// Returns whether the peer is ready, or would be if the servers had free space. It then reads and deletes as usual.
+pub fn is_ready_except_for_space(status: &Status) -> bool {
+    status.ready || status.problems.iter().any(|problem| problem.code == "no_space")
 }
 
 /// Turns `not_found` into `None`.

@@ -20,6 +20,7 @@ use super::peer_process::PeerProcess;
 use crate::arguments::GlobalOptions;
 use crate::locations::DEFAULT_PEER;
 use crate::peer_selection::find_default_peer;
+use crate::session::is_ready_except_for_space;
 use crate::terminal::{OutputFormat, print_diagnostic, print_json, print_line, print_table, quote_argument};
 
 /// Generous, because six peers may share two busy cores.
@@ -103,11 +104,11 @@ fn has_problem(status: &Status, code: &str) -> bool {
     status.problems.iter().any(|problem| problem.code == code)
 }
 
-/// Returns whether the peer is ready, or as ready as it gets in a drive with too few servers for a save.
+/// Returns whether the peer is ready, or as ready as it gets in a drive with too few servers or too little space for a save.
 fn is_started(status: &Status) -> bool {
     let server_count: usize = status.sites.iter().map(|site| site.server_count).sum();
     let live_count: usize = status.sites.iter().map(|site| site.live_server_count).sum();
-    status.ready
+    is_ready_except_for_space(status)
         || (live_count == server_count && has_problem(status, "too_few_servers") && !has_problem(status, "catching_up"))
 }
 

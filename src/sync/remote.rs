@@ -9,7 +9,7 @@ use meshdrive_core::path::DrivePath;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::session::allow_missing;
+use crate::session::{allow_missing, is_ready_except_for_space};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const ROOT_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -79,7 +79,7 @@ async fn wait_for_root_change(drive: &HttpDrive, root: &DrivePath) {
 /// Returns when it is worth trying the drive again after an outage.
 pub async fn wait_for_recovery(drive: &HttpDrive) {
     let wait_until_ready = async {
-        while !drive.get_status().await.is_ok_and(|status| status.ready) {
+        while !drive.get_status().await.is_ok_and(|status| is_ready_except_for_space(&status)) {
             sleep(RETRY_INTERVAL).await;
         }
     };

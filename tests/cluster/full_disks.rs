@@ -33,8 +33,12 @@ fn provision_small_disks() -> Result<Fleet> {
     Fleet::provision(BINARY, spec, LaunchOptions { wrappers, ..LaunchOptions::default() })
 }
 
+fn get_filler_path(server: &Peer) -> Result<String> {
+    Ok(format!("/proc/{}/root{}/filler", server.get_pid()?, server.get_state_directory().display()))
+}
+
 fn fill_disk(server: &Peer) -> Result<()> {
-    let path = format!("/proc/{}/root{}/filler", server.get_pid()?, server.get_state_directory().display());
+    let path = get_filler_path(server)?;
     let error =
         io::copy(&mut io::repeat(0).take(DISK_BYTES), &mut File::create(path)?).expect_err("the disk is smaller");
     assert_eq!(error.kind(), io::ErrorKind::StorageFull);
@@ -85,6 +89,23 @@ async fn servers_that_another_program_has_filled_read_and_delete() -> Result<()>
     retry_until_ok(LONG_TIMEOUT, || laptop.delete("file", &saved.etag).with_idempotency_key("key")).await?;
     assert_problem(read_latest(laptop, "file").await, 404, "not_found");
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs root, to mount small file systems"]
+async fn peer_is_ready_only_while_three_other_servers_have_space() -> Result<()> {
+    let fleet = launch_small_disks().await?;
+    let (server, laptop) = (&fleet.peers[SERVER_COUNT - 1].client, &fleet.peers[SERVER_COUNT].client);
+    fill_disk(&fleet.peers[0])?;
+    wait_for_problem(server, "no_space", "1 are missing").await?;
+    wait_for_problem(laptop, "disk_full", "server-0").await?;
+    assert!(!server.get_status().await?.ready);
+    fleet.peers[SERVER_COUNT].wait_until_ready().await?;
+    fill_disk(&fleet.peers[1])?;
+    wait_for_problem(laptop, "no_space", "1 are missing").await?;
+    assert!(!laptop.get_status().await?.ready);
+    fs::remove_file(get_filler_path(&fleet.peers[1])?)?;
+    fleet.peers[SERVER_COUNT].wait_until_ready().await
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::OptionFuture;
 use meshdrive_consensus::membership::create_problem;
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::ids::SiteId;
+use meshdrive_core::ids::{PeerId, SiteId};
 use meshdrive_core::interface::{Problem, SiteStatus, Status};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::{AcceptorSet, Peer, PeerKind, Roster, Shard};
@@ -73,12 +73,17 @@ impl Node {
         // Clients poll the status while a whole drive starts, which would overload the server that has the totals.
         let totals = OptionFuture::from(self.check_catch_up().is_none().then(|| self.usage.get_totals()));
         // These wait for other servers, so they precede the local checks.
-        let (replica_problems, totals, ()) =
-            tokio::join!(self.repair.list_problems(), totals, self.membership.poll_restarted_acceptors());
+        let ((replica_problems, full_peers), totals, ()) =
+            tokio::join!(self.repair.survey_problems(), totals, self.membership.poll_restarted_acceptors());
         let divergence = self.check_divergence().await;
         let roster = self.roster.get_roster();
         let own_peer = roster.get_peer(self.directory.peer_id);
-        let (ready, mut problems) = self.check_readiness(&roster);
+        let (mut ready, mut problems) = self.check_readiness(&roster);
+        if ready && let Some(shortage) = self.describe_holder_shortage(&roster, &full_peers) {
+            let remedy = "Enlarge the full disks, add servers or delete files. Reads and deletions still work.";
+            problems.push(create_problem("no_space", format!("without the servers that are full, {shortage}"), remedy));
+            ready = false;
+        }
         problems.extend(self.check_recovery());
         problems.extend(self.membership.list_problems());
         problems.extend(self.check_servers(&roster));
@@ -154,24 +159,28 @@ impl Node {
     }
 
     fn check_holders(&self, roster: &Roster) -> Option<Problem> {
+        let remedy = "Start the servers that are down, or add servers with `meshdrive invite`.";
+        Some(create_problem("too_few_servers", self.describe_holder_shortage(roster, &[])?, remedy))
+    }
+
+    /// Returns why the live servers other than `full_peers` cannot hold a save of this peer, if they cannot.
+    fn describe_holder_shortage(&self, roster: &Roster, full_peers: &[PeerId]) -> Option<String> {
         let is_other = |server: &&Peer| server.id != self.directory.peer_id;
-        let live_servers =
-            || roster.iterate_servers().filter(|server| !is_other(server) || self.liveness.is_live(server.id));
+        let is_usable = |server: PeerId| self.liveness.is_live(server) && !full_peers.contains(&server);
+        let live_servers = || roster.iterate_servers().filter(|server| !is_other(server) || is_usable(server.id));
         let started_servers = roster
             .iterate_servers()
             .filter(|server| self.liveness.is_live(server.id) || roster.has_hosted_roster(server.site));
         let missing_count = REPLICA_COUNT.saturating_sub(count_hosts(live_servers().filter(is_other)));
-        let detail = if missing_count > 0 {
-            format!(
+        if missing_count > 0 {
+            Some(format!(
                 "a save needs {REPLICA_COUNT} live servers besides this peer, on different hosts and not draining; {missing_count} are missing"
-            )
+            ))
         } else if count_sites(live_servers()) < count_sites(started_servers.filter(is_other)).min(2) {
-            "a save needs live servers at 2 sites, and only one site has any that are not draining".to_owned()
+            Some("a save needs live servers at 2 sites, and only one site has any that are not draining".to_owned())
         } else {
-            return None;
-        };
-        let remedy = "Start the servers that are down, or add servers with `meshdrive invite`.";
-        Some(create_problem("too_few_servers", detail, remedy))
+            None
+        }
     }
 
     fn describe_sites(&self, roster: &Roster, totals: Option<&UsageTotals>) -> Vec<SiteStatus> {

@@ -96,7 +96,8 @@ function listMatches() {
 function renderListing() {
   const { route, entries, isTruncated } = listing;
   getElement("creation-actions").hidden = !acceptsUploads();
-  getElement("old-listing-notice").hidden = !entries || (!listing.mayBeOld && status?.ready !== false);
+  const isBehind = status?.ready === false && !status.problems.some(({ code }) => code === "no_space");
+  getElement("old-listing-notice").hidden = !entries || (!listing.mayBeOld && !isBehind);
   getElement("restore-tree").hidden = !canWrite();
   entries?.sort(
     (left, right) =>

@@ -16,6 +16,11 @@ use crate::repair::replica_reports::Summary;
 impl Repair {
     /// Asks all live servers, and returns what `status` says about replicas, unstable servers, clocks and disks.
     pub async fn list_problems(&self) -> Vec<Problem> {
+        self.survey_problems().await.0
+    }
+
+    /// Like [`Self::list_problems`], and also returns the peers whose disks have no space for replicas.
+    pub async fn survey_problems(&self) -> (Vec<Problem>, Vec<PeerId>) {
         let summary = self.fetch_summary().await;
         let mut problems = Vec::from_iter(summary.as_ref().and_then(|summary| self.describe_deficit(summary)));
         problems.extend(summary.as_ref().and_then(describe_lost_files));
@@ -28,7 +33,7 @@ impl Repair {
         let mut disks = summary.map(|summary| summary.impaired_disks).unwrap_or_default();
         disks.insert(self.environment.peer_id, self.store.get_health());
         problems.extend(list_disk_problems(&self.roster.get_roster(), &disks));
-        problems
+        (problems, disks.into_iter().filter(|(_, disk)| disk.is_full()).map(|(peer, _)| peer).collect())
     }
 
     /// Returns how many of this server's trees had too few replicas in its last pass. It is `None` before the first

@@ -1,0 +1,14 @@
+# `ready` while every save fails for lack of space
+
+Found by model-run independent testing.
+
+**Symptom.** With the disks of 4 of 6 servers full, a laptop reported `ready`, and each of its saves got 507.
+
+**Cause.** Readiness counted live servers, whatever their disks could take.
+
+**Fix.** `status` already surveys the servers' disks. It now repeats its count of possible holders without the full ones, and reports `no_space` instead of `ready`
+if too few remain. `rm`, `put`, `sync`, `cluster up` and the web page used `ready` to tell an outage from other errors, and treat `no_space` as before, because reads and deletions work.
+
+**Cost.** `meshdrive status` exits with 5 on a full drive. The metric `meshdrive_ready` asks no other peer and is unchanged; `meshdrive_disk_available_bytes` shows a full server.
+
+**Test.** `peer_is_ready_only_while_three_other_servers_have_space`.
