@@ -141,6 +141,12 @@ async fn older_copy_that_an_editor_has_replaced_is_refused() -> Result<()> {
         ana.run_script(&script).await?;
         ana.run_failing_script(&format!("meshdrive put {index}/job/plan job/plan"), 3).await?;
     }
+    // Only its content shows the age of a copy that has been in another directory, so both versions are kept.
+    let script = "seq 3 | meshdrive put --force - job/plan; meshdrive get -r job; sleep 0.1; mv job/plan away
+        echo 4 | meshdrive append job/plan; sleep 0.1; meshdrive get -r job
+        mv away job/plan; sleep 0.1; sed -i '1i edit' job/plan; meshdrive put job/plan job/plan; meshdrive get -r job";
+    ana.run_script(script).await?;
+    assert_eq!(ana.run_script("cat job/plan job/*version*").await?, "edit\n1\n2\n3\n1\n2\n3\n4\n");
     Ok(())
 }
 

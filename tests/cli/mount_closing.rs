@@ -5,9 +5,10 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
+use meshdrive_testbed::{Fleet, FleetSpec, LaunchOptions};
 
-use crate::mounted_user::launch_mounted_drive;
-use crate::user::assert_contains;
+use crate::mounted_user::{MountedUser, launch_mounted_drive};
+use crate::user::{BINARY, User, assert_contains};
 
 const READ_LOG: &str = "meshdrive cat --consistency latest log";
 
@@ -250,5 +251,23 @@ async fn close_of_a_child_saves_no_part_of_an_overwrite_while_the_peer_is_not_re
     ana.run_script("touch stop").await?;
     shell.read_until("ended").await?;
     assert_eq!(ben.run_script(READ_LOG).await?, "old\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and root, to mount small file systems"]
+async fn close_of_a_child_fails_if_its_output_exceeds_the_free_space() -> Result<()> {
+    const SERVER_COUNT: usize = 4;
+    let script = r#"mkdir -p "$4/state" && mount -t tmpfs -o size=96m tmpfs "$4/state" && exec "$@""#;
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"].map(Into::into).to_vec();
+    let wrappers = (0..SERVER_COUNT).map(|index| (format!("server-{index}"), wrapper.clone())).collect();
+    let options = LaunchOptions { wrappers, ..LaunchOptions::default() };
+    let fleet = Fleet::provision(BINARY, FleetSpec::new(2, SERVER_COUNT, 1), options)?;
+    fleet.start_all().await?;
+    let ana = MountedUser::mount(User::create(Some(fleet.peers[SERVER_COUNT].data_directory.clone()))?).await?;
+    ana.retry_script("echo old | tee drive/log; [ $(df -B1 --output=avail drive | tail -1) -lt 150000000 ]").await?;
+    let script = "{ head -c 150000000 /dev/zero || echo failed >&2; truncate -s 1 drive/log; } 2> errors > drive/log";
+    ana.run_script(script).await?;
+    assert_contains(&ana.run_script("cat errors").await?, &["No space", "failed"]);
     Ok(())
 }

@@ -139,3 +139,26 @@ async fn cp_tells_a_renamed_file_from_the_next_one_at_its_path() -> Result<()> {
     ana.run_script("grep -x good drive/config").await?;
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn mv_recognizes_the_file_that_it_has_just_moved() -> Result<()> {
+    let (_fleet, ana, _) = launch_mounted_drive().await?;
+    ana.run_script("cd drive; for name in north south all; do mkdir $name; echo $name > $name/plan; done").await?;
+    ana.run_failing_script("cd drive; mv north/plan south/plan all", 1).await?;
+    assert_eq!(ana.run_script("cat drive/all/plan drive/south/plan").await?, "north\nsouth\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn rotation_of_a_log_to_which_a_colleague_appends_keeps_no_edit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo 1 > drive/log; echo 0 > drive/log.1").await?;
+    let _appender = ben.spawn_command("sh -c 'while :; do echo line | meshdrive append log > /dev/null; done'")?;
+    for _ in 0..20 {
+        ana.retry_script("mv drive/log drive/log.1").await?;
+    }
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}

@@ -325,3 +325,14 @@ async fn working_directory_gets_its_new_path_whichever_name_is_looked_up_first()
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and GDAL"]
+async fn gdal_replaces_a_database_in_a_directory_that_was_removed_and_created_again() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let export = "ogr2ogr drive/output/sites.gpkg sites.csv";
+    ana.run_script(&format!(r"printf 'name,WKT\na,POINT(1 1)\n' > sites.csv; mkdir drive/output; {export}")).await?;
+    ben.retry_script("meshdrive rm -r output").await?;
+    ana.retry_script("test ! -e drive/output").await?;
+    ana.run_script(&format!("mkdir drive/output; {export}; {export}")).await.map(drop)
+}

@@ -1,6 +1,8 @@
 //! A stale save on the mount is refused or leaves a conflict copy, and taking turns causes neither.
 
 use anyhow::Result;
+use meshdrive_core::codec::truncate_hash;
+use meshdrive_core::encryption::SecretKey;
 
 use crate::mounted_user::{MountedUser, launch_mounted_drive};
 
@@ -594,5 +596,70 @@ async fn stale_copy_that_the_backup_api_writes_over_a_database_leaves_a_conflict
     let script = r#"meshdrive ls --consistency latest >&2; cd drive
         for path in delete.db wal.db *version*; do sqlite3 "$path" 'SELECT * FROM points'; done"#;
     assert_eq!(ben.run_script(script).await?, "ana\nana\nben\nben\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn stale_copy_of_a_logged_database_leaves_one_conflict_copy_after_the_users_own_commits() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let insert_row = |path: &str, name: &str| format!("sqlite3 {path} \"INSERT INTO points VALUES ('{name}')\"");
+    ben.run_script("sqlite3 drive/points.db 'PRAGMA journal_mode = WAL; CREATE TABLE points(name)'").await?;
+    let own_edit = insert_row("points.db", "by ana");
+    ana.run_script(&format!("meshdrive ls --consistency latest; cp drive/points.db .; {own_edit}")).await?;
+    ben.run_script(&insert_row("drive/points.db", "by ben")).await?;
+    let commit = insert_row("drive/points.db", "later");
+    ana.run_script(&format!("meshdrive ls --consistency latest; {commit}; {commit}")).await?;
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    ana.run_script(&format!("cp points.db drive; {own_edit}; cp points.db drive")).await?;
+    let copies = list_conflict_copies(&ben).await?;
+    assert_eq!(copies.len(), 1, "{copies:?}");
+    ben.run_script(&format!("meshdrive cat '{}' | grep -q 'by ben'", copies[0])).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn users_take_turns_with_a_backup_of_any_name() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    save_for_reader(&ben, &ana, "notes", r"1\n2\n3\n4\n5\n").await?;
+    for (number, user) in (1..).zip([&ana, &ben, &ana, &ben, &ana]) {
+        user.run_script(&format!("meshdrive ls --consistency latest; perl -i.old -pe 's/{number}/done/' drive/notes"))
+            .await?;
+    }
+    assert_eq!(read_latest(&ben, "notes").await?, "done\n".repeat(5));
+    assert!(list_conflict_copies(&ben).await?.iter().all(|name| !name.ends_with(".old")));
+    assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn base_that_format_3_has_stored_for_a_path_refuses_a_stale_save_and_copies_no_current_one() -> Result<()> {
+    let (_fleet, mut ana, ben) = launch_mounted_drive().await?;
+    let key_bytes = std::fs::read(ana.get_path(".local/share/meshdrive/unsaved.key"))?;
+    let key = SecretKey::from_bytes(key_bytes.as_slice().try_into()?);
+    for path in ["job/current", "job/stale"] {
+        save_for_reader(&ben, &ana, path, r"one two\n").await?;
+        ana.run_script(&format!("cat drive/{path}")).await?;
+        let file_ids = ana.collect_field(&format!("meshdrive ls --json {path}"), "file_id").await?;
+        // Format 3 had a copy of the file's row under this key, and no row of the later kind.
+        let hash = u128::from_be_bytes(truncate_hash(*key.derive_key("base path", &path).as_bytes()));
+        let database_path = ana.run_script("printf %s $PWD/.local/share/meshdrive/unsaved/*/bases-*.sqlite").await?;
+        let database = rusqlite::Connection::open(database_path)?;
+        let row_count = database.execute(
+            "INSERT INTO bases_v1 SELECT -1, 0, ?1, bases FROM bases_v1 WHERE process_id = -1 AND file_id = ?2",
+            (format!("path-{hash:032x}"), file_ids[0].as_str()),
+        )?;
+        assert_eq!(row_count, 1);
+        database.execute("DELETE FROM bases_v1 WHERE file_id LIKE 'entry-%'", ())?;
+    }
+    ana.restart_mount().await?;
+    ben.retry_script("meshdrive mv job old").await?;
+    for path in ["job/current", "job/stale"] {
+        save_for_reader(&ben, &ana, path, r"one two\nben\n").await?;
+    }
+    ana.run_script("meshdrive ls --consistency latest job; sed -i '$aana' drive/job/current").await?;
+    ana.run_failing_script("echo ana > stale; cp stale drive/job", 1).await?;
+    assert_eq!(ana.run_script("ls drive/job").await?, "current\nstale\n");
     Ok(())
 }

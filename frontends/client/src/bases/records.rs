@@ -212,6 +212,20 @@ impl FileBases {
         }
     }
 
+    /// Records that the file, which has `current_etag`, is replaced by content that is no edit of the user.
+    pub fn record_rotation(&mut self, current_etag: &str) {
+        let bases = Bases { held_etag: Some(current_etag.to_owned()), ..Bases::default() };
+        *self = Self { user: bases.clone(), program: bases };
+    }
+
+    /// Makes the version that another program read before the user's last save count as read since. The next replacement
+    /// must then show that it does not rest on that version.
+    pub fn restore_superseded_read(&mut self) {
+        if let Some(etag) = self.user.superseded_etag.take() {
+            self.user.record_read(&etag);
+        }
+    }
+
     /// Returns whether the user has read the version with `etag` since their last save, or has saved it.
     pub fn is_known_to_user(&self, etag: &str) -> bool {
         self.user.iterate_etags().any(|known_etag| known_etag == etag)

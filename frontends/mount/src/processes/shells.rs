@@ -82,7 +82,7 @@ mod tests {
             "tar -c . > b 2>&1",
             "awk '{ print $1 }' a > ${name}",
             "for name in a b; do sort $name > $name.out; done\nif true; then cat a > b; fi",
-            "cat $(ls) \\\n > b",
+            "cat $(ls) a \\\n > b",
         ] {
             assert!(!may_share_redirection(source), "{source}");
         }

@@ -158,7 +158,10 @@ impl Volume {
         let bases = self.get_judged_bases(caller, replaced);
         let mut remaining_bases = bases.clone();
         remove_bases(&mut remaining_bases);
-        if remaining_bases == bases {
+        // What a colleague has saved is no edit by this user, whatever they know of the file that it replaces.
+        let is_colleagues_file =
+            moved.peer != self.lease_records.own_peer && bases.find_older_base(&replaced.etag).is_some();
+        if remaining_bases == bases && !is_colleagues_file {
             return Ok(());
         }
         let versions = self.list_recent_versions(replaced, MoveTracing::Link).await?;
@@ -169,9 +172,12 @@ impl Volume {
             pair[0].peer != self.lease_records.own_peer && pair[0].content_id != pair[1].content_id
         };
         let is_edited = versions.windows(2).take_while(|pair| !is_arrival(&pair[0])).any(is_colleagues_edit);
-        self.update_file_bases(caller, replaced, |bases| match is_edited {
-            true => bases.add_possible_base(&replaced.etag),
-            false => remove_bases(bases),
+        let is_rotation = is_colleagues_file && versions.iter().any(is_arrival);
+        self.update_file_bases(caller, replaced, |stored_bases| match is_edited {
+            false if is_rotation => stored_bases.record_rotation(&replaced.etag),
+            false => remove_bases(stored_bases),
+            true if remaining_bases != bases => stored_bases.add_possible_base(&replaced.etag),
+            true => {}
         });
         Ok(())
     }

@@ -51,6 +51,12 @@ fn ring_of_directory_moves_forms_no_cycle() {
 
 #[test]
 fn move_into_itself_through_an_old_path_is_refused() {
+    for has_resolved_source in [false, true] {
+        move_into_itself_through_an_old_path(has_resolved_source);
+    }
+}
+
+fn move_into_itself_through_an_old_path(has_resolved_source: bool) {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
     let laptop = cluster.get_services(LAPTOP).unwrap();
@@ -59,17 +65,23 @@ fn move_into_itself_through_an_old_path_is_refused() {
     let from = parse_path("old/x");
     let from_etag =
         Some(simulation.block_on(laptop.namespace.create_directory(&from, WriteOptions::default())).unwrap().etag);
-    // The parent is renamed after the move has resolved its source, and before it resolves its destination.
+    // The parent is renamed after the move has begun, and before it resolves its destination.
     let parent = simulation.block_on(laptop.namespace.create_directory(&parse_path("old"), WriteOptions::default()));
     let parent_log = LogId::File(parse_file_id(&parent.unwrap().file_id).unwrap());
     simulation.set_message_filter(move |message| {
         let request = message.decode_request::<Envelope<ReadLog>>().filter(|_| message.source == LAPTOP);
-        if request.is_some_and(|request| request.body.log != parent_log) { Verdict::Hold } else { Verdict::Deliver }
+        let is_held = match has_resolved_source {
+            true => request.is_some_and(|request| request.body.log != parent_log),
+            false => message.destination == LAPTOP,
+        };
+        if is_held { Verdict::Hold } else { Verdict::Deliver }
     });
     let request = MoveRequest { from, to: parse_path("new/x/y/x"), from_etag, ..MoveRequest::default() };
     let own_move = async move { laptop.namespace.move_entry(request, WriteOptions::default()).await };
     let own_move = cluster.world.spawn_on(LAPTOP, own_move);
-    simulation.run_for(Duration::from_secs(1));
+    if has_resolved_source {
+        simulation.run_for(Duration::from_secs(1));
+    }
     simulation.block_on(move_directory(&cluster, SERVER, "old", "new")).unwrap();
     simulation.clear_message_filter();
     simulation.release_held_messages();

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
+use meshdrive_client::FileBases;
 
 use crate::draft::Draft;
 use crate::error::MountResult;
@@ -255,11 +256,15 @@ impl Volume {
         if !is_diverged && self.is_whole_rewrite(main, &writer.draft).await {
             writer.replacing_caller.get_or_insert(caller);
         }
+        let is_logged_commit = writer.checkpointed_file.is_some() && writer.replacing_caller.is_none();
         let result =
             if is_diverged { Err(Errno::ESTALE.into()) } else { self.save_or_keep(caller, main, writer).await };
         if result.is_err() {
             writer.discard_changes();
             self.mark_diverged(database, main, writer).await;
+        } else if let Some(saved) = main.get_saved_version().filter(|_| is_logged_commit) {
+            // With a log, commits leave the change counter as it is, so no comparison would recognize an older copy.
+            self.update_file_bases(caller, &saved, FileBases::restore_superseded_read);
         }
         if let Some(time) = &mut database.state.lock().last_change_time {
             *time = Instant::now();
