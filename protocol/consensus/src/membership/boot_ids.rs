@@ -28,6 +28,12 @@ impl Request for BootIdRequest {
     type Reply = BootId;
 }
 
+/// Returns the acceptors for which a set of `plan` names no boot ID.
+pub(crate) fn list_unnamed_acceptors(plan: &[(ShardId, AcceptorSet)]) -> BTreeSet<PeerId> {
+    let sets = plan.iter().map(|(_, set)| set);
+    sets.flat_map(|set| set.acceptors.iter().copied().filter(|&server| set.get_boot_id(server).is_none())).collect()
+}
+
 /// Returns whether `plan` names no boot ID for one of its acceptors.
 pub(crate) fn lacks_boot_id(plan: &[(ShardId, AcceptorSet)]) -> bool {
     plan.iter().any(|(_, set)| set.boot_ids.len() < set.acceptors.len())
@@ -58,12 +64,12 @@ impl Membership {
     }
 
     async fn fetch_boot_id(&self, server: PeerId) -> Option<BootId> {
-        let round_trip = self.environment.transport.get_round_trip_time(server).unwrap_or_default();
-        let timeout = if self.liveness.is_live(server) {
-            LIVE_SERVER_TIMEOUT
-        } else {
-            round_trip * 2 + UNREACHABLE_SERVER_MARGIN
-        };
+        let timeout = if self.liveness.is_live(server) { LIVE_SERVER_TIMEOUT } else { self.get_brief_timeout(server) };
         self.environment.call(server, &BootIdRequest, timeout).await.ok()
+    }
+
+    /// Returns the timeout for an answer of `server` that a replacement can do without.
+    pub(crate) fn get_brief_timeout(&self, server: PeerId) -> Duration {
+        self.environment.transport.get_round_trip_time(server).unwrap_or_default() * 2 + UNREACHABLE_SERVER_MARGIN
     }
 }

@@ -5,6 +5,7 @@
 mod audit;
 mod boot_history;
 mod boot_ids;
+mod boot_registry;
 mod cutover;
 mod divergence;
 mod inbound_sites;

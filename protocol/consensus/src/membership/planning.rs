@@ -53,11 +53,11 @@ impl HealthTracker {
 
     /// Names the last known boot ID of each acceptor of `set`, the next one of `shard`, that has reported none.
     ///
-    /// One that is only cut off then needs no catch-up, which two crashes could block. One that has restarted makes its
-    /// catch-up as if it were not named.
-    pub fn add_last_boot_ids(&self, shard: &Shard, set: &mut AcceptorSet) {
+    /// One that is only cut off then needs no catch-up, which two crashes could block. One that has restarted since
+    /// it was `registered` or seen makes its catch-up as if it were not named.
+    pub fn add_last_boot_ids(&self, shard: &Shard, set: &mut AcceptorSet, registered: &BTreeMap<PeerId, BootId>) {
         let find_boot_id = |server: PeerId| {
-            let last_boot_id = self.last_boot_ids.get(&server).copied();
+            let last_boot_id = registered.get(&server).or(self.last_boot_ids.get(&server)).copied();
             set.get_boot_id(server).or(last_boot_id).or_else(|| shard.get_acceptor_set().get_boot_id(server))
         };
         set.boot_ids = set.acceptors.iter().filter_map(|&server| Some((server, find_boot_id(server)?))).collect();

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use meshdrive_core::ids::Slot;
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::{RosterChange, find_peer};
 
-use crate::membership::boot_ids::{is_change, lacks_boot_id};
+use crate::membership::boot_ids::{is_change, lacks_boot_id, list_unnamed_acceptors};
 use crate::membership::planning::{HealthTracker, ServerHealth};
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, Refusal, describe_unknown_name};
 use crate::paxos::{BuildContext, CommitError, Committed, Draft, QueueWait, ReadinessSuspension, Step};
@@ -129,7 +130,8 @@ impl GenerationsBuilder<'_> {
         // lost, A comes back and reports that it is ready, and the plan, which lacks A's boot ID, then sends A into a
         // catch-up. Without the suspension, all servers would report that they are ready in between.
         let suspension = lacks_boot_id(&plan).then(|| self.membership.consensus.recovery.suspend_readiness());
-        self.membership.refresh_boot_ids(&mut plan).await;
+        let registry_query = self.membership.fetch_registered_boot_ids(list_unnamed_acceptors(&plan));
+        let (registered_boot_ids, ()) = join(registry_query, self.membership.refresh_boot_ids(&mut plan)).await;
         if plan.is_empty() {
             return Err(Some(DriveError::Unavailable("a live acceptor has not reported its boot ID".to_owned())));
         }
@@ -145,7 +147,7 @@ impl GenerationsBuilder<'_> {
         }
         for (shard, set) in &mut plan {
             if let Some(row) = context.roster.get_shard(*shard) {
-                self.tracker.add_last_boot_ids(row, set);
+                self.tracker.add_last_boot_ids(row, set, &registered_boot_ids);
             }
         }
         self.membership.build_draft(context, &RosterChange::BeginGenerations(plan))

@@ -71,11 +71,13 @@ impl Membership {
             catching_up_acceptors: Mutex::default(),
         });
         membership.serve_boot_id();
+        membership.serve_boot_registry();
         membership.serve_wall_time();
         membership.serve_recovery();
         membership.serve_record_lookups();
         membership.serve_catch_up_state();
         membership.environment.spawn(membership.clone().time_rotations());
+        membership.environment.spawn(membership.clone().register_boot_continuously());
         membership.environment.spawn(membership.clone().rebalance_continuously());
         membership.environment.spawn(membership.clone().finish_removals_continuously());
         membership

@@ -28,7 +28,26 @@ fn shards_with_two_acceptors_are_waiting() {
 
 #[test]
 fn acceptor_that_was_cut_off_during_a_replacement_votes_after_two_other_crashes() {
-    let drive = Drive::start(6);
+    replace_acceptor_during_partition(&Drive::start(6));
+}
+
+#[test]
+fn acceptor_whose_restart_the_proposer_has_missed_votes_after_two_other_crashes() {
+    let mut drive = Drive::start(6);
+    let PeerId(isolated) = drive.get_roster(WRITER).roster_shard.get_acceptor_set().acceptors[1];
+    drive.start_peer(isolated);
+    drive.simulation.run_for(TIMEOUT);
+    drive.isolate_peer(isolated);
+    // No running process has then seen the boot ID of the isolated server.
+    for server in (2..8).filter(|&server| server != isolated) {
+        drive.start_peer(server);
+        drive.simulation.run_for(TIMEOUT);
+    }
+    replace_acceptor_during_partition(&drive);
+}
+
+/// Replaces the roster's first acceptor while its second is cut off, crashes two others, and checks that it has a quorum.
+fn replace_acceptor_during_partition(drive: &Drive) {
     let list_acceptors = || drive.get_roster(WRITER).roster_shard.get_acceptor_set().acceptors.clone();
     let (PeerId(drained), PeerId(isolated)) = (list_acceptors()[0], list_acceptors()[1]);
     let set_draining = |server, is_draining| {

@@ -131,6 +131,8 @@ declare_methods! {
     804 LIST_CATCHING_UP_SHARDS: Members,
     805 LOOK_UP_RECORDS: Members,
     806 HASH_HEADS: Servers,
+    807 REGISTER_BOOT: Servers,
+    808 LIST_BOOTS: Servers,
     810 PROPOSE_RECOVERY: Writers,
 
     // blocks::repair

@@ -310,13 +310,12 @@ fn save_waits_until_its_shard_and_the_roster_have_three_acceptors() {
 
 #[test]
 #[should_panic = "a known issue"]
-fn acceptor_that_restarted_and_missed_a_replacement_votes_after_two_other_crashes() {
+fn acceptor_that_restarted_while_it_was_cut_off_votes_after_two_other_crashes() {
     let mut cluster = Cluster::launch(5, 1);
     let servers = cluster.servers.clone();
     let handover = cluster.build_handover(&servers);
-    cluster.start_peers(&servers[4..]);
-    cluster.wait_for_catch_up();
     cluster.isolate_peer(servers[4]);
+    cluster.start_peers(&servers[4..]);
     cluster.change_roster(&handover);
     cluster.wait_for_handover();
     servers[1..3].iter().for_each(|&server| cluster.crash_peer(server));

@@ -1,0 +1,89 @@
+//! Keeps each server's newest boot ID on the roster's acceptors.
+//!
+//! A replacement then names it also if the server is cut off, and the proposer has missed its restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use meshdrive_core::backoff::Backoff;
+use meshdrive_core::environment::{Method, Request, Table};
+use meshdrive_core::ids::{BootId, PeerId};
+use serde::{Deserialize, Serialize};
+
+use crate::membership::service::Membership;
+
+/// Maps a big-endian server ID to its last [`Registration`].
+const REGISTRATIONS: Table = Table(84);
+/// A handshake and a round trip on the slowest path.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(4);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
+
+/// One start of the sender. A wrong clock can make an earlier start look newer, which costs only a catch-up.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Registration {
+    start_time_ns: i64,
+    boot_id: BootId,
+}
+
+impl Request for Registration {
+    const METHOD: Method = Method::REGISTER_BOOT;
+    type Reply = ();
+}
+
+/// Asks for the last registration of each of these servers that has one.
+#[derive(Serialize, Deserialize)]
+struct RegistrationQuery(BTreeSet<PeerId>);
+
+impl Request for RegistrationQuery {
+    const METHOD: Method = Method::LIST_BOOTS;
+    type Reply = Vec<(PeerId, Registration)>;
+}
+
+impl Membership {
+    pub(crate) fn serve_boot_registry(self: &Arc<Self>) {
+        self.environment.serve(self, async |this: Arc<Self>, sender: PeerId, registration: Registration| {
+            this.environment.database.put_value(REGISTRATIONS, sender.0.to_be_bytes(), &registration);
+        });
+        self.environment.serve(self, async |this: Arc<Self>, _, RegistrationQuery(servers)| {
+            let read_row = |server: PeerId| this.environment.database.get_value(REGISTRATIONS, &server.0.to_be_bytes());
+            servers.into_iter().filter_map(|server| Some((server, read_row(server)?))).collect()
+        });
+    }
+
+    /// Registers this server's boot ID at a quorum of each generation of the roster's acceptors.
+    pub(crate) async fn register_boot_continuously(self: Arc<Self>) {
+        let environment = &self.environment;
+        let registration =
+            Registration { start_time_ns: environment.runtime.get_wall_time_ns(), boot_id: environment.boot_id };
+        let (mut registered_generation, mut backoff) = (None, RETRY_BACKOFF);
+        loop {
+            let roster = self.roster.get_roster();
+            let (generation, set) = (roster.roster_shard.get_generation(), roster.roster_shard.get_acceptor_set());
+            let is_server = roster.iterate_servers().any(|server| server.id == environment.peer_id);
+            if !is_server || registered_generation == Some(generation) {
+                self.roster.wait_for_version(roster.version + 1).await;
+                continue;
+            }
+            let calls =
+                set.acceptors.iter().map(|&acceptor| environment.call(acceptor, &registration, REGISTRATION_TIMEOUT));
+            if join_all(calls).await.iter().flatten().count() >= set.get_quorum_size() {
+                (registered_generation, backoff) = (Some(generation), RETRY_BACKOFF);
+            } else {
+                environment.sleep(backoff.take_delay()).await;
+            }
+        }
+    }
+
+    /// Returns the newest boot ID that the roster's live acceptors have for each of `servers`.
+    pub(crate) async fn fetch_registered_boot_ids(&self, servers: BTreeSet<PeerId>) -> BTreeMap<PeerId, BootId> {
+        let (roster, query) = (self.roster.get_roster(), &RegistrationQuery(servers));
+        let acceptors = roster.roster_shard.get_acceptor_set().acceptors.iter().copied();
+        let acceptors = acceptors.filter(|&acceptor| !query.0.is_empty() && self.liveness.is_live(acceptor));
+        let calls = acceptors.map(|acceptor| self.environment.call(acceptor, query, self.get_brief_timeout(acceptor)));
+        let mut registrations = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
+        registrations.sort_by_key(|(_, registration)| registration.start_time_ns);
+        registrations.into_iter().map(|(server, registration)| (server, registration.boot_id)).collect()
+    }
+}
