@@ -12,3 +12,6 @@ run of deletions, and not a version with unchanged bytes: independent testing sh
 
 **Tests.** `deletion_is_undone_whole_although_a_colleague_changed_the_tree_meanwhile`. `deleted_tree_is_never_restored_from_another_directory_of_its_path` expected the
 refusal, and now expects the right tree.
+
+**A part first.** After `rm -r e; restore -r e/x`, `restore -r e` said "is not deleted", because the first restore had created `e` as a new directory, with the default mode.
+It now restores the deleted directories above its root too (`rest_of_a_deletion_is_undone_after_one_of_its_directories`).

@@ -78,10 +78,32 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
         }
     }
     let build_restore = |info: VersionInfo| TreeChange::build_restore(info.path.clone(), convert_version(info), None);
-    match versions.is_empty() {
-        true => Err(build_error()),
-        false => Ok(TreePlan::new(versions.into_iter().map(build_restore).collect(), Vec::new(), 0)),
+    if versions.is_empty() {
+        return Err(build_error());
     }
+    versions.extend(list_removed_ancestors(drive, root, options).await?);
+    Ok(TreePlan::new(versions.into_iter().map(build_restore).collect(), Vec::new(), 0))
+}
+
+/// Returns the last version of each deleted directory above `path`. A write below one would create it with the default
+/// mode, and as a new directory whose deletion cannot be undone.
+async fn list_removed_ancestors(
+    drive: &dyn Drive,
+    path: &DrivePath,
+    options: ReadOptions,
+) -> DriveResult<Vec<VersionInfo>> {
+    let (mut ancestors, mut path) = (Vec::new(), path.clone());
+    while let Some((parent, _)) = path.split_last().filter(|(parent, _)| !parent.is_root()) {
+        let newest = drive.get_info(&parent, options).await?;
+        if !newest.deleted {
+            break;
+        }
+        let deletion = find_deletion(drive, newest.path, &newest.file_id, i64::MIN..i64::MAX, options).await?;
+        let is_removal = |deletion: &Deletion| !deletion.is_move() && deletion.removed.kind == FileKind::Directory;
+        ancestors.extend(deletion.filter(is_removal).map(|deletion| deletion.removed));
+        path = parent;
+    }
+    Ok(ancestors)
 }
 
 /// Plans a copy of the directory that `tombstone` has moved away, as it was then.
