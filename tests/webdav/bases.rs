@@ -6,7 +6,7 @@ use meshdrive_testbed::Consistency;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 
-use crate::drive::{TEST_TIMEOUT, TestDrive};
+use crate::drive::{LOCK_BODY, TEST_TIMEOUT, TestDrive};
 use crate::saves::list_conflict_copies;
 
 /// Renames the file whose version has `etag`, and waits until the laptop shows that.
@@ -19,13 +19,13 @@ async fn rename_as_colleague(drive: &TestDrive, from: &str, etag: &str, to: &str
 async fn base_follows_a_colleagues_rename_of_the_file() {
     let drive = TestDrive::start_fleet().await;
     let editor = drive.create_client("editor");
-    for name in ["current", "stale", "reread"] {
+    for name in ["current", "stale", "reread", "locked"] {
         let etag = drive.append_as_colleague(name, "first").await;
         editor.expect_status(200, &format!("GET {name}"), &[], "").await;
         rename_as_colleague(&drive, name, &etag, &format!("{name}-2")).await;
     }
     editor.expect_status(204, "PUT current-2", &[], "rewritten").await;
-    for path in ["stale-2", "reread-2"] {
+    for path in ["stale-2", "reread-2", "locked-2"] {
         drive.append_as_colleague(path, " ben").await;
     }
     editor.expect_status(412, "DELETE stale-2", &[], "").await;
@@ -34,6 +34,9 @@ async fn base_follows_a_colleagues_rename_of_the_file() {
     editor.expect_status(200, "GET stale-2", &[], "").await;
     editor.expect_status(204, "PUT stale-2", &[], "first ben ana").await;
     editor.expect_status(204, "PUT stale-2", &[], "rewritten").await;
+
+    let token = editor.expect_status(200, "LOCK locked-2", &[], LOCK_BODY).await.lock_token;
+    editor.expect_status(412, "PUT locked-2", &[("if", &format!("({token})"))], "first ana").await;
 
     editor.expect_status(200, "GET reread-2", &[], "").await;
     editor.expect_status(204, "PUT reread-2", &[], "first ana").await;
@@ -140,4 +143,28 @@ async fn no_part_of_a_shapefile_is_moved_while_another_one_would_be_refused() {
         }
         explorer.send_request("GET sites.dbf", &[], "").await;
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the colleague's save is only in the history")]
+async fn save_whose_base_is_newer_than_a_restored_snapshot_keeps_the_colleagues_version() {
+    let drive = TestDrive::start_fleet().await;
+    let (editor, laptop) = (drive.create_client("editor"), drive.get_laptop());
+    let sequence_path = laptop.data_directory.join("webdav-sequence");
+    laptop.snapshot_disk().unwrap();
+    let sequence = std::fs::read(&sequence_path).unwrap();
+    laptop.start().unwrap();
+    laptop.wait_until_ready().await.unwrap();
+    drive.append_as_colleague("plan", "first").await;
+    editor.expect_status(200, "GET plan", &[], "").await;
+    drive.append_as_colleague("plan", " ben").await;
+    laptop.restore_disk().unwrap();
+    std::fs::write(sequence_path, sequence).unwrap();
+    laptop.start().unwrap();
+    laptop.wait_until_ready().await.unwrap();
+    let is_refused = editor.send_request("PUT plan", &[], "ana first").await.status == 412;
+    assert!(
+        is_refused || !list_conflict_copies(&drive).await.is_empty(),
+        "the colleague's save is only in the history"
+    );
 }

@@ -46,6 +46,8 @@ impl WebDav {
             self.save_body(request, &file, Bytes::new().into(), options).await?;
             return Ok(StatusCode::CREATED);
         };
+        // The locked version becomes the base only if the client has none from an earlier name.
+        self.load_traced_bases(request, &file).await?;
         self.record_change(request, info, |bases| bases.record_lock(&info.etag)).await;
         Ok(StatusCode::OK)
     }
