@@ -2,6 +2,7 @@
 
 pub mod lost_files;
 mod older_copies;
+mod shapefiles;
 pub mod units;
 
 use std::path::Path;

@@ -405,3 +405,25 @@ async fn index_of_a_discarded_edit_is_replaced() -> Result<()> {
     assert_eq!(ana.run_script("cat job/a.qix").await?, "stored\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn single_part_of_a_shapefile_is_refused_while_another_is_stale() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; echo 1 | tee job/a.shp job/a.shx job/a.dbf job/a.prj; meshdrive put -r job").await?;
+    let save_parts = "for part in job/*; do echo ben >> $part; meshdrive put $part job/; done";
+    ben.run_script(&format!("meshdrive get -r --consistency latest job; {save_parts}")).await?;
+    ana.run_script("meshdrive get -r --consistency latest job").await?;
+    ben.run_script("echo ben >> job/a.dbf; meshdrive put -r job").await?;
+    for extension in ["shp", "shx", "prj"] {
+        let script = format!("echo ana >> job/a.{extension}; meshdrive put job/a.{extension} job/");
+        let error = ana.run_failing_script(&script, 3).await?;
+        assert!(error.contains("job/a.dbf"), "{error}");
+    }
+    ana.run_failing_script("meshdrive cat job/a.shp job/a.shx job/a.prj | grep ana", 1).await?;
+    // Only the table is fetched again, after a change of the geometry.
+    ana.run_script("meshdrive get -r --force --consistency latest job").await?;
+    ben.run_script("echo ben >> job/a.shp; meshdrive put -r job").await?;
+    let script =
+        "meshdrive get --consistency latest job/a.dbf job/; echo ana >> job/a.dbf; meshdrive put job/a.dbf job/";
+    ana.run_script(script).await.map(drop)
+}

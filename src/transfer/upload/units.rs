@@ -91,10 +91,11 @@ impl Uploader<'_> {
     }
 
     /// Returns the stored sidecars of the databases in `uploads` that are not saved with them and are outdated. Fails if
-    /// one of `uploads` is itself a sidecar of another state than the drive has.
+    /// one of `uploads` is itself a sidecar or a part of another state than the drive has.
     pub(super) async fn find_obsolete_sidecars(&self, uploads: &[Upload<'_>]) -> Result<Vec<ObsoleteSidecar>> {
         for upload in uploads {
             self.check_sidecar_base(upload, uploads).await?;
+            self.check_other_parts(upload, uploads).await?;
         }
         let mut sidecars = self.find_outdated_indexes(uploads).await?;
         for SidecarPaths { remote_path: path, local_path, .. } in uploads.iter().flat_map(list_upload_sidecars) {
