@@ -8,6 +8,6 @@
 
 **Cost.** One disk sync for each series, and for the first read of a version over 1 MiB.
 
-**Open.** Another peer cannot know of the series. Refusing every range of a version that a former directory also has would refuse right reads for as long as that directory exists.
+**Open.** Another peer cannot know of the series: the second range of an old series and the first of a new one are the same request, and need different files. Refusing every range of a version that a former directory also has would refuse right reads for as long as that directory exists.
 
 **Test.** `ranges_of_one_version_stay_on_their_file_across_a_restart`.

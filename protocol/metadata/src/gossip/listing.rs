@@ -159,6 +159,7 @@ impl MetadataReader {
                 }
             }
             self.complete_transactions(&mut listing, &range, covered.coverage, read).await?;
+            self.confirm_moved_copies(&mut listing, &range, covered.coverage, read).await?;
             self.resolve_partial_moves(&mut listing, read)?;
             if listing.has_tombstones || !listing.entries.is_empty() || range.next.is_none() {
                 let mut entries = Vec::from_iter(listing.entries.into_values());
@@ -278,7 +279,7 @@ impl MetadataReader {
                     && self.visibility_filter.is_new_name(
                         file_key,
                         &entry,
-                        self.new_parts.lock().contains(&file_key),
+                        self.new_parts.lock().get(&file_key).copied(),
                     ) =>
             {
                 None

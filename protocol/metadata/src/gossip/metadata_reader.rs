@@ -3,7 +3,7 @@
 mod event_paths;
 pub(crate) mod publisher;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,8 +55,9 @@ pub struct MetadataReader {
     pub(crate) visibility_filter: VisibilityFilter,
     pub(crate) feed: Arc<ChangeFeed>,
     pub(crate) signals: FileSignals,
-    /// Some logs that were known to be empty in this start, and then got a part of a transaction.
-    pub(crate) new_parts: Mutex<BTreeSet<FileKey>>,
+    /// Some logs that were known to be empty or deleted in this start, at these versions, and then got a part of a
+    /// transaction.
+    pub(crate) new_parts: Mutex<BTreeMap<FileKey, Version>>,
     proposals: Arc<ProposalExchange>,
 }
 
@@ -125,12 +126,14 @@ impl MetadataReader {
             self.visibility_filter.observe_head(head, previous_head.map(|previous_head| &**previous_head));
         let change = Change::new(head, previous_head, committed_intents);
         let has_part = head.get_intent().is_some() || head.entry.iter().any(|entry| entry.get_last_part_version() > 0);
-        if has_part && change.previous_version == 0 && self.source.get_coverage(file_key) == Coverage::Current {
+        let is_deletion = |entry: &Entry| entry.kind == EntryKind::Tombstone && entry.get_last_part_version() == 0;
+        let was_absent = previous_head.and_then(|previous_head| previous_head.entry.as_ref()).is_none_or(is_deletion);
+        if has_part && was_absent && self.source.get_coverage(file_key) == Coverage::Current {
             let mut new_parts = self.new_parts.lock();
             if new_parts.len() == MAX_NEW_PARTS {
                 new_parts.pop_first();
             }
-            new_parts.insert(file_key);
+            new_parts.insert(file_key, change.previous_version);
         }
         self.source.handle_change(file_key, &change);
         let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);

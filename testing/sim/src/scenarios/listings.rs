@@ -36,17 +36,13 @@ fn directory_whose_only_file_is_renamed_among_deleted_names_is_never_listed_as_e
         for peer in [PeerId(1), LAPTOP].repeat(15) {
             let page = PageRequest { cursor: None, limit: Some(2) };
             let page = list_page(&cluster, peer, page, Consistency::Latest).await.unwrap();
-            // Only a reply that reaches the end of the directory has every move that links two names.
-            let max_length = if page.next_cursor.is_some() { 2 } else { 1 };
-            assert!((1..=max_length).contains(&page.entries.len()), "{page:?}");
+            assert_eq!(page.entries.len(), 1, "{page:?}");
         }
     };
     simulation.block_on(join(rename_repeatedly(&cluster, SERVER, 0, (16, 200)), list_repeatedly));
 }
 
-/// A known issue: a page that ends before its directory does can have a renamed file under two names.
 #[test]
-#[should_panic = "the page has the file twice"]
 fn page_with_a_cursor_has_a_renamed_file_once() {
     for seed in 1..=8 {
         let simulation = Simulation::new(seed);

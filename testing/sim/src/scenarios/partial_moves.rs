@@ -108,3 +108,78 @@ fn laptop_without_servers_lists_a_directory_with_a_partial_move() -> DriveResult
     assert!(list_job()?.entries.iter().any(|entry| entry.name == "notes"));
     Ok(())
 }
+
+fn move_files(simulation: &Simulation, cluster: &Cluster, moves: &[(&str, &str)]) -> DriveResult<()> {
+    let (writer, policy) =
+        (cluster.get_services(SERVER).unwrap(), ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT));
+    for (from, to) in moves {
+        let file = simulation.block_on(writer.namespace.get_info(&parse_path(from), None, policy))?;
+        let request =
+            MoveRequest { from: file.path, to: parse_path(to), from_etag: Some(file.etag), ..Default::default() };
+        simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default()))?;
+    }
+    Ok(())
+}
+
+/// Gives the isolated reader the newest record of `file_id`, and returns the names that it then lists in `d`.
+fn list_after_arrival(simulation: &Simulation, cluster: &Cluster, file_id: &str) -> DriveResult<Vec<String>> {
+    let [writer, reader] = [SERVER, READER].map(|peer| cluster.get_services(peer).unwrap());
+    simulation.run_for(DEFAULT_TIMEOUT);
+    reader.heads.add_verified_record(writer.heads.get_head(LogId::File(parse_file_id(file_id)?)).unwrap());
+    let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+    let page =
+        simulation.block_on(reader.namespace.list_directory(&parse_path("d"), &PageRequest::default(), policy))?;
+    Ok(page.entries.into_iter().map(|entry| entry.name).collect())
+}
+
+/// Lets the reader miss the last move of a file that was moved into `d`. If `misses_arrival`, it also misses that one.
+fn list_after_partial_departure(misses_arrival: bool) -> DriveResult<Vec<String>> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let append = |path| simulation.block_on(append_body(&cluster, SERVER, path, WriteOptions::default()));
+    append("d/notes")?;
+    append("inbox/scan")?;
+    append("done/other")?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let old = append("d/scan")?;
+    move_files(&simulation, &cluster, &[("d/scan", "done/first")])?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    if misses_arrival {
+        simulation.isolate_peer(READER);
+    }
+    move_files(&simulation, &cluster, &[("inbox/scan", "d/scan")])?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    simulation.isolate_peer(READER);
+    move_files(&simulation, &cluster, &[("d/scan", "done/second")])?;
+    list_after_arrival(&simulation, &cluster, &old.file_id)
+}
+
+#[test]
+fn cut_off_server_lists_a_directory_if_it_knows_the_origin_of_a_partly_moved_file() {
+    assert_eq!(list_after_partial_departure(false).unwrap(), ["notes", "scan"]);
+}
+
+/// A known issue: the reader has the same records if `notes` was the source of the move that it has missed.
+#[test]
+#[should_panic(expected = "has reached this peer only in part")]
+fn cut_off_server_lists_a_directory_if_it_has_missed_that_origin() {
+    list_after_partial_departure(true).unwrap();
+}
+
+#[test]
+fn cut_off_server_lists_a_file_once_that_was_moved_to_a_deleted_name_and_changed() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let append = |path| simulation.block_on(append_body(&cluster, SERVER, path, WriteOptions::default()));
+    append("d/a")?;
+    let options = WriteOptions { base_etag: Some(append("d/b")?.etag), ..WriteOptions::default() };
+    let (writer, path) = (cluster.get_services(SERVER).unwrap(), parse_path("d/b"));
+    simulation.block_on(async {
+        writer.namespace.begin_write(&path, BaseRule::Required, options).await?.commit_deletion().await
+    })?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    simulation.isolate_peer(READER);
+    move_files(&simulation, &cluster, &[("d/a", "d/b")])?;
+    assert_eq!(list_after_arrival(&simulation, &cluster, &append("d/b")?.file_id)?, ["a"]);
+    Ok(())
+}

@@ -440,13 +440,19 @@ impl VisibilityFilter {
 
     /// Returns whether, as far as this peer knows, the name did not exist before the transactions of `entry`.
     ///
-    /// A missing read watermark may have been lost in a crash or with a disk. So a name without one is new only if it
-    /// `was_absent` in this start.
-    pub fn is_new_name(&self, file_key: FileKey, entry: &Entry, was_absent: bool) -> bool {
+    /// A missing read watermark may have been lost in a crash or with a disk. So a name without one is new only if this
+    /// start has seen it absent at `absent_version`, just before the last transaction.
+    pub fn is_new_name(&self, file_key: FileKey, entry: &Entry, absent_version: Option<Version>) -> bool {
         let watermark = self.watermarks.get_watermark(file_key);
         let part_version = entry.get_last_part_version();
+        let was_absent = absent_version.is_some_and(|version| version + 1 == part_version);
         watermark.version < part_version
-            && watermark.entry.map_or(part_version == 1 && was_absent, |returned| returned.kind == EntryKind::Tombstone)
+            && watermark.entry.map_or(was_absent, |returned| returned.kind == EntryKind::Tombstone)
+    }
+
+    /// Makes the heads of `file_keys` as recent as `read` asks for, if that is possible.
+    pub async fn refresh_heads(&self, file_keys: Vec<FileKey>, read: Read) {
+        self.transactions.refresh_parts(file_keys, self.limit_wait(read)).await;
     }
 
     pub async fn sync_watermarks(&self) -> Result<(), StorageError> {

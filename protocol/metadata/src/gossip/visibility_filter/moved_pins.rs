@@ -50,18 +50,20 @@ impl VisibilityFilter {
             && self.list_former_names(file_key, entry).iter().any(is_shown)
     }
 
+    /// Returns `version` of `file_key` if it is the newest entry here, or a stored part of a transaction.
+    pub fn read_part(&self, file_key: FileKey, version: Version) -> Option<Entry> {
+        let range = PartRange { file_key, after: version.checked_sub(1)?, last_version: version };
+        let newest = self.transactions.read_entry(file_key, version).filter(|newest| newest.version == version);
+        newest.or_else(|| self.context.iterate_past_parts(range).next())
+    }
+
     /// Returns the log and the version of each tombstone that the last moves of the file of `entry` have left.
     pub(super) fn list_former_names(&self, mut file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
-        let read_part = |file_key: FileKey, version: Version| {
-            let range = PartRange { file_key, after: version.checked_sub(1)?, last_version: version };
-            let newest = self.transactions.read_entry(file_key, version).filter(|newest| newest.version == version);
-            newest.or_else(|| self.context.iterate_past_parts(range).next())
-        };
         let (mut part_version, mut names) = (entry.get_last_part_version(), Vec::new());
         while names.len() < MAX_FOLLOWED_MOVES
-            && let Some(part) = read_part(file_key, part_version).filter(|part| part.kind == EntryKind::File)
+            && let Some(part) = self.read_part(file_key, part_version).filter(|part| part.kind == EntryKind::File)
             && let [(source, version)] = Vec::from_iter(iterate_other_parts(&part))[..]
-            && let Some(tombstone) = read_part(source, version).filter(is_move_source)
+            && let Some(tombstone) = self.read_part(source, version).filter(is_move_source)
         {
             names.push((source, version));
             (file_key, part_version) = (source, tombstone.previous_part_version);
