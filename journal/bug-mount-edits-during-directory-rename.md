@@ -13,4 +13,4 @@ SQLite and `rsync` keep the path from `getcwd`. They still fail if the rename re
 
 **Cost.** The first lookup of a directory that a colleague has moved or removed takes a round trip.
 
-**Tests.** `edit_of_a_shapefile_follows_the_users_own_rename_and_leaves_the_old_path_free`, `shapefile_is_edited_during_a_colleagues_renames`, `working_directory_gets_its_new_path_whichever_name_is_looked_up_first`, and the renames of the applications test.
+**Tests.** `edit_of_a_shapefile_follows_the_users_own_rename_and_leaves_the_old_path_free`, `shapefile_is_edited_during_a_colleagues_renames`, `open_directory_gets_its_new_path_whichever_name_is_looked_up_first`, and the renames of the applications test.

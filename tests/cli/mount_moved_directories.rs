@@ -310,18 +310,17 @@ async fn shapefile_is_edited_during_a_colleagues_renames() -> Result<()> {
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
-async fn working_directory_gets_its_new_path_whichever_name_is_looked_up_first() -> Result<()> {
+async fn open_directory_gets_its_new_path_whichever_name_is_looked_up_first() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     for (index, probe) in ["! -e drive/job", "-e drive/final"].into_iter().enumerate() {
-        let script = format!("mkdir -p drive/job-{index}/day; cd drive/job-{index}/day; echo ready; read line");
+        // The mount searches for working directories by itself, so only a descriptor shows what the lookup does.
+        let script = format!("mkdir -p drive/job-{index}/day; exec 3< drive/job-{index}/day; echo ready; read line");
         let mut shell = ana.spawn_command(&format!("sh -ec '{script}'"))?;
         shell.read_until("ready").await?;
-        // The loop outruns the mount's own search for working directories.
-        let mut prober = ana.spawn_command(&format!("sh -c 'until [ {probe}-{index} ]; do :; done; echo found'"))?;
         ben.retry_script(&format!("meshdrive mv job-{index} final-{index}")).await?;
-        prober.read_until("found").await?;
+        ana.retry_script(&format!("test {probe}-{index}")).await?;
         let process_id = shell.child.id().unwrap_or_default();
-        ana.retry_script(&format!("readlink /proc/{process_id}/cwd | grep 'drive/final-{index}/day$'")).await?;
+        ana.retry_script(&format!("readlink /proc/{process_id}/fd/3 | grep 'drive/final-{index}/day$'")).await?;
     }
     Ok(())
 }

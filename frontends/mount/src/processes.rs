@@ -194,14 +194,12 @@ pub async fn find_fatal_signal(thread_id: u32) -> Option<i32> {
 }
 
 /// How a parent process runs its child.
-#[derive(Default, PartialEq, Eq)]
-pub enum ChildRole {
-    /// A copy of the parent, or a shell's background job, which ignores `SIGINT`.
-    #[default]
-    Helper,
-    Command,
-    /// A command in the foreground of a terminal, where Ctrl-C reaches it.
-    TerminalCommand,
+#[derive(Default)]
+pub struct ChildRole {
+    /// False for a copy of the parent, and for a shell's background job, which ignores `SIGINT`.
+    pub is_command: bool,
+    /// Whether it is in the foreground of a terminal, where Ctrl-C reaches it.
+    pub is_in_foreground: bool,
 }
 
 pub async fn find_child_role(thread_id: u32) -> ChildRole {
@@ -209,11 +207,8 @@ pub async fn find_child_role(thread_id: u32) -> ChildRole {
         let stat = Process::new(thread_id.cast_signed())?.stat()?;
         let own_ignored_signals = stat.sigignore & !Process::new(stat.ppid)?.stat()?.sigignore;
         let is_background_job = own_ignored_signals & 1 << (Signal::INT.as_raw() - 1) != 0;
-        Ok(match is_background_job || stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0 {
-            true => ChildRole::Helper,
-            false if stat.tpgid == stat.pgrp => ChildRole::TerminalCommand,
-            false => ChildRole::Command,
-        })
+        let is_command = !is_background_job && stat.flags & StatFlags::PF_FORKNOEXEC.bits() == 0;
+        Ok(ChildRole { is_command, is_in_foreground: stat.tpgid == stat.pgrp })
     })
     .await
 }

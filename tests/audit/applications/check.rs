@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use meshdrive_testbed::record::Fault;
 
-use super::programs::may_remove_document;
+use super::programs::{may_remove_document, uses_absolute_path};
 use super::record::{Action, EditId, Format, Operation, Outcome, ReadResult};
 
 /// The kind of the fault that kills a mount. The kernel then fails the calls of its programs.
 pub const MOUNT_KILL: &str = "MountKill";
+/// The kind of the fault that renames the programs' working directory.
+pub const DIRECTORY_RENAME: &str = "DirectoryRename";
+/// `getcwd` returns the new path after at most this time.
+pub const RENAME_DELAY: Duration = Duration::from_secs(2);
 /// A peer gets this long after a fault before it counts as connected.
 const RECOVERY_DURATION: Duration = Duration::from_secs(5);
 /// Faults of servers can make a read fail on a connected peer too.
@@ -112,9 +116,11 @@ impl Evidence<'_> {
         violations
     }
 
-    /// Returns the violations of a record without faults, in which at most two edits overlap.
+    /// Returns the violations of a record without other faults than renames, in which at most two edits overlap.
     pub fn list_turn_violations(&self) -> Vec<(Rule, String)> {
-        let is_refused = |edit: &Operation| matches!(edit.action, Action::Edit { outcome: Outcome::Failed(_), .. });
+        let is_refused = |edit: &Operation| {
+            matches!(edit.action, Action::Edit { outcome: Outcome::Failed(_), .. }) && !self.may_have_old_path(edit)
+        };
         let refusals = self.operations.iter().filter(|edit| is_refused(edit)).filter_map(|&edit| {
             let mut others = self.operations.iter().filter(|other| other.peer != edit.peer);
             match others.find(|other| other.start < edit.end && edit.start < other.end) {
@@ -124,9 +130,22 @@ impl Evidence<'_> {
         });
         let copies =
             self.copied_edits.first().map(|id| (Rule::TakingTurns, format!("a conflict copy has the edit {id}")));
-        let misses = self.operations.iter().filter(|read| matches!(read.action, Action::Read(ReadResult::Missing)));
+        let misses = self.operations.iter().filter(|read| {
+            matches!(read.action, Action::Read(ReadResult::Missing | ReadResult::Failed(_)))
+                && !self.may_have_old_path(read)
+        });
         let misses = misses.map(|read| (Rule::TakingTurns, format!("{} {read:?}", read.start)));
         refusals.chain(copies).chain(misses).chain(self.list_violations()).collect()
+    }
+
+    /// Returns whether a rename may have reached the mount while the program of `operation` used the old path.
+    fn may_have_old_path(&self, operation: &Operation) -> bool {
+        uses_absolute_path(operation)
+            && self.faults.iter().any(|fault| {
+                fault.kind == DIRECTORY_RENAME
+                    && fault.start <= operation.end
+                    && operation.start <= fault.end + RENAME_DELAY
+            })
     }
 
     /// Returns whether a program that removes the file failed when it disappeared, during a fault of its peer or mount.

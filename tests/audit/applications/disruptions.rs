@@ -13,17 +13,15 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::sleep;
 
-use super::check::Rule;
+use super::check::{DIRECTORY_RENAME, RENAME_DELAY, Rule};
 use super::record::{Action, Format, Operation, Outcome};
 use super::{Phase, TURN_INTERVAL, User, allocate_edit_id, take_turns};
 use crate::AUDIT_TIMEOUT;
 use crate::mount::Mount;
 
 /// It is the only entry of its parent, and has this name before and after its renames.
-const RENAMED_DIRECTORY: &str = "renamed/job";
+pub const RENAMED_DIRECTORY: &str = "renamed/job";
 const RENAME_INTERVALS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
-/// `getcwd` returns the new path after at most this time.
-const RENAME_DELAY: Duration = Duration::from_secs(2);
 const OUTAGE_DIRECTORY: &str = "outage";
 /// The connection of the isolated user commits this long after it was opened.
 const OFFLINE_THINK_TIME: Duration = Duration::from_secs(7);
@@ -41,7 +39,7 @@ async fn rename_directory(client: &Client, from: &str, to: &str) -> Result<()> {
 
 /// Lets the users of `mounts` take turns inside a directory that `client` renames again and again.
 ///
-/// An edit may fail: as on a local disk, SQLite and `rsync` use a path from `getcwd` that the rename makes invalid.
+/// Only SQLite and `rsync` may fail, if they run during a rename: as on a local disk, it invalidates their path from `getcwd`.
 pub async fn test_renames(mounts: &[Mount<'_>], client: &Client, mut rng: StdRng) -> Result<Vec<(Rule, String)>> {
     let mut phase = Phase::create_documents(RENAMED_DIRECTORY, &Format::ALL, &mounts[0]).await?;
     let mut create_users = |format| {
@@ -58,7 +56,7 @@ pub async fn test_renames(mounts: &[Mount<'_>], client: &Client, mut rng: StdRng
         }
         let (start, new_path) = (Timestamp::now(), format!("{RENAMED_DIRECTORY}-{}", faults.len()));
         rename_directory(client, &path, &new_path).await?;
-        let (end, kind) = (Timestamp::now(), "DirectoryRename".to_owned());
+        let (end, kind) = (Timestamp::now(), DIRECTORY_RENAME.to_owned());
         faults.push(Fault { start, end, kind, peers: peers.clone() });
         path = new_path;
     };

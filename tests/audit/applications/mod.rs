@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use check::{Evidence, MOUNT_KILL, Rule};
-use disruptions::{prepare_outage, test_outage, test_renames};
+use disruptions::{RENAMED_DIRECTORY, prepare_outage, test_outage, test_renames};
 use futures::future::{LocalBoxFuture, try_join_all};
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{Drive, ReadOptions};
@@ -189,7 +189,7 @@ impl Phase {
                 evidence.copied_edits = copies.map(|(_, id)| id).collect();
             }
             print_outcome_counts(&path, &evidence);
-            let is_in_turns = self.directory == TURNS_DIRECTORY;
+            let is_in_turns = [TURNS_DIRECTORY, RENAMED_DIRECTORY].contains(&self.directory);
             let violations = if is_in_turns { evidence.list_turn_violations() } else { evidence.list_violations() };
             anyhow::Ok(Vec::from_iter(
                 violations.into_iter().map(|(rule, message)| (rule, format!("{path}: {message}"))),

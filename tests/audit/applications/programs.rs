@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
-use super::record::{EditId, Format, Outcome, ROWS_PER_EDIT, ReadResult};
+use super::record::{Action, EditId, Format, Operation, Outcome, ROWS_PER_EDIT, ReadResult};
 
 /// Longer than a pause of the mount and the retries of several calls together.
 const PROGRAM_TIMEOUT: Duration = Duration::from_secs(300);
@@ -192,6 +192,13 @@ pub fn may_remove_document(script: &str) -> bool {
     [" vim ", " cp -f ", " install ", " mv "].iter().any(|command| script.contains(command))
 }
 
+/// Returns whether the program of `operation` keeps an absolute path, and so fails on a local disk too if a directory in
+/// that path is renamed while it runs.
+pub fn uses_absolute_path(operation: &Operation) -> bool {
+    operation.format.is_database()
+        || matches!(&operation.action, Action::Edit { command, .. } if command.contains(" rsync "))
+}
+
 fn format_insertion(id: EditId) -> String {
     format!("INSERT INTO samples SELECT {id}, randomblob(200) FROM generate_series(1, {ROWS_PER_EDIT});")
 }
@@ -203,7 +210,7 @@ fn format_insertion(id: EditId) -> String {
 fn format_import(id: EditId, options: &str) -> String {
     format!(
         r#"{{ echo x,y,edit; yes {id},{id},{id} | head -n {ROWS_PER_EDIT}; }} > "$2.csv"
-        cd "${{1%/*}}"
+        cd -P "${{1%/*}}"
         ogr2ogr {options} -nln survey -nlt POINT -oo X_POSSIBLE_NAMES=x -oo Y_POSSIBLE_NAMES=y -oo KEEP_GEOM_COLUMNS=NO \
             "${{1##*/}}" "$2.csv""#
     )

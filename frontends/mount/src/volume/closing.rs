@@ -223,11 +223,9 @@ fn is_pending_overwrite(file: &OpenFile, writer: &Writer) -> bool {
 /// A command's death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
 /// signals also end the helpers of a program that succeeds.
 async fn record_idle_exit(thread_id: u32, file: &OpenFile) {
-    let is_interruption = |signal, role| {
-        signal == Signal::INT.as_raw() && role == ChildRole::TerminalCommand
-            || signal != Signal::PIPE.as_raw()
-                && role != ChildRole::Helper
-                && !file.has_been_written.load(Ordering::Relaxed)
+    let is_interruption = |signal, role: ChildRole| {
+        signal == Signal::INT.as_raw() && role.is_in_foreground
+            || signal != Signal::PIPE.as_raw() && role.is_command && !file.has_been_written.load(Ordering::Relaxed)
     };
     if file.may_have_overwritten()
         && !file.has_opener_written()
