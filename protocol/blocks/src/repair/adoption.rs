@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
+use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
 use meshdrive_core::entry::Entry;
+use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::Record;
 use meshdrive_store::Retention;
@@ -20,20 +21,49 @@ use crate::transfer::{Placement, TreeWalk};
 const CONCURRENT_LOGS: usize = 16;
 
 impl Repair {
-    /// Adopts `content`, which a new head has, if that names this server as a holder.
+    /// Adopts the trees of `head` that name an earlier boot of this server as a holder. No sweep begins meanwhile.
     ///
     /// A disk from before a move has the tree only for the old name, and would release it after the retention period.
-    pub(crate) fn adopt_named_tree(self: &Arc<Self>, file_key: FileKey, content: &Content) {
-        let (own_id, root) = (self.environment.peer_id, content.root);
-        let is_earlier_holder = |holder: &Holder| holder.peer == own_id && holder.boot_id != self.environment.boot_id;
-        if !content.has_delta() && content.holders.iter().any(is_earlier_holder) && self.can_adopt(file_key, root) {
-            let repair = self.clone();
-            self.environment.spawn(async move {
-                if let Err(error) = repair.adopt_tree(file_key, root).await {
-                    tracing::warn!(%file_key, %error, "cannot keep a tree for the version that names this server");
+    pub(crate) fn adopt_named_trees(self: &Arc<Self>, head: &Record) -> Option<impl Future<Output = ()> + use<>> {
+        let (file_key, Environment { peer_id, boot_id, .. }) = (head.get_file_key()?, &self.environment);
+        let is_earlier_holder = |holder: &Holder| holder.peer == *peer_id && holder.boot_id != *boot_id;
+        let entries = head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry));
+        let contents = entries.flat_map(|entry| &entry.content);
+        let contents = contents.filter(|content| !content.has_delta() && content.holders.iter().any(is_earlier_holder));
+        let roots = Vec::from_iter(contents.map(|content| content.root).filter(|&root| self.can_adopt(file_key, root)));
+        (!roots.is_empty()).then(|| {
+            let (repair, token) = (self.clone(), self.adoption_token.clone());
+            async move {
+                for root in roots {
+                    if let Err(error) = repair.adopt_tree(file_key, root).await {
+                        tracing::warn!(%file_key, %error, "cannot keep a tree for the version that names this server");
+                    }
                 }
-            });
+                drop(token);
+            }
+        })
+    }
+
+    /// Like [`Self::adopt_named_trees`] for all stored heads, because a restart may have interrupted an adoption.
+    pub(crate) fn resume_adoptions(self: Arc<Self>) -> impl Future<Output = ()> {
+        let token = self.adoption_token.clone();
+        async move {
+            for (shard, _) in self.roster.get_roster().iterate_shards() {
+                let mut cursor = None;
+                while let heads @ [.., last_head] = &self.heads.list_shard(shard, cursor, PAGE_LENGTH)[..] {
+                    cursor = Some(last_head.log);
+                    let adoptions = Vec::from_iter(heads.iter().filter_map(|head| self.adopt_named_trees(head)));
+                    stream::iter(adoptions).buffer_unordered(CONCURRENT_LOGS).count().await;
+                    self.yield_to_clients().await;
+                }
+            }
+            drop(token);
         }
+    }
+
+    /// Returns whether a head may need objects that no replica reference covers yet.
+    pub(crate) fn has_pending_adoptions(&self) -> bool {
+        Arc::strong_count(&self.adoption_token) > 1
     }
 
     fn can_adopt(&self, file_key: FileKey, root: TreeRoot) -> bool {

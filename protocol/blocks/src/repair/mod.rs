@@ -68,6 +68,8 @@ pub struct Repair {
     /// Serializes the changes to the archive's index.
     archive_lock: tokio::sync::Mutex<()>,
     checkpoint_lock: DiskMutex<()>,
+    /// Each pending adoption of a head's trees holds a clone.
+    adoption_token: Arc<()>,
     /// The files whose new replica references are due for the archive.
     grown_files: DiskMutex<BTreeSet<FileKey>>,
     /// The files with a new head or hold that the baseline does not list yet.
@@ -103,6 +105,7 @@ impl Repair {
             lost_files: Mutex::default(),
             archive_lock: Default::default(),
             checkpoint_lock: DiskMutex::default(),
+            adoption_token: Arc::default(),
             grown_files: DiskMutex::default(),
             reported_files: Mutex::default(),
         });
@@ -121,6 +124,7 @@ impl Repair {
             repair.block_service.set_reference_observer(Box::new(move |file_key| {
                 observer.upgrade().inspect(|repair| repair.reported_files.lock().insert(file_key));
             }));
+            repair.environment.spawn(repair.clone().resume_adoptions());
             repair.environment.spawn(repair.clone().run_passes());
             repair.environment.spawn(repair.clone().observe_servers());
             repair.environment.spawn(repair.clone().run_scrubs());

@@ -90,8 +90,9 @@ impl Repair {
         if let Some(content) = head.entry.iter().flat_map(|entry| &entry.content).find(|content| content.has_delta()) {
             self.complete_own_share(file_key, content);
         }
-        let entries = head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry));
-        entries.flat_map(|entry| &entry.content).for_each(|content| self.adopt_named_tree(file_key, content));
+        if let Some(adoption) = self.adopt_named_trees(head) {
+            self.environment.spawn(adoption);
+        }
         if head.list_new_entries().iter().any(|entry| entry.version.is_multiple_of(FILE_EVALUATION_VERSION_COUNT)) {
             let mut grown_files = self.grown_files.lock();
             if grown_files.len() < MAX_GROWN_FILES {

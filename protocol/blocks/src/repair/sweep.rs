@@ -49,6 +49,7 @@ impl Repair {
         }
         if self.environment.database.get(SWEEP_REQUEST, &[]).is_none()
             || self.store.has_imported_replicas()
+            || self.has_pending_adoptions()
             || !self.is_sweep_due()
         {
             return;

@@ -85,6 +85,25 @@ fn restarted_holder_without_its_reference_adopts_the_tree_of_a_new_head() {
 }
 
 #[test]
+fn holder_that_restarts_before_it_has_adopted_the_tree_of_a_head_keeps_its_objects() {
+    let mut cluster = Cluster::start();
+    let (file_key, content) = cluster.save_file("file");
+    let server = content.holders[0].peer;
+    cluster.wait_for_clean_status();
+    let (repair, simulation) = (cluster.get_repair(server), &cluster.simulation);
+    simulation.isolate_peer(server);
+    let reference = repair.block_service.get_reference(file_key, content.root).unwrap();
+    assert!(simulation.block_on(repair.block_service.release_reference(&reference)));
+    repair.request_sweep();
+    simulation.block_on(repair.environment.database.sync()).unwrap();
+    cluster.restart_peer(server);
+    let (repair, simulation) = (cluster.get_repair(server), &cluster.simulation);
+    simulation.block_on(repair.sweep_objects());
+    simulation.run_for(Duration::from_secs(1));
+    assert_eq!(simulation.block_on(repair.block_service.find_retained_stripes(file_key, content.root)), StripeSet::ALL);
+}
+
+#[test]
 fn failed_copy_with_a_cached_root_does_not_stop_sweeps() {
     let cluster = Cluster::start();
     let (file_key, content) = cluster.save_file("file");
