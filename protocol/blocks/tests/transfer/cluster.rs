@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 
+use crate::budgets::LimitedTransport;
+
 pub const CHUNK_SIZE: usize = 16 << 10;
 pub const WAN_ROUND_TRIP: Duration = Duration::from_millis(60);
 const LAN_LATENCY: Duration = Duration::from_micros(100);
@@ -160,7 +162,8 @@ impl Cluster {
     }
 
     fn start_peer(&self, peer: PeerId, directory: PathBuf) -> TestPeer {
-        let environment = self.simulation.start_peer(peer);
+        let mut environment = self.simulation.start_peer(peer);
+        environment.transport = Arc::new(LimitedTransport::new(environment.transport));
         self.liveness.boot_ids.lock().insert(peer, environment.boot_id);
         let roster = RosterStore::start(environment.clone(), &self.genesis, testing::derive_grant_seed(peer)).unwrap();
         let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };

@@ -25,7 +25,7 @@ use hashlink::LruCache;
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, MAX_CHILDREN, ObjectSource, Tree, list_new_chunks};
 use meshdrive_core::environment::{MonotonicTime, Priority};
-use meshdrive_core::ids::{FileKey, ObjectId};
+use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -52,6 +52,8 @@ pub struct DownloadState {
     tracker: Mutex<Tracker>,
     forests: locate::Forests,
     reply_limiter: reply_limiter::ReplyLimiter,
+    /// Bounds this peer's requests that each source may hold until its own fetches end.
+    deferred_request_limits: Mutex<HashMap<(PeerId, Priority), Arc<Semaphore>>>,
     /// A holder omits the objects of this tree when it sends the file's next one.
     pub recent_roots: Mutex<LruCache<FileKey, TreeRoot>>,
     subscriptions: subscriptions::Subscriptions,
@@ -68,6 +70,7 @@ impl Default for DownloadState {
             tracker: Mutex::default(),
             forests: locate::Forests::default(),
             reply_limiter: reply_limiter::ReplyLimiter::default(),
+            deferred_request_limits: Mutex::default(),
             recent_roots: Mutex::new(LruCache::new(MAX_RECENT_ROOTS)),
             subscriptions: subscriptions::Subscriptions::default(),
             prefetches: Mutex::default(),

@@ -1,6 +1,7 @@
 //! Requests one batch of objects from its sources in turn, hedging when one is silent.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -8,6 +9,7 @@ use futures::future::{pending, select};
 use meshdrive_core::environment::StorageError;
 use meshdrive_core::hedging::{Attempt, run_hedged};
 use meshdrive_core::ids::{ObjectId, PeerId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Fetcher, SizedObject};
 use crate::transfer::messages::{FetchMode, FetchRequest, Subtree, Ticket};
@@ -21,6 +23,9 @@ const GATEWAY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub const MAX_FETCH_TIME: Duration = Duration::from_secs(120);
 /// Sources asked at once for one batch: one more than the 2 that may fail together.
 const MAX_CONCURRENT_SOURCES: usize = 3;
+/// The most requests of one priority that a source may hold until its own fetches end. A connection admits 1,024, and
+/// the rest must stay free for those fetches, or two peers that wait for each other would deadlock.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 768;
 
 /// Where a batch can come from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,7 +166,26 @@ impl Fetcher {
         Some(Subtree { root, known_root, is_whole_read: self.is_whole_read })
     }
 
+    /// Returns [`FetchMode::Stored`] instead of `mode` if `peer` may already be holding [`MAX_DEFERRED_REQUEST_COUNT`]
+    /// requests. A laptop's requests to a gateway server are exempt, since that server never waits for them.
+    fn admit_request(&self, peer: PeerId, mode: FetchMode) -> (FetchMode, Option<OwnedSemaphorePermit>) {
+        let topology = self.block_service.get_topology();
+        let is_from_laptop_to_server = !topology.is_server(topology.local_peer) && topology.is_server(peer);
+        match mode {
+            FetchMode::Stored => (mode, None),
+            FetchMode::Proxy { .. } if is_from_laptop_to_server => (mode, None),
+            FetchMode::Proxy { .. } | FetchMode::Neighbor { .. } => {
+                let mut limits = self.block_service.downloads.deferred_request_limits.lock();
+                let create_limit = || Arc::new(Semaphore::new(MAX_DEFERRED_REQUEST_COUNT));
+                let permit =
+                    limits.entry((peer, self.priority)).or_insert_with(create_limit).clone().try_acquire_owned();
+                permit.map_or((FetchMode::Stored, None), |permit| (mode, Some(permit)))
+            }
+        }
+    }
+
     async fn send_request(&self, peer: PeerId, ids: &[ObjectId], mode: FetchMode) -> Result<(), StorageError> {
+        let (mode, _permit) = self.admit_request(peer, mode);
         let subtree = self.select_subtree(ids);
         // A slow neighbor is bypassed, since the gateway may be much faster.
         let is_neighbor = matches!(mode, FetchMode::Neighbor { .. });
