@@ -27,3 +27,15 @@ async fn message_that_takes_longer_than_the_timeout_is_saved_and_read() -> Resul
     assert!(read_file(&reader?, "scan", options).await? == content);
     Ok(())
 }
+
+#[tokio::test]
+async fn file_set_whose_records_take_longer_than_the_timeout_is_saved() -> Result<()> {
+    let mut spec = FleetSpec::new(3, 6, 1);
+    spec.peers[6].upload_limit = Some(BYTES_PER_SECOND);
+    let fleet = Fleet::launch(env!("CARGO_BIN_EXE_meshdrive"), spec).await?;
+    let paths = Vec::from_iter((0..64).map(|index| format!("job/file-{index}")));
+    let files = paths.iter().map(|path| (path.as_str(), None, build_content(1, 1000)));
+    let saved = tokio::time::timeout(Duration::from_secs(300), fleet.peers[6].client.save_file_set(files)).await??;
+    assert_eq!(saved.items.len(), paths.len());
+    Ok(())
+}

@@ -24,6 +24,10 @@ use crate::namespace::{FileVersion, Namespace, PendingWrite};
 
 /// The shortest mean delay before an aborted transaction runs again.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Up to this many intents are committed at once, beside their content.
+const MAX_UNPACED_INTENT_COUNT: usize = 12;
+/// How long each batch of a larger transaction's intents should take.
+const INTENT_BATCH_DURATION: Duration = Duration::from_secs(1);
 
 /// Decides what a transaction writes.
 #[async_trait]
@@ -176,9 +180,9 @@ impl Namespace {
             });
         }
         let (primary, secondaries) = parts.split_first_mut().expect("a transaction has a primary");
-        let intents = join_all(secondaries.iter().map(|part| part.commit_intent(&states[0])));
+        let intents = self.commit_intents(secondaries, &states[0]);
         let (intents, completion) = join(intents, plan.complete_primary(&states[0], &mut primary.new_version)).await;
-        let intents: Vec<Committed> = intents.into_iter().collect::<Result<_, _>>()?;
+        let intents = intents?;
         completion?;
         if !plan.confirm_attempt().await? {
             return Err(AttemptError::Aborted);
@@ -196,6 +200,27 @@ impl Namespace {
                 .push(self.open_version(part.base.file_key, entry.clone())?.with_receipts(part.receipts.clone().await));
         }
         Ok((committed, versions))
+    }
+
+    /// Commits the intents of `parts`.
+    ///
+    /// Each names all other parts, so those of a large file set would queue on a slow uplink for longer than a commit
+    /// may take. They follow the content, in batches whose length adapts to the link.
+    async fn commit_intents(&self, mut parts: &[Part<'_>], primary: &LogState) -> Result<Vec<Committed>, AttemptError> {
+        let (mut intents, mut batch_length) = (Vec::new(), parts.len() as f64);
+        if parts.len() > MAX_UNPACED_INTENT_COUNT {
+            join_all(parts.iter().map(|part| part.receipts.clone())).await;
+            batch_length = 2.0;
+        }
+        while let Some(batch @ [_, ..]) = parts.split_off(..parts.len().min(batch_length as usize)) {
+            let start_time = self.environment.get_time();
+            for intent in join_all(batch.iter().map(|part| part.commit_intent(primary))).await {
+                intents.push(intent?);
+            }
+            let growth = INTENT_BATCH_DURATION.div_duration_f64(self.environment.get_time() - start_time);
+            batch_length = (batch_length * growth.min(2.0)).max(1.0);
+        }
+        Ok(intents)
     }
 
     async fn acknowledge_transaction(

@@ -1,0 +1,21 @@
+# A file set of 64 files failed on a slow uplink
+
+Found by model-run independent testing.
+
+**Symptom.** At 1 or 2 Mbit/s, `put --atomic` of 64 files of 1,000 bytes failed after 16 s, often with "you are offline".
+
+**Cause.** Each of the 63 intents names all other parts and goes to 5 acceptors, and all were proposed at once. With their resends they queued for longer than a commit's timeout.
+They also overtook the content that their votes needed, so servers filled their slots, which aborted the attempt.
+
+| Option | Result at an `upload_limit` of 100 kB/s |
+| --- | --- |
+| Batches of 8 or 4 | Failed in 7 of 7 runs |
+| Batches of 2 or 1 | Passed, but costs up to 63 round trips on any link |
+| The content first, and then batches of about 1 s that begin with 2 intents (chosen) | Passed in 6 of 6 runs, and at 50 kB/s |
+| A shorter intent | Not built: it changes a signed format |
+
+**Cost.** A set of more than 13 files takes up to 6 more round trips, and more where a round trip takes over 500 ms. Smaller sets and moves are unchanged.
+
+**Test.** `file_set_whose_records_take_longer_than_the_timeout_is_saved`.
+
+**Open.** On a link of 0.5 Mbit/s that drops packets, each attempt is still aborted. `file_set_fails_on_slow_uplink.py` shows that, and passes at 1 Mbit/s.
