@@ -209,3 +209,22 @@ async fn a_retry_of_a_tree_deletion_changes_only_what_its_first_call_planned() -
     assert_eq!(read_latest(&ben, "job/results/survey").await?, "survey");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_retry_completes_the_undeletion_of_a_moved_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_small_fleet().await?;
+    ben.create("job/plan", "plan").await?;
+    let directory = ben.create_directory("job").await?;
+    ben.move_path("job", directory["etag"].as_str().context("the reply has no etag")?, "archive", None).await?;
+    let restore_tree =
+        || ana.build_call::<serde_json::Value>(Method::POST, "/v1/trees/job").with_idempotency_key("key");
+    // The lease stops the first call, and the new directory is what a later interruption would leave.
+    let epoch = ben.acquire_lease("job", LONG_TIMEOUT).await?.lease_epoch;
+    assert_eq!(restore_tree().await?["restored_count"], 0);
+    ben.release_lease("job", epoch).await?;
+    ben.create("job/new", "new").await?;
+
+    restore_tree().await?;
+    assert_eq!([read_latest(&ben, "job/plan").await?, read_latest(&ben, "job/new").await?], ["plan", "new"]);
+    Ok(())
+}

@@ -376,6 +376,20 @@ async fn file_that_is_saved_behind_a_backup_copy_keeps_its_pinned_version_offlin
 }
 
 #[tokio::test]
+async fn file_whose_backup_copy_leaves_the_pin_keeps_its_pinned_version_offline() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    save_file(writer, "temporary", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    move_path(writer, "maps/a", "backup").await?;
+    wait_for_pinned_bytes(laptop, 5).await?;
+    move_path(writer, "temporary", "maps/a").await?;
+    wait_for_download(laptop).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_first_tree(laptop, "maps").await
+}
+
+#[tokio::test]
 async fn listing_shows_a_file_set_with_a_deletion_only_when_it_is_local() -> Result<()> {
     let (_fleet, drives, [saved, deleted]) = launch_slow_pin().await?;
     let parts = [(saved, Default::default(), 100 * DOWNLOAD_RATE), (deleted, PartChange::Delete, 0)];

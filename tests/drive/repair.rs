@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{Administration, Drive, DriveError, ReadOptions, RemovalRequest};
+use meshdrive_core::interface::{
+    Administration, Drive, DriveError, ReadOptions, RemovalRequest, WriteOptions, parse_file_id,
+};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file, set_config_value};
@@ -128,6 +130,9 @@ async fn expired_versions_and_refused_uploads_are_discarded() -> Result<()> {
     assert_eq!(read_latest(&drives[1], "file").await?, build_content(20, LENGTH));
     let expired = read_file(&drives[1], "file", ReadOptions { version: Some(1), ..Default::default() }).await;
     assert!(matches!(expired, Err(DriveError::NotFound { .. })), "{:?}", expired.map(|content| content.len()));
+    let options = WriteOptions { base_etag: Some(base.etag), ..WriteOptions::default() };
+    let copy = drives[1].copy_version(&base.path, parse_file_id(&base.file_id)?, 1, options).await;
+    assert!(matches!(copy, Err(DriveError::NotFound { .. })), "{copy:?}");
     Ok(())
 }
 

@@ -15,7 +15,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::trees::restores::{build_quorum_options, convert_version};
 use crate::trees::walk::visit_concurrently;
-use crate::trees::{StartTime, TreeChange, TreeEntry, TreePlan, list_tree, plan_restore, stream_history};
+use crate::trees::{Baseline, StartTime, TreeChange, TreeEntry, TreePlan, list_tree, plan_restore, stream_history};
 
 const MAX_CONCURRENT_HISTORIES: usize = 32;
 /// Deletions by one member with shorter pauses than this belong to one deletion of a tree.
@@ -60,7 +60,7 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     let deletion = deletion.filter(|deletion| newest.deleted || deletion.is_directory_restored());
     let deletion = deletion.ok_or_else(build_error)?;
     if deletion.is_move() && deletion.removed.kind == FileKind::Directory {
-        return plan_before_move(drive, &deletion.tombstone, options).await;
+        return plan_before_move(drive, &deletion.tombstone, StartTime::read_clock().into(), options).await;
     }
     let end_ns = deletion.tombstone.saved_ns;
     let earliest_ns = find_last_move(drive, root, end_ns.saturating_sub(MAX_DELETION_DURATION_NS)..end_ns, options);
@@ -85,6 +85,28 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     Ok(TreePlan::new(versions.into_iter().map(build_restore).collect(), Vec::new(), 0))
 }
 
+/// Plans the rest of an undeletion that began when `root` had `version` in the log `file_id`.
+pub async fn plan_rest_of_undeletion(
+    drive: &dyn Drive,
+    root: &DrivePath,
+    (file_id, version): (&str, u64),
+    baseline: Baseline,
+    timeout: Duration,
+) -> DriveResult<TreePlan> {
+    let options = ReadOptions { deleted: true, ..build_quorum_options(timeout) };
+    // The copy of a moved directory has a new ID, so only the caller knows that it is a restore.
+    match find_deletion(drive, root.clone(), file_id, i64::MIN..i64::MAX, options).await? {
+        Some(deletion)
+            if deletion.tombstone.version == version
+                && deletion.is_move()
+                && deletion.removed.kind == FileKind::Directory =>
+        {
+            plan_before_move(drive, &deletion.tombstone, baseline, options).await
+        }
+        _ => plan_undeletion(drive, root, timeout).await,
+    }
+}
+
 /// Returns the last version of each deleted directory above `path`. A write below one would create it with the default
 /// mode, and as a new directory whose deletion cannot be undone.
 async fn list_removed_ancestors(
@@ -107,11 +129,16 @@ async fn list_removed_ancestors(
 }
 
 /// Plans a copy of the directory that `tombstone` has moved away, as it was then.
-async fn plan_before_move(drive: &dyn Drive, tombstone: &VersionInfo, options: ReadOptions) -> DriveResult<TreePlan> {
+async fn plan_before_move(
+    drive: &dyn Drive,
+    tombstone: &VersionInfo,
+    baseline: Baseline,
+    options: ReadOptions,
+) -> DriveResult<TreePlan> {
     let (root, time_ns) = (&tombstone.path, tombstone.saved_ns.saturating_sub(1));
     match drive.get_info(root, ReadOptions { at: Some(time_ns), ..options }).await {
         Ok(past) if past.file_id == tombstone.file_id => {
-            plan_restore(drive, root, time_ns, StartTime::read_clock(), options.timeout).await
+            plan_restore(drive, root, time_ns, baseline, options.timeout).await
         }
         Ok(_) | Err(DriveError::NotFound { .. }) => {
             let new_path = tombstone.moved_to.clone().unwrap_or_default();

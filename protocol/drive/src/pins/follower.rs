@@ -397,8 +397,15 @@ impl PinFollower {
         let parts =
             tombstone.iter().flat_map(|entry| &entry.transaction).flat_map(|transaction| &transaction.other_parts);
         let successors = Vec::from_iter(parts.map(|&(key, _)| key).filter(|&key| is_covered(key)));
-        let is_deleted = tombstone.is_some_and(|entry| entry.transaction.is_none());
-        let is_kept = !successors.is_empty() || is_deleted && is_covered(file_key);
+        let is_kept = !successors.is_empty() || tombstone.is_some() && is_covered(file_key);
+        if let Some(tombstone) = tombstone.filter(|entry| entry.transaction.is_some() && successors.is_empty())
+            && is_kept
+            && self.pins.trees.get_file(self.pin, file_key).is_some()
+            // Another pin may have both names.
+            && self.pins.count_pins_with_file(file_key) == 1
+        {
+            self.pins.metadata_reader.record_departure(file_key, tombstone.version);
+        }
         let mut progress = self.progress.lock();
         progress.pending.remove(&file_key);
         progress.outdated.remove(&file_key);
@@ -544,6 +551,12 @@ impl PinFollower {
             }
             (Ok(_), _) => drop(progress.pending.remove(&file_key)),
         }
+    }
+}
+
+impl Pins {
+    fn count_pins_with_file(&self, file_key: FileKey) -> usize {
+        self.active.lock().keys().filter(|&&pin| self.trees.get_file(pin, file_key).is_some()).count()
     }
 }
 

@@ -39,7 +39,13 @@ impl Namespace {
         let write = self.begin_write(path, BaseRule::RequiredIfExists, options).await?;
         match write.with_operation(operation).commit_copy(&original).await {
             Err(DriveError::Unavailable(detail)) if self.is_past_retention(&original, timeout).await => {
-                Err(DriveError::Unavailable(format!("version {version} is past the retention period: {detail}")))
+                let reason = format!("version {version} is past the retention period");
+                Err(match &original.entry.content {
+                    Some(content) if !self.copier.is_retained(source, content).await => {
+                        DriveError::NotFound { detail: reason, version: None }
+                    }
+                    _ => DriveError::Unavailable(format!("{reason}: {detail}")),
+                })
             }
             result => result,
         }

@@ -106,6 +106,12 @@ impl<'a> TreeRequest<'a> {
         WriteOptions { idempotency_key, timeout: self.options.timeout, ..WriteOptions::default() }
     }
 
+    /// In a retry, returns the file ID and the version that the path had before the first call.
+    pub fn get_first_root(&self) -> Option<(&str, u64)> {
+        let (file_id, version) = self.note.root.as_ref().filter(|_| self.is_retry && !self.path.is_root())?;
+        Some((file_id, *version))
+    }
+
     /// Returns the report of an earlier call that has succeeded whole.
     pub fn take_report(&mut self) -> Option<Value> {
         self.note.report.take()

@@ -6,7 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::trees::{
-    ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan, plan_deletion, plan_restore, plan_undeletion,
+    ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan, plan_deletion, plan_rest_of_undeletion, plan_restore,
+    plan_undeletion,
 };
 use meshdrive_client::wire::{ProblemDetails, ReadQuery};
 use meshdrive_core::interface::{Drive, DriveError, PageRequest, ReadOptions, VersionInfo, WriteOptions};
@@ -186,7 +187,10 @@ async fn change_tree(
     let (drive, baseline, timeout) = (&*backend.drive, request.read_baseline().await?, options.timeout);
     let plan = match operation {
         TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, baseline, timeout).await,
-        TreeOperation::Restore { at: None } => plan_undeletion(drive, path, timeout).await,
+        TreeOperation::Restore { at: None } => match request.get_first_root() {
+            Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline, timeout).await,
+            None => plan_undeletion(drive, path, timeout).await,
+        },
         TreeOperation::Delete => plan_deletion(drive, path, baseline, timeout).await,
     };
     let plan = match plan {

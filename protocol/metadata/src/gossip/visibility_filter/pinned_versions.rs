@@ -13,7 +13,7 @@ use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
 use crate::gossip::{MetadataReader, Visibility};
 
-/// Maps a file key to its [`PinnedVersion`].
+/// Maps a file key to its [`PinnedVersion`], and its [departure key](build_departure_key) to the version of a tombstone.
 const PINNED_VERSIONS: Table = Table(79);
 /// Maps a file key to the version up to which all of its transactions have ended the fallbacks of their parts.
 const DELIVERED_PART_VERSIONS: Table = Table(78);
@@ -25,7 +25,18 @@ struct PinnedVersion {
     delivered_version: Version,
 }
 
+/// Returns the key of the row that names the move which has taken the pinned version of `file_key` out of its pin.
+fn build_departure_key(file_key: FileKey) -> Vec<u8> {
+    [&file_key.to_bytes()[..], &[0]].concat()
+}
+
 impl VisibilityFilter {
+    /// Returns whether the newest version of `file_key` is a move out of its pin.
+    fn has_left_pin(&self, file_key: FileKey) -> bool {
+        let version = self.context.environment.database.get_value(PINNED_VERSIONS, &build_departure_key(file_key));
+        version.is_some_and(|version: Version| self.transactions.read_entry(file_key, version + 1).is_none())
+    }
+
     fn read_pinned_version(&self, file_key: FileKey) -> Option<PinnedVersion> {
         self.context.environment.database.get_value(PINNED_VERSIONS, &file_key.to_bytes())
     }
@@ -38,7 +49,8 @@ impl VisibilityFilter {
             Visibility::Returned | Visibility::Pinned => !read.is_latest(),
         };
         let PinnedVersion { entry, delivered_version } = is_permitted.then(|| self.read_pinned_version(file_key))??;
-        (entry.version >= delivered_version.max(read.policy.min_version)).then_some(entry)
+        (entry.version >= delivered_version.max(read.policy.min_version) && !self.has_left_pin(file_key))
+            .then_some(entry)
     }
 
     /// Returns the pinned version that `read` may get although it is below the read watermark of `file_key`.
@@ -96,6 +108,7 @@ impl VisibilityFilter {
     pub fn record_unpinned(&self, file_key: FileKey) {
         let _guard = self.pinned_lock.lock();
         self.context.environment.database.delete_value(PINNED_VERSIONS, file_key.to_bytes());
+        self.context.environment.database.delete_value(PINNED_VERSIONS, build_departure_key(file_key));
     }
 
     pub fn get_pinned_entry(&self, file_key: FileKey) -> Option<Entry> {
@@ -131,6 +144,12 @@ impl MetadataReader {
     /// Returns the entry at the read watermark of `file_key`, if it is known.
     pub fn get_returned_entry(&self, file_key: FileKey) -> Option<Entry> {
         self.visibility_filter.watermarks.get_watermark(file_key).entry
+    }
+
+    /// Records that the tombstone `version` has moved the pinned version of `file_key` out of its pin. Reads get that
+    /// version again only as the predecessor of a new file under the name.
+    pub fn record_departure(&self, file_key: FileKey, version: Version) {
+        self.context.environment.database.put_value(PINNED_VERSIONS, build_departure_key(file_key), &version);
     }
 
     /// Makes the next [`MetadataReader::sync_watermarks`] cover all rows that have been written so far.

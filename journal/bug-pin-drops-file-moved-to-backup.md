@@ -1,0 +1,14 @@
+# A pinned file was unreadable offline after a save that renames the old version out of the pin
+
+**Found by** model-run independent testing, with a pin of one file and a program that saves behind `plan.bak`.
+
+**Cause.** The pin kept a name's last version for its next file only after a deletion, or a move within the pin.
+
+**Fix.** It keeps it after any move. While the move out of the pin is the name's newest version, no read gets the kept one.
+
+**Cost.** Such content is retained 20 s longer.
+
+**Test.** `file_whose_backup_copy_leaves_the_pin_keeps_its_pinned_version_offline`.
+
+**Open.** `pinned_file_is_unreadable_after_move.py` shows three more cases. A directory that replaces another while it is still empty counts as downloaded, since nothing says that more files will follow.
+A pin does not keep a file for another pin that lacks its changed successor. And a read in the first seconds of an outage shows a move whose content then cannot be fetched; later reads must not go back before it.
