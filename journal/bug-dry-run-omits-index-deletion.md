@@ -6,6 +6,6 @@
 
 **Cause.** Only the save looked for outdated indexes.
 
-**Fix.** The dry run uses the same lookup.
+**Fix.** The dry run uses the same function. A first attempt shared only the lookup, and listed a deletion after a mere `chmod`.
 
 **Test.** `spatial_index_stays_beside_no_other_geometry` in `tests/cli/trees.rs`.

@@ -10,6 +10,6 @@
 
 **What remains.** Content that cannot be compared, such as a file over 8 MiB or in an unknown compression, is saved on the newest base. A copy in that case would follow every turn on such a file: the same calls, times and unrelated bytes arise from a current edit.
 
-**Cost.** That `put` reads the newest version and up to 4 earlier ones, of up to 8 MiB each. An edit that removes or rewrites all of a colleague's change, and changes something else, leaves a needless copy.
+**Cost.** That `put` reads the newest version and up to 4 earlier ones, of up to 8 MiB each. An edit that removes or rewrites all of a colleague's change, and changes something else, leaves a needless copy. `put --atomic` of 64 files fails, and saves nothing, if one needs a copy. A dry run does not list the copy.
 
 **Test.** `edit_of_older_content_in_the_fetched_file_leaves_a_conflict_copy` and `conflict_copy_of_a_shapefile_has_all_its_parts`, which fail without the fix, and `turns_and_exact_reversions_leave_no_conflict_copy`, in `tests/cli/base_versions.rs`. The first also has the moved-back copy that `older_copy_that_an_editor_has_replaced_is_refused` once had.

@@ -350,6 +350,11 @@ async fn spatial_index_stays_beside_no_other_geometry() -> Result<()> {
     ana.run_script("rm job/roads.qix; echo 2 > job/roads.dbf; meshdrive put -r job; meshdrive cat job/roads.qix")
         .await?;
     assert_eq!(ben.run_script(get_tree).await?, "roads.dbf\nroads.qix\nroads.shp\n");
+    let planned_changes = ana.run_script("chmod 600 job/roads.shp; meshdrive put -r --dry-run job").await?;
+    assert!(
+        planned_changes.contains("would save job/roads.shp") && !planned_changes.contains("qix"),
+        "{planned_changes}"
+    );
     let planned_changes = ana.run_script("echo 2 > job/roads.shp; meshdrive put -r --dry-run job").await?;
     assert!(planned_changes.contains("would delete job/roads.qix\n"), "{planned_changes}");
     ana.run_script("meshdrive put -r job").await?;
@@ -420,6 +425,9 @@ async fn single_part_of_a_shapefile_is_refused_while_another_is_stale() -> Resul
         assert!(error.contains("job/a.dbf"), "{error}");
     }
     ana.run_failing_script("meshdrive cat job/a.shp job/a.shx job/a.prj | grep ana", 1).await?;
+    // The drive has the bytes of the local table, as after a concurrent `put` that has not recorded its base yet.
+    ana.run_script("meshdrive cat --consistency latest job/a.dbf > job/a.dbf; meshdrive put job/a.shp job/").await?;
+    ben.run_script("meshdrive get -r --consistency latest job").await?;
     // Only the table is fetched again, after a change of the geometry.
     ana.run_script("meshdrive get -r --force --consistency latest job").await?;
     ben.run_script("echo ben >> job/a.shp; meshdrive put -r job").await?;

@@ -168,8 +168,8 @@ impl TreeUpload<'_> {
             self.print_planned_change("save", &item.remote_path, FileKind::File)?;
             // With `deletes_extra_entries`, they are listed among the other deletions.
             if !self.deletes_extra_entries {
-                for index in self.uploader.find_missing_indexes(item).await? {
-                    self.print_planned_change("delete", &index.path, FileKind::File)?;
+                for path in self.uploader.predict_index_deletions(item).await? {
+                    self.print_planned_change("delete", &path, FileKind::File)?;
                 }
             }
         }

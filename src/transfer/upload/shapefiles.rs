@@ -6,6 +6,7 @@ use meshdrive_client::shapefile::{FIRST_INDEX_PART, MAIN_PART, PartName};
 use meshdrive_core::interface::{DriveError, FileKind};
 
 use super::{BasePolicy, Upload, Uploader};
+use crate::copy_records::ContentDigest;
 use crate::session::{Session, allow_missing};
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
@@ -34,8 +35,13 @@ impl Uploader<'_> {
             else {
                 continue;
             };
-            let is_known = self.records.get_presence_time(local_path)? > Some(current.saved_ns)
-                && LocalContent::open(part_local_path, false).await?.compute_hash().await? == base.content_hash;
+            let content = LocalContent::open(part_local_path, false).await?;
+            let hash = content.compute_hash().await?.into();
+            let digest = ContentDigest { size: content.get_size(), hash, is_symlink: false };
+            let is_unedited = base.content_hash == digest.hash;
+            // A concurrent `put` may have saved that copy, and not recorded its base yet.
+            let is_known = is_unedited && self.records.get_presence_time(local_path)? > Some(current.saved_ns)
+                || self.has_content(&current, digest).await?;
             let refusal = DriveError::StaleVersion(Some(Box::new(current)));
             if !is_known && !advance_base(drive, &mut Some(base.etag), &refusal, *timeout).await {
                 return Err(refusal).with_context(|| format!("the same shapefile's {path}"));

@@ -19,7 +19,7 @@ use crate::transfer::units::group_by_unit;
 
 /// A journal or log on the drive that the local database no longer has. SQLite would apply it to the new content.
 /// A spatial index of a shapefile is obsolete in the same way.
-pub struct ObsoleteSidecar {
+pub(super) struct ObsoleteSidecar {
     pub path: DrivePath,
     pub base_etag: Option<String>,
 }
@@ -134,25 +134,27 @@ impl Uploader<'_> {
         let mut indexes = Vec::new();
         for Upload { item, .. } in uploads.iter().filter(is_changed).filter(|upload| upload.options.base_etag.is_some())
         {
-            indexes.extend(self.find_missing_indexes(item).await?);
-        }
-        indexes.retain(|index| uploads.iter().all(|upload| upload.item.remote_path.fold() != index.path.fold()));
-        Ok(indexes)
-    }
-
-    /// Returns the stored spatial indexes that `item` lacks, if it is the `.shp` of a shapefile.
-    pub async fn find_missing_indexes(&self, item: &UploadItem) -> Result<Vec<ObsoleteSidecar>> {
-        let mut indexes = Vec::new();
-        for (path, local_path) in list_spatial_indexes(&item.remote_path, &item.local_path) {
-            if !local_path.exists()
-                && let Some(stored) =
-                    allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
-                && stored.kind == FileKind::File
-            {
-                indexes.push(ObsoleteSidecar { path, base_etag: Some(stored.etag) });
+            for (path, local_path) in list_spatial_indexes(&item.remote_path, &item.local_path) {
+                if !local_path.exists()
+                    && uploads.iter().all(|upload| upload.item.remote_path.fold() != path.fold())
+                    && let Some(stored) =
+                        allow_missing(self.session.get_replaced_version(&path).await).context(path.clone())?
+                    && stored.kind == FileKind::File
+                {
+                    indexes.push(ObsoleteSidecar { path, base_etag: Some(stored.etag) });
+                }
             }
         }
         Ok(indexes)
+    }
+
+    /// Returns the spatial indexes that a save of `item` would delete.
+    pub async fn predict_index_deletions(&self, item: &UploadItem) -> Result<Vec<DrivePath>> {
+        if list_spatial_indexes(&item.remote_path, &item.local_path).is_empty() {
+            return Ok(Vec::new());
+        }
+        let upload = self.prepare_upload(item, self.open_copy(item).await?).await?;
+        Ok(self.find_outdated_indexes(&[upload]).await?.into_iter().map(|index| index.path).collect())
     }
 
     /// SQLite ignores a sidecar that is empty or begins with a zero, as a persistent journal does between transactions.
