@@ -288,13 +288,11 @@ async fn part_that_was_read_again_is_replaced_and_no_part_is_moved_under_a_colle
 }
 
 #[tokio::test]
-#[ignore = "needs FUSE and rsync"]
+#[ignore = "needs FUSE, GDAL and rsync"]
 async fn table_waits_while_rsync_copies_another_file_of_its_directory() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
-    ana.run_script(
-        "mkdir new; for part in shp shx dbf; do printf 1 > drive/sites.$part; printf 22 > new/sites.$part; done",
-    )
-    .await?;
+    write_points(&ana)?;
+    ana.run_script(&format!("{CREATE_SHAPEFILE}; mkdir new; ogr2ogr new/sites.shp 5.csv")).await?;
     let old_versions = get_versions(&ben).await?;
     // The `.pdf` follows the `.dbf`, and takes twice the idle timeout.
     ana.run_script("head -c 4000000 /dev/zero > new/sites.pdf; rsync -rt --bwlimit 1000 new/ drive").await?;
@@ -317,4 +315,32 @@ async fn refused_copy_fails_and_each_part_is_kept_under_its_own_name() -> Result
     assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?.len(), 5);
     assert_eq!(get_versions(&ben).await?, versions);
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn table_that_matches_the_other_parts_is_saved_while_rsync_copies_another_file() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script(
+        "mkdir new; for part in shp shx dbf; do printf 1 > drive/sites.$part; done; printf 22 > new/sites.dbf",
+    )
+    .await?;
+    ana.run_script("truncate -s 100M new/sites.pdf").await?;
+    let copier = ana.spawn_command("rsync -rt --bwlimit 500 new/ drive")?;
+    ben.retry_script("meshdrive cat --consistency latest sites.dbf | grep 22").await?;
+    ana.run_script(&format!("kill {}", copier.child.id().unwrap_or_default())).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_geometry_is_refused_at_the_old_path_of_an_archived_directory() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("mkdir drive/job; for part in shp shx dbf; do printf 1 > drive/job/sites.$part; done").await?;
+    ana.run_script("cp drive/job/* .; mv drive/job drive/archive").await?;
+    ben.run_script(
+        "mkdir job; printf 1 | tee job/sites.shp job/sites.shx; printf 2 > job/sites.dbf; meshdrive put -r job",
+    )
+    .await?;
+    ana.retry_script("meshdrive ls --consistency latest job; test -e drive/job/sites.dbf").await?;
+    ana.run_failing_script("printf 3 > sites.shp; cp sites.shp drive/job", 1).await.map(drop)
 }

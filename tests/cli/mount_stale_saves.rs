@@ -528,7 +528,6 @@ async fn copy_by_a_user_who_has_only_saved_keeps_the_lines_that_a_colleague_has_
     for (name, colleagues_text, step) in [
         ("appended", r"one two\nben\n", "echo three > $name"),
         ("current", r"one two\nben\n", r"printf 'one two\nben\nana\n' > $name"),
-        ("edited", r"one two\nben\n", "sed -i 1ititle drive/$name"),
         ("generated", r"four\n", "echo three > $name"),
         ("inserted", r"ben\none two\n", "echo three > $name"),
     ] {
@@ -536,8 +535,7 @@ async fn copy_by_a_user_who_has_only_saved_keeps_the_lines_that_a_colleague_has_
         save_for_reader(&ben, &ana, name, colleagues_text).await?;
         ana.run_script(&format!("name={name}; {step}; cp $name drive")).await?;
     }
-    let expected_names =
-        ["appended (version 2 by user-1)", "edited (version 3 by user-0)", "inserted (version 2 by user-1)"];
+    let expected_names = ["appended (version 2 by user-1)", "inserted (version 2 by user-1)"];
     assert_eq!(list_conflict_copies(&ben).await?, expected_names);
     Ok(())
 }
@@ -612,6 +610,7 @@ async fn stale_copy_of_a_logged_database_leaves_one_conflict_copy_after_the_user
     ana.run_script(&format!("meshdrive ls --consistency latest; {commit}; {commit}")).await?;
     assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
     ana.run_script(&format!("cp points.db drive; {own_edit}; cp points.db drive")).await?;
+    ana.run_script(&format!("{commit}; sqlite3 drive/points.db VACUUM")).await?;
     let copies = list_conflict_copies(&ben).await?;
     assert_eq!(copies.len(), 1, "{copies:?}");
     ben.run_script(&format!("meshdrive cat '{}' | grep -q 'by ben'", copies[0])).await.map(drop)
@@ -661,5 +660,36 @@ async fn base_that_format_3_has_stored_for_a_path_refuses_a_stale_save_and_copie
     ana.run_script("meshdrive ls --consistency latest job; sed -i '$aana' drive/job/current").await?;
     ana.run_failing_script("echo ana > stale; cp stale drive/job", 1).await?;
     assert_eq!(ana.run_script("ls drive/job").await?, "current\nstale\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_draft_that_a_colleague_has_moved_replaces_no_save_without_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("cd drive; mkdir ana ben approved; seq 9 > plan; sed s/1/ana/ plan > ana/plan").await?;
+    let refresh = "meshdrive ls -r --consistency latest; cd drive";
+    ben.run_script(&format!("{refresh}; sed s/9/ben/ plan > ben/plan; mv ben/plan plan; mv ana/plan approved")).await?;
+    ana.run_script(&format!("{refresh}; mv approved/plan plan || :")).await?;
+    ben.run_script(&format!("{refresh}; grep ben plan*")).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn edits_in_turns_leave_no_copy_after_a_reused_name_or_a_return_to_the_first_content() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let refresh = "meshdrive ls --consistency latest; cd drive";
+    ana.run_script(r"printf 'site north\nstatus open\n' > drive/state").await?;
+    ben.run_script(&format!(
+        "{refresh}; sed -i s/open/review/ state; echo north > untitled; mv untitled north; echo height 10 >> north"
+    ))
+    .await?;
+    ana.run_script(&format!(
+        "{refresh}; echo south > untitled; cat untitled; mv untitled south; sed -i s/10/12/ north
+        sed -i s/review/done/ state; sed -i s/done/open/ state"
+    ))
+    .await?;
+    let copies = list_conflict_copies(&ben).await?;
+    assert!(copies.iter().all(|name| name.starts_with("state (version 2 ")), "{copies:?}");
     Ok(())
 }

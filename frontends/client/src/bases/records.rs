@@ -66,9 +66,9 @@ impl Bases {
         self.read_etags.first()
     }
 
-    /// Returns whether the reader has ever read the file, and has saved a later version than `version`.
-    pub fn has_read_and_saved_after(&self, version: u64) -> bool {
-        self.has_read && self.held_etag.as_deref().and_then(parse_etag_version) > Some(version)
+    /// Returns whether the reader has ever read the file.
+    pub fn has_ever_read(&self) -> bool {
+        self.has_read
     }
 
     /// Returns whether the reader has saved the file, or has a base from a file that it succeeds.
@@ -93,14 +93,6 @@ pub struct FileBases {
 impl FileBases {
     /// Records that the program received content of the version with `etag`.
     pub fn record_read(&mut self, etag: &str) {
-        // A user who has saved without ever reading has a copy elsewhere, which later edits of the file do not update.
-        let is_own_version = self.user.own_changes.as_ref().is_some_and(|(first_etag, last_etag)| {
-            last_etag == etag
-                && parse_etag_version(first_etag) <= self.user.held_etag.as_deref().and_then(parse_etag_version)
-        });
-        if !self.user.has_read && self.has_saved_other_version(etag) && !is_own_version {
-            self.user.superseded_etag.clone_from(&self.user.held_etag);
-        }
         self.user.record_read(etag);
         self.program.record_read(etag);
     }
@@ -212,16 +204,10 @@ impl FileBases {
         }
     }
 
-    /// Records that the file, which has `current_etag`, is replaced by content that is no edit of the user.
-    pub fn record_rotation(&mut self, current_etag: &str) {
-        let bases = Bases { held_etag: Some(current_etag.to_owned()), ..Bases::default() };
-        *self = Self { user: bases.clone(), program: bases };
-    }
-
-    /// Makes the version that another program read before the user's last save count as read since. The next replacement
-    /// must then show that it does not rest on that version.
-    pub fn restore_superseded_read(&mut self) {
-        if let Some(etag) = self.user.superseded_etag.take() {
+    /// Makes a version that another program has read count as read again, if the last save has removed it from the user's
+    /// `earlier` bases. The next replacement must then show that it does not rest on that version.
+    pub fn restore_superseded_read(&mut self, earlier: &Bases) {
+        if let Some(etag) = self.user.superseded_etag.take_if(|etag| earlier.has_read_version(etag)) {
             self.user.record_read(&etag);
         }
     }

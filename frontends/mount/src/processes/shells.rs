@@ -10,18 +10,25 @@ use procfs::process::Process;
 use super::query_proc;
 
 const SHELL_NAMES: [&str; 3] = ["sh", "dash", "ash"];
+/// `sh` can also be `bash`, which has another syntax, and opens a file itself only for a group.
+const SHELL_EXECUTABLES: [&str; 3] = ["dash", "ash", "busybox"];
 const MAX_SCRIPT_BYTES: u64 = 1 << 20;
 const CLOSING_WORDS: [&str; 4] = ["}", "done", "fi", "esac"];
 /// The name of a command can follow these.
 const OPENING_WORDS: [&str; 9] = ["{", "!", "if", "then", "elif", "else", "while", "until", "do"];
-/// These make a redirection permanent, or run source text that is not known.
-const INDIRECT_COMMANDS: [&str; 6] = ["exec", "eval", ".", "source", "command", "alias"];
+/// These define a function, make a redirection permanent, or run source text that is not known.
+const INDIRECT_COMMANDS: [&str; 7] = ["function", "exec", "eval", ".", "source", "command", "alias"];
 
 /// Returns whether the process is a shell whose source text is known, and redirects only single commands. A script below
 /// `mount_point` is not read, because the mount would wait for itself.
 pub async fn has_only_simple_redirections(process_id: i32, mount_point: PathBuf) -> bool {
     query_proc(move || {
-        let source = find_source(process_id, &Process::new(process_id)?.cmdline()?, &mount_point);
+        let process = Process::new(process_id)?;
+        let executable = process.exe()?;
+        if !SHELL_EXECUTABLES.iter().any(|name| executable.ends_with(name)) {
+            return Ok(false);
+        }
+        let source = find_source(process_id, &process.cmdline()?, &mount_point);
         Ok(source.is_some_and(|source| !may_share_redirection(&source)))
     })
     .await
@@ -65,7 +72,8 @@ fn may_share_redirection(source: &str) -> bool {
     let is_shared = |command: &str| {
         let mut words = command.split([' ', '\t', '<', '>']).filter(|word| !word.is_empty());
         let name = words.find(|word| !OPENING_WORDS.contains(word) && !word.contains('=')).unwrap_or_default();
-        INDIRECT_COMMANDS.contains(&name) || CLOSING_WORDS.contains(&name) && command.contains(['<', '>'])
+        INDIRECT_COMMANDS.contains(&&*name.replace(['\\', '"', '\''], ""))
+            || CLOSING_WORDS.contains(&name) && command.contains(['<', '>'])
     };
     source.match_indices(')').any(is_function_or_subshell)
         || source.split([';', '&', '|', '(', ')', '`', '\n']).any(is_shared)
@@ -96,6 +104,8 @@ mod tests {
             "if a; then b; fi > file",
             "case a in a) b; c;; esac > file",
             "run ( ) { a; b; }; run > file",
+            "function run {\na\nb\n}\nrun > file",
+            "\\. ./library; run > file",
             "exec>file; a; b",
             "if true; then LANG=C . ./script > file; fi",
             "eval \"$commands\" > file",

@@ -1,6 +1,7 @@
 //! Carries the bases of a file to the file that succeeds it: after a rename, and after the replacement of a directory
 //! above it. Both give a path another file ID.
 
+use meshdrive_client::shapefile::PartName;
 use meshdrive_client::{Bases, FileBases};
 use meshdrive_core::codec::truncate_hash;
 use meshdrive_core::interface::{Drive, DriveResult, MoveTracing, PageRequest, ReadOptions, VersionInfo};
@@ -94,8 +95,10 @@ impl Volume {
         let is_new_to_user = bases.user == Bases::default();
         bases.inherit_bases(path_bases, file_id);
         // The user has renamed the directory of the file that they know. Whether they are still editing that is unknown.
+        // A shapefile's part is still refused, because no comparison covers the parts that a save leaves alone.
         if let Some(etag) = current_etag
             && is_new_to_user
+            && PartName::parse(path).is_none()
             && !is_original
             && self.bases.get_user_bases(&key).get_last_etag().is_none()
         {
@@ -130,14 +133,7 @@ impl Volume {
         let sources = versions.iter().take_while(is_same_file).filter(|version| version.file_id != current.file_id);
         let source_bases = sources.filter(|version| !version.deleted).find_map(|version| {
             let bases = self.bases.get_bases(caller.process, &version.file_id);
-            if bases.is_known_to_user(&version.etag) {
-                return Some(bases.qualify_etags(&version.file_id));
-            }
-            // A save under the old name has erased the user's reads, which may have included this version.
-            let mut possible_bases = FileBases::default();
-            possible_bases.user.record_read(&format!("{}{}", version.file_id, version.etag));
-            possible_bases.add_possible_base(&current.etag);
-            bases.user.has_read_and_saved_after(version.version).then_some(possible_bases)
+            bases.is_known_to_user(&version.etag).then(|| bases.qualify_etags(&version.file_id))
         });
         self.traced_etags.lock().insert(current.etag.clone(), ());
         if let Some(source_bases) = source_bases {
@@ -158,10 +154,14 @@ impl Volume {
         let bases = self.get_judged_bases(caller, replaced);
         let mut remaining_bases = bases.clone();
         remove_bases(&mut remaining_bases);
-        // What a colleague has saved is no edit by this user, whatever they know of the file that it replaces.
-        let is_colleagues_file =
+        let is_inherited = remaining_bases != bases;
+        // The user's save under the old name has erased their reads of it.
+        let may_be_erased =
+            !bases.user.has_save_or_inherited_base() && self.bases.get_user_bases(&moved.file_id).has_ever_read();
+        // Users who take turns each rename the other's version over their own earlier backup.
+        let may_be_backup =
             moved.peer != self.lease_records.own_peer && bases.find_older_base(&replaced.etag).is_some();
-        if remaining_bases == bases && !is_colleagues_file {
+        if !is_inherited && !may_be_erased && !may_be_backup {
             return Ok(());
         }
         let versions = self.list_recent_versions(replaced, MoveTracing::Link).await?;
@@ -172,12 +172,16 @@ impl Volume {
             pair[0].peer != self.lease_records.own_peer && pair[0].content_id != pair[1].content_id
         };
         let is_edited = versions.windows(2).take_while(|pair| !is_arrival(&pair[0])).any(is_colleagues_edit);
-        let is_rotation = is_colleagues_file && versions.iter().any(is_arrival);
-        self.update_file_bases(caller, replaced, |stored_bases| match is_edited {
-            false if is_rotation => stored_bases.record_rotation(&replaced.etag),
-            false => remove_bases(stored_bases),
-            true if remaining_bases != bases => stored_bases.add_possible_base(&replaced.etag),
-            true => {}
+        let arrival = versions.iter().find(|version| is_arrival(version));
+        self.update_file_bases(caller, replaced, |bases| match (is_edited, arrival) {
+            (true, _) if is_inherited => bases.add_possible_base(&replaced.etag),
+            (true, Some(arrival)) if may_be_erased => {
+                bases.user.record_read(&arrival.etag);
+                bases.add_possible_base(&replaced.etag);
+            }
+            (false, Some(_)) if may_be_backup && !is_inherited => bases.add_possible_base(&replaced.etag),
+            (false, _) => remove_bases(bases),
+            (true, _) => {}
         });
         Ok(())
     }

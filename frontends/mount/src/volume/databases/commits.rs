@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use meshdrive_client::FileBases;
 
 use crate::draft::Draft;
 use crate::error::MountResult;
@@ -257,14 +256,18 @@ impl Volume {
             writer.replacing_caller.get_or_insert(caller);
         }
         let is_logged_commit = writer.checkpointed_file.is_some() && writer.replacing_caller.is_none();
+        let earlier_bases = main
+            .get_saved_version()
+            .filter(|_| is_logged_commit)
+            .map(|saved| self.bases.get_user_bases(&saved.file_id));
         let result =
             if is_diverged { Err(Errno::ESTALE.into()) } else { self.save_or_keep(caller, main, writer).await };
         if result.is_err() {
             writer.discard_changes();
             self.mark_diverged(database, main, writer).await;
-        } else if let Some(saved) = main.get_saved_version().filter(|_| is_logged_commit) {
+        } else if let Some((saved, earlier_bases)) = main.get_saved_version().zip(earlier_bases) {
             // With a log, commits leave the change counter as it is, so no comparison would recognize an older copy.
-            self.update_file_bases(caller, &saved, FileBases::restore_superseded_read);
+            self.update_file_bases(caller, &saved, |bases| bases.restore_superseded_read(&earlier_bases));
         }
         if let Some(time) = &mut database.state.lock().last_change_time {
             *time = Instant::now();

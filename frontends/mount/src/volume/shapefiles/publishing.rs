@@ -117,10 +117,22 @@ impl Volume {
             if edit.has_replaced_part() && !self.is_awaiting_parts(edit).await {
                 return true;
             }
-        } else if self.is_copying_directory_of(edit).await {
+        } else if self.is_receiving_part(edit)
+            || self.is_copying_directory_of(edit).await && self.has_mismatched_parts(edit).await
+        {
             edit.last_use_time = Instant::now();
         }
         edit.last_use_time.elapsed() > EDIT_IDLE_TIMEOUT
+    }
+
+    /// Returns whether the last member has a temporary file such as `.sites.shp.Xa3b9Z`, to which `rsync` transfers a part.
+    fn is_receiving_part(&self, edit: &ShapefileEdit) -> bool {
+        let find_part = || {
+            let state = self.last_created_files.lock().get(&edit.caller.process)?.upgrade()?.get_state();
+            let (directory, name) = state.path.split_last().filter(|_| state.is_at_path())?;
+            PartName::parse(&directory.join(name.strip_prefix('.')?.rsplit_once('.')?.0).ok()?)
+        };
+        find_part().is_some_and(|part| part.key == edit.key)
     }
 
     /// Returns whether the last member may still copy a part, and has not gone on to a file outside the edit's directory.
@@ -147,10 +159,8 @@ impl Volume {
     }
 
     /// Returns whether a complete shapefile has had only some of its parts replaced, and they do not match the others.
-    /// Some programs write headers that never match, so a mismatch that the saved state has too shows nothing.
     async fn is_awaiting_parts(&self, edit: &ShapefileEdit) -> bool {
-        let record_bases = Vec::from_iter(edit.bases[..RECORD_PART_COUNT].iter().flatten());
-        if record_bases.len() < RECORD_PART_COUNT {
+        if edit.bases[..RECORD_PART_COUNT].iter().any(Option::is_none) {
             return false;
         }
         let existing_count = (0..RECORD_PART_COUNT).filter(|index| edit.exists(*index)).count();
@@ -161,11 +171,15 @@ impl Volume {
         if existing_count < RECORD_PART_COUNT || edit.replaced_parts.len() == RECORD_PART_COUNT {
             return (1..RECORD_PART_COUNT).contains(&existing_count);
         }
-        if is_copying_other_parts(edit).await {
-            return true;
-        }
+        is_copying_other_parts(edit).await || self.has_mismatched_parts(edit).await
+    }
+
+    /// Returns whether a part with records is deleted, or their headers disagree. Some programs write headers that never
+    /// match, so a mismatch that the saved state has too shows nothing.
+    async fn has_mismatched_parts(&self, edit: &ShapefileEdit) -> bool {
         let [mut saved_headers, mut headers]: [PartHeaders; 2] = Default::default();
-        for (index, base) in record_bases.into_iter().enumerate() {
+        for (index, base) in edit.bases[..RECORD_PART_COUNT].iter().enumerate() {
+            let Some(base) = base.as_ref().filter(|_| edit.exists(index)) else { return true };
             let bytes = self.blocks.read_range(base, 0..HEADER_BYTES).await.unwrap_or_default();
             saved_headers[index] = (bytes.into(), base.size);
             headers[index] = match edit.parts.get(&index) {
