@@ -15,15 +15,18 @@ during a `COPY` was deleted with the old directory, later saves went to the temp
 
 **Fix.** One transaction gives the destination's name to the source, and marks the replaced directory in its move log (`namespace/replaced_trees.rs`). No path leads to the old entries then, so nothing
 follows them. The mover deletes them, or else the recovery of orphans does. An entry that is newer than all listed ones goes to `lost+found`. With a wrong clock it is deleted instead, which is a valid order,
-since its save overlapped the move. A `COPY` builds its result under another name and then makes the same move.
+since its save overlapped the move. A `COPY` over the other kind builds its result under another name and then makes the same move.
+
+A `COPY` of a directory over a directory uses the plan of `restore -r`: it overwrites the members, each unit as one, and deletes the others only when all are copied.
 
 | Option | Why not |
 | --- | --- |
 | All deletions in the transaction | It has at most 64 parts. |
 | A stored intent that the peer completes or undoes later | Readers see the partial tree for the whole outage. |
-| `COPY` overwrites the members in place | An outage leaves a mixture, such as a new `.shp` with an old `.dbf`. |
+| Every `COPY` ends with the move | Landed and undone. Independent testing showed that the new directory ID pauses `sync` and restarts the histories after each successful request. |
+| A file retains the ID of the directory that it replaces | Independent testing showed that a `mkdir` then revives the entries which a crashed mover has left. It retains a new ID. |
 
-**Cost.** One quorum read for each member, and a second listing. The deletions have no path, so they end event streams after 15 s. After a `COPY`, as after a `MOVE`, the members have new histories, and the old
-ones need a time. An interrupted `COPY` can leave its incomplete result. A server of an earlier release moves the remaining old entries to `lost+found`.
+**Cost.** One quorum read for each member, and a second listing. The deletions have no path, so after 15 s they end the event streams that cover the destination.
+An interrupted `COPY` can leave its incomplete result, or old files beside new ones. A server of an earlier release moves the remaining old entries to `lost+found`.
 
 **Tests.** `tests/webdav/replacements.rs`, and in the simulator `directory_is_replaced_whole_or_not_at_all_whenever_its_mover_stops` and `save_during_the_replacement_of_its_directory_is_recovered`.

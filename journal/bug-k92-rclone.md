@@ -24,5 +24,7 @@ Found by model-run independent testing.
 
 A range that begins where the last one ended, but would come from another version, gets 412 (`range_does_not_continue_one_of_another_version_after_a_listing`). Serving the old version would mix versions for a new parallel download.
 
-An ordinary edit can keep the second of an upload only if that upload began in this second. It is stored with the previous one (`upload_in_the_second_of_its_modification_is_listed_with_another_time`).
-The cost is one more upload of such a file, and a time that is 1 s early until then.
+Only the highest offset counts, because independent testing showed that the ranges of a completed parallel download otherwise refuse the next one.
+
+**An attempt that was undone.** An upload in the second of its modification was stored with the previous second, so that rclone uploaded it once more. That found 8 of 8 edits within that second. But model-run independent
+testing showed that the false time can equal that of the version before, so that a colleague's download skips the new one, and that `rclone copy --immutable` fails for an unchanged file.

@@ -12,3 +12,5 @@ Any known version would not do: an editor could then not replace a colleague's b
 **Cost.** One read of the history before a program's first save or removal of a file.
 
 **Tests.** `base_follows_a_colleagues_rename_of_the_file` and `colleagues_backup_of_a_known_file_is_replaced_in_turns`.
+
+**The same kind.** After the replacement of a directory, a base named a version of another history, which no comparison could read. It now has that file's ID (`stale_save_after_the_replacement_of_its_directory_keeps_the_colleagues_version`).

@@ -50,3 +50,17 @@ async fn version_of_a_separately_saved_part_is_restored_only_if_it_identifies_th
     assert_eq!(ana.run_script(PRINT_PARTS).await?, "a.dbf first\na.shp first\na.shx first\ntable.dbf first\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn restore_of_a_version_keeps_what_other_parts_gained_before_it_was_replaced() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "save() { text=$1; shift; for name; do echo $text > $name; done; meshdrive put --atomic \"$@\" job/; }
+        save first a.shp a.shx a.dbf; save second a.shp a.prj; save third a.shp a.dbf; meshdrive restore job/a.dbf 1
+        save first b.shp b.shx; save first b.dbf; save second b.shp; meshdrive restore job/b.shp 1",
+    )
+    .await?;
+    let expected = "a.dbf first\na.prj second\na.shp second\na.shx first\nb.dbf first\nb.shp first\nb.shx first\n";
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, expected);
+    Ok(())
+}

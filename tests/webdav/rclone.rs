@@ -1,7 +1,5 @@
 //! The sequences of requests by which rclone would lose data, and the sizes on which it relies.
 
-use std::time::UNIX_EPOCH;
-
 use meshdrive_testbed::retry_until_ok;
 
 use crate::drive::{TEST_TIMEOUT, TestDrive};
@@ -142,23 +140,11 @@ async fn range_does_not_continue_one_of_another_version_after_a_listing() {
         rclone.expect_status(207, "PROPFIND ", &LISTING, "").await;
         rclone.expect_status(412, "GET grid", &second_half, "").await;
     }
-    for range in [first_half, second_half] {
+    // A parallel download has completed, although its last request ends where the next download begins.
+    for range in [first_half, second_half, first_half] {
         assert_eq!(rclone.expect_status(206, "GET grid", &range, "").await.text, "bb");
     }
-}
-
-#[tokio::test]
-async fn upload_in_the_second_of_its_modification_is_listed_with_another_time() {
-    let drive = TestDrive::start_fleet().await;
-    let rclone = drive.create_client(RCLONE);
-    let read_clock = || UNIX_EPOCH.elapsed().unwrap().as_secs();
-    // An upload shows nothing if the second ends before it arrives.
-    let upload_within_second = || async {
-        let time = read_clock();
-        rclone.send_request("PUT levels", &[("x-oc-mtime", &time.to_string())], "1").await;
-        let listing = rclone.expect_status(207, "PROPFIND levels", &[], "").await.text;
-        anyhow::ensure!(listing.contains(&format!(":{:02} GMT", (time - 1) % 60)), "the file has its local time");
-        Ok(())
-    };
-    retry_until_ok(TEST_TIMEOUT, upload_within_second).await.unwrap();
+    drive.create_client("editor").expect_status(204, "PUT grid", &[], "cccc").await;
+    rclone.expect_status(207, "PROPFIND ", &LISTING, "").await;
+    assert_eq!(rclone.expect_status(206, "GET grid", &second_half, "").await.text, "cc");
 }

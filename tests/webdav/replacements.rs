@@ -1,4 +1,4 @@
-//! A `MOVE` or `COPY` replaces a directory whole or not at all.
+//! A `MOVE` replaces a directory whole or not at all, and a `COPY` deletes nothing before it is complete.
 
 use futures::future::join_all;
 use meshdrive_testbed::retry_until_ok;
@@ -9,7 +9,7 @@ use crate::resources::list_latest;
 const FILE_COUNT: usize = 100;
 
 #[tokio::test]
-async fn reader_never_sees_a_part_of_a_replaced_directory() {
+async fn reader_never_sees_a_deletion_before_the_replacement() {
     let drive = TestDrive::start_fleet().await;
     let (client, reader) = (drive.create_client("explorer"), drive.create_client("reader"));
     drive.append_as_colleague("next/plan", "plan").await;
@@ -22,10 +22,12 @@ async fn reader_never_sees_a_part_of_a_replaced_directory() {
         let wait_for_first_change = retry_until_ok(TEST_TIMEOUT, || async {
             let listing = reader.send_request(&format!("PROPFIND {method}"), &[("depth", "1")], "").await.text;
             anyhow::ensure!(listing.matches("<D:response>").count() < FILE_COUNT + 2, "all members are listed");
-            assert_eq!(list_latest(&drive, method).await, ["plan"]);
+            let names = list_latest(&drive, method).await;
+            assert!(names == ["plan"] || method == "COPY" && names.contains(&"plan".to_owned()), "{names:?}");
             Ok(())
         });
         tokio::join!(client.expect_status(204, &request_line, &headers, ""), wait_for_first_change).1.unwrap();
+        assert_eq!(list_latest(&drive, method).await, ["plan"]);
     }
     assert_eq!(list_latest(&drive, "").await, ["COPY", "MOVE"]);
 }
@@ -49,4 +51,40 @@ async fn file_and_directory_replace_each_other() {
     client.expect_status(201, "MKCOL target/inner", &[], "").await;
     client.expect_status(201, "PUT target/inner/old", &[], "new").await;
     assert_eq!(list_latest(&drive, "").await, ["target"]);
+}
+
+#[tokio::test]
+async fn copy_continues_the_histories_and_deletes_nothing_if_a_file_fails() {
+    let drive = TestDrive::start_fleet().await;
+    let client = drive.create_client("explorer");
+    for path in ["next/plan", "next/new", "next/kind/member", "job/plan", "job/kind", "job/old"] {
+        drive.append_as_colleague(path, &path[..3]).await;
+    }
+    let onto_job = [("destination", "/dav/job")];
+    client.expect_status(204, "COPY next", &onto_job, "").await;
+    assert_eq!(list_latest(&drive, "job").await, ["kind", "new", "plan"]);
+    assert_eq!(drive.read_latest("job/plan").await, Some((2, "nex".into())));
+    assert_eq!(drive.read_latest("job/kind/member").await, Some((1, "nex".into())));
+    client.expect_status(204, "PUT job/plan", &[], "edited").await;
+
+    drive.append_as_colleague("next/leased", "new").await;
+    drive.append_as_colleague("job/old", "old").await;
+    drive.get_colleague().acquire_lease("job/leased", TEST_TIMEOUT).await.unwrap();
+    client.expect_status(207, "COPY next", &onto_job, "").await;
+    assert_eq!(list_latest(&drive, "job").await, ["kind", "new", "old", "plan"]);
+    client.expect_status(204, "COPY next", &[onto_job[0], ("depth", "0")], "").await;
+    assert_eq!(list_latest(&drive, "job").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn stale_save_after_the_replacement_of_its_directory_keeps_the_colleagues_version() {
+    let drive = TestDrive::start_fleet().await;
+    let editor = drive.create_client("editor");
+    editor.expect_status(201, "MKCOL job", &[], "").await;
+    editor.expect_status(201, "PUT job/plan", &[], "first").await;
+    drive.append_as_colleague("next/plan", "first ben").await;
+    drive.create_client("explorer").expect_status(204, "MOVE next", &[("destination", "/dav/job")], "").await;
+    editor.expect_status(200, "GET job/plan", &[], "").await;
+    editor.expect_status(204, "PUT job/plan", &[], "ana first").await;
+    assert_eq!(list_latest(&drive, "job").await, ["plan", "plan (version 1 by ops)"]);
 }

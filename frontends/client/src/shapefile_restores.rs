@@ -12,7 +12,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
-use crate::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
+use crate::shapefile::{FIRST_INDEX_PART, MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
 use crate::trees::stream_history;
 
 /// The change of one part.
@@ -124,14 +124,26 @@ async fn find_sources(
         return try_join_all(paths.iter().map(|path| find_file(drive, path, past_options))).await;
     }
     let mut histories = try_join_all(paths.iter().map(|path| list_versions(drive, path, start_ns, options))).await?;
-    let has_same_time = |index: usize| histories[index].last().is_some_and(|info| info.saved_ns == source.saved_ns);
-    // The parts of a transaction have one time.
-    if time_ns.is_some() || (0..PART_COUNT).any(|index| index != name.index && has_same_time(index)) {
-        let get_first = |versions: &mut PartVersions| versions.pop().filter(|info| info.saved_ns <= start_ns);
-        return Ok(Vec::from_iter(histories.iter_mut().map(|versions| get_first(versions).filter(is_file))));
+    let select_state = |time_ns: i64| {
+        let select_version = |versions: &PartVersions| versions.iter().find(|info| info.saved_ns <= time_ns).cloned();
+        Vec::from_iter(histories.iter().map(|versions| select_version(versions).filter(is_file)))
+    };
+    if let Some(time_ns) = time_ns {
+        return Ok(select_state(time_ns));
     }
-    let is_successor = |info: &&VersionInfo| info.saved_ns > start_ns && info.content_id != source.content_id;
-    let end_ns = histories[name.index].iter().rfind(is_successor).map_or(i64::MAX, |info| info.saved_ns);
+    // The parts of a transaction have one time.
+    let is_in_transaction = |info: &VersionInfo| {
+        histories.iter().flatten().any(|other| other.file_id != info.file_id && other.saved_ns == info.saved_ns)
+    };
+    let is_successor = |info: &&VersionInfo| {
+        info.saved_ns > start_ns && (info.content_id != source.content_id || is_in_transaction(info))
+    };
+    // The last state with `source` undoes the fewest changes. Before a transaction, no save of the parts was half done.
+    let end_ns = match histories[name.index].iter().rfind(is_successor) {
+        None => return Ok(select_state(i64::MAX)),
+        Some(successor) if is_in_transaction(successor) => return Ok(select_state(successor.saved_ns - 1)),
+        Some(successor) => successor.saved_ns,
+    };
     histories.iter_mut().for_each(|versions| versions.retain(|info| info.saved_ns < end_ns));
     select_separate_versions(histories, name.index).ok_or_else(|| {
         DriveError::InvalidRequest(format!(
@@ -146,12 +158,13 @@ async fn find_sources(
 fn select_separate_versions(histories: Vec<PartVersions>, named_index: usize) -> Option<Vec<Option<VersionInfo>>> {
     let has_main_part = histories[MAIN_PART].iter().any(is_file);
     let select_version = |(index, versions): (usize, PartVersions)| {
-        if index == named_index || index >= RECORD_PART_COUNT {
+        if index == named_index || index >= FIRST_INDEX_PART {
             return Some(versions.into_iter().next().filter(is_file));
         }
         let content_ids =
             BTreeSet::from_iter(versions.iter().filter(|info| is_file(info)).map(|info| &info.content_id));
-        (content_ids.len() <= 1 || !has_main_part).then(|| versions.into_iter().find(is_file))
+        (content_ids.len() <= 1 || index >= RECORD_PART_COUNT || !has_main_part)
+            .then(|| versions.into_iter().find(is_file))
     };
     histories.into_iter().enumerate().map(select_version).collect()
 }

@@ -21,6 +21,8 @@ const MAX_CONCURRENT_COMPARISONS: usize = 32;
 struct EntryPair {
     path: DrivePath,
     past: Option<DirectoryEntry>,
+    /// Where the entries of `past` are listed. It differs from `path` in a copy, and is `None` if they are left out.
+    past_path: Option<DrivePath>,
     current: Option<DirectoryEntry>,
 }
 
@@ -58,7 +60,12 @@ pub async fn plan_restore(
         Err(DriveError::NotFound { .. }) => None,
         result => Some(convert_version(result?)),
     };
-    let root = EntryPair { path: past.path.clone(), past: Some(convert_version(past)), current };
+    let root = EntryPair {
+        path: past.path.clone(),
+        past_path: Some(past.path.clone()),
+        past: Some(convert_version(past)),
+        current,
+    };
     compare_trees(drive, root, Some(time_ns), &baseline.into(), options).await
 }
 
@@ -74,6 +81,22 @@ pub async fn plan_deletion(
     let root =
         EntryPair { path: current.path.clone(), current: Some(convert_version(current)), ..EntryPair::default() };
     compare_trees(drive, root, None, &baseline.into(), options).await
+}
+
+impl TreePlan {
+    /// Plans the writes that give the directory `destination` the entries of the directory `source`, or else no entries.
+    pub async fn for_copy(
+        drive: &dyn Drive,
+        source: Option<&DrivePath>,
+        destination: &VersionInfo,
+        baseline: impl Into<Baseline>,
+        timeout: Duration,
+    ) -> DriveResult<Self> {
+        let current = Some(convert_version(destination.clone()));
+        let root =
+            EntryPair { path: destination.path.clone(), past: current.clone(), past_path: source.cloned(), current };
+        compare_trees(drive, root, None, &baseline.into(), build_quorum_options(timeout)).await
+    }
 }
 
 pub(super) fn convert_version(info: VersionInfo) -> DirectoryEntry {
@@ -168,23 +191,24 @@ async fn list_children(
     time_ns: Option<i64>,
     options: ReadOptions,
 ) -> DriveResult<impl Iterator<Item = EntryPair> + use<>> {
-    let list_entries = |is_directory: bool, at| async move {
-        let entries = list_tree(drive, parent.path.clone(), false, ReadOptions { at, ..options });
-        if is_directory { entries.try_collect().await } else { Ok(Vec::new()) }
+    let list_entries = |path: Option<DrivePath>, at| async move {
+        let Some(path) = path else { return Ok(Vec::new()) };
+        list_tree(drive, path, false, ReadOptions { at, ..options }).try_collect().await
     };
     let (past_items, current_items) = future::try_join(
-        list_entries(is_directory(parent.past.as_ref()), time_ns),
-        list_entries(is_directory(parent.current.as_ref()), None),
+        list_entries(parent.past_path.clone().filter(|_| is_directory(parent.past.as_ref())), time_ns),
+        list_entries(is_directory(parent.current.as_ref()).then(|| parent.path.clone()), None),
     )
     .await?;
     let mut pairs = BTreeMap::new();
     for item in current_items {
         let key = fold_name(&item.entry.name);
-        pairs.insert(key, EntryPair { path: item.path, past: None, current: Some(item.entry) });
+        pairs.insert(key, EntryPair { path: item.path, current: Some(item.entry), ..EntryPair::default() });
     }
     for item in past_items {
         let pair: &mut EntryPair = pairs.entry(fold_name(&item.entry.name)).or_default();
-        (pair.path, pair.past) = (item.path, Some(item.entry));
+        pair.path = parent.path.join(&item.entry.name)?;
+        (pair.past_path, pair.past) = (Some(item.path), Some(item.entry));
     }
     Ok(pairs.into_values())
 }

@@ -158,7 +158,15 @@ impl BaseStore {
             row.bases != Bases::default() && row.file_id.is_some() && row.file_id.as_deref() != file_id
         });
         let load_file_row = |file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, reader_id));
-        file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default()
+        let mut row = file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default();
+        if is_other_file
+            && file_id.is_some()
+            && let Some(old_file_id) = &row.file_id
+        {
+            // The versions are in another history than the file's.
+            row.bases = FileBases { program: row.bases, ..FileBases::default() }.qualify_etags(old_file_id).program;
+        }
+        row
     }
 
     /// Returns the rows of the user and of the program.

@@ -5,7 +5,6 @@
 //! | Two spellings of a name are two files | [`check_spelling`] |
 //! | A failed upload leaves a partial file, and a directory stays empty | [`RcloneViews::classify_deletion`] |
 //! | A file does not change between its listing and the ranges of its download | [`WebDav::open_expected_version`] |
-//! | A file with the size and the second of its upload is unchanged | [`adjust_modified_time`] |
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -13,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, header};
-use jiff::Timestamp;
 use meshdrive_client::parse_etag_version;
 use meshdrive_core::interface::{DriveError, DriveResult, FileKind, FileReader, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -25,7 +23,6 @@ use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
 
-const SECOND_NS: i64 = 1_000_000_000;
 /// At least this many views are kept, and at most twice as many.
 const GENERATION_LENGTH: usize = 1 << 16;
 /// rclone repeats a request for about 10 s, so an early one may belong to an upload that this process never received.
@@ -50,7 +47,8 @@ enum View {
 
 /// The etag and the size that rclone last received for a file. An unfinished upload or an alias does not change them.
 type ListedVersion = Option<(String, u64)>;
-/// The etag and the end of the last range that rclone received of a file, unless that was the file's end.
+/// The version of a file that rclone has read last, and the highest offset at which a range of it has ended.
+/// The end of the file counts as `u64::MAX`, which no range continues.
 type OpenRange = Option<(String, u64)>;
 type ViewTable = HashMap<[u8; 16], (View, ListedVersion, OpenRange)>;
 
@@ -112,7 +110,10 @@ impl RcloneViews {
         self.record_version(request, &request.path, &info.etag, info.size);
         let range = headers.get(header::CONTENT_RANGE).and_then(|value| parse_content_range(value.to_str().ok()?));
         if let Some((.., open_range)) = self.generations.lock()[0].get_mut(&request.client.hash_path(&request.path)) {
-            *open_range = range.filter(|range| range.end < info.size).map(|range| (info.etag.clone(), range.end));
+            // The ranges of a parallel download arrive in any order.
+            let earlier_end = open_range.take().filter(|(etag, _)| *etag == info.etag).map_or(0, |(_, end)| end);
+            let end = range.map(|range| range.end).filter(|end| *end < info.size).unwrap_or(u64::MAX);
+            *open_range = Some((info.etag.clone(), end.max(earlier_end)));
         }
     }
 
@@ -176,13 +177,11 @@ impl WebDav {
             return Ok(None);
         }
         let (info, is_first_range) = (newest.get_existing()?, range.as_bytes().starts_with(b"bytes=0-"));
-        // The etag of an earlier name of the file begins with an ID.
-        let is_own_etag = |etag: &&String| etag.starts_with('"');
         let expected_etag = match self.rclone_views.get_listed_version(request) {
             Some((etag, size)) if size == info.size && etag.is_empty() => None,
             Some((etag, _)) => Some(etag),
             _ if is_first_range && ends_with_file(range.as_bytes(), info.size) => None,
-            _ => self.load_bases(request, newest).bases.program.get_last_etag().filter(is_own_etag).cloned(),
+            _ => self.load_bases(request, newest).bases.program.get_last_etag().cloned(),
         };
         let Some(expected_etag) = expected_etag.filter(|etag| *etag != info.etag) else { return Ok(None) };
         let options = ReadOptions { version: parse_etag_version(&expected_etag), ..ReadOptions::default() };
@@ -198,15 +197,6 @@ impl WebDav {
 fn parse_content_range(text: &str) -> Option<Range<u64>> {
     let (first, last) = text.strip_prefix("bytes ")?.split_once('/')?.0.split_once('-')?;
     Some(first.parse().ok()?..last.parse::<u64>().ok()? + 1)
-}
-
-/// Returns the time to store for an upload with `modified_ns`, which has whole seconds.
-///
-/// If that second has not ended, the local file can change again and keep it. So the previous second is stored, and
-/// rclone uploads the file once more.
-pub(crate) fn adjust_modified_time(request: &DavRequest, modified_ns: i64, now: Timestamp) -> i64 {
-    let is_current_second = modified_ns / SECOND_NS == now.as_second();
-    if request.client.is_rclone && is_current_second { modified_ns - SECOND_NS } else { modified_ns }
 }
 
 /// Returns whether the `Range` header `range` includes the last byte of a file of `size` bytes.

@@ -293,7 +293,7 @@ pub(crate) fn record_last_save(known: &mut ClientBases, replaced: Option<&Versio
     known.last_save = Some(LastSave { etag: saved.etag.clone(), time_ns, abandoned_etag });
 }
 
-fn record_own_save(known: &mut ClientBases, saved: &VersionInfo) {
+pub(crate) fn record_own_save(known: &mut ClientBases, saved: &VersionInfo) {
     known.bases.record_save(Some(&saved.etag), &saved.etag);
     (known.is_reported_missing, known.pending_save) = (false, None);
 }

@@ -205,10 +205,15 @@ impl TransactionPlan for MovePlan<'_> {
         // An encryption under a new key may take long, and the intent would block the source's writers meanwhile.
         self.uncopied_source =
             (moved.entry.manifest.key_version == states[DESTINATION].key_version).then(|| moved.clone());
-        let copy = match self.uncopied_source {
+        let mut copy = match self.uncopied_source {
             Some(_) => NewVersion::from_source(moved, &states[DESTINATION], name),
             None => self.namespace.copy_version(moved, &states[DESTINATION], name, timeout).await?,
         };
+        if self.replaced.is_some() && moved.is_file() {
+            // A later directory of this name must not get the replaced ID, whose entries may not be deleted yet.
+            let state = &states[DESTINATION];
+            copy.directory_id = Some(DirectoryId::derive(state.file_key, state.get_version() + 1));
+        }
         let mut versions = vec![copy, tombstone];
         if self.has_move_log {
             versions.push(self.namespace.draft_version(&states[MOVE_LOG], EntryKind::Tombstone, ""));

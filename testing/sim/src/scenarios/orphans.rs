@@ -156,3 +156,19 @@ fn save_during_the_replacement_of_its_directory_is_recovered() -> DriveResult<()
     }
     Ok(())
 }
+
+#[test]
+fn new_directory_does_not_get_the_id_of_one_that_a_file_has_replaced() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        let (namespace, path) = (&cluster.get_services(SERVER).unwrap().namespace, parse_path("x"));
+        let (request, options) = prepare_replacement(&cluster, true).await?;
+        let old_id = namespace.create_directory(&path, WriteOptions::default()).await?.directory_id;
+        let from_etag = Some(namespace.move_entry(request, options).await?.etag);
+        let request = MoveRequest { from: path.clone(), to: parse_path("y"), from_etag, ..MoveRequest::default() };
+        namespace.move_entry(request, WriteOptions::default()).await?;
+        assert_ne!(namespace.create_directory(&path, WriteOptions::default()).await?.directory_id, old_id);
+        Ok(())
+    })
+}

@@ -2,7 +2,6 @@
 
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use jiff::Timestamp;
 use meshdrive_client::read_at_least;
 use meshdrive_core::interface::{Attributes, Body, DEFAULT_TIMEOUT, DriveError, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -12,7 +11,7 @@ use crate::webdav::WebDav;
 use crate::webdav::conditions::{Resource, read_newest_or_pinned};
 use crate::webdav::errors::{DavError, DavResult};
 use crate::webdav::properties::format_http_date;
-use crate::webdav::rclone::{Deletion, adjust_modified_time, check_spelling};
+use crate::webdav::rclone::{Deletion, check_spelling};
 use crate::webdav::request::{DavRequest, Depth};
 use crate::webdav::xml::read_text;
 
@@ -53,7 +52,6 @@ impl WebDav {
         self.rclone_views.record_upload(request, false);
         let parse_time = |text: &str| text.split('.').next()?.parse::<i64>().ok()?.checked_mul(1_000_000_000);
         let modified_ns = request.parse_header(MODIFIED_TIME_HEADER, "seconds since 1970", parse_time)?;
-        let modified_ns = modified_ns.map(|time_ns| adjust_modified_time(request, time_ns, Timestamp::now()));
         let target = self.find_target(request).await?;
         if target.is_directory() {
             return Err(DavError::new(StatusCode::METHOD_NOT_ALLOWED, format!("/{} is a directory", target.path)));

@@ -1,15 +1,27 @@
 //! `COPY` and `MOVE` over an existing destination, with a directory at either end.
 //!
-//! One commit replaces the destination, so a failure leaves it whole. A `COPY` first builds its result under another name.
+//! A `MOVE` replaces the destination in one commit. A `COPY` of a directory over a directory keeps that directory, with
+//! the histories and the `sync` of its files, and deletes nothing until every file is copied.
 
+use std::collections::HashMap;
+
+use futures::StreamExt;
 use meshdrive_client::insert_label;
-use meshdrive_core::interface::{Consistency, DriveError, DriveResult, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_client::trees::{StartTime, TreePlan, TreeStep};
+use meshdrive_core::interface::{
+    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+use parking_lot::Mutex;
 
 use crate::webdav::WebDav;
 use crate::webdav::conditions::Resource;
 use crate::webdav::errors::DavResult;
-use crate::webdav::methods::trees::TreeListing;
+use crate::webdav::errors::member_errors::MemberErrors;
+use crate::webdav::methods::trees::{MAX_CONCURRENT_WRITES, TreeListing};
+use crate::webdav::properties::Properties;
 use crate::webdav::request::DavRequest;
+use crate::webdav::saving::{record_last_save, record_own_save};
 
 impl WebDav {
     /// Checks that the client may delete all of `destination`. Returns its members, if it is a directory.
@@ -48,7 +60,58 @@ impl WebDav {
         Ok(saved)
     }
 
-    /// Copies `source` beside `destination`, and moves the complete copy over that.
+    /// Gives the directory `destination`, which has `members`, the entries of the directory `source`.
+    pub(super) async fn copy_into(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &Resource,
+        members: &TreeListing,
+    ) -> DavResult<()> {
+        let (copied_path, root) = (request.is_recursive()?.then_some(&source.path), destination.get_existing()?);
+        let plan =
+            TreePlan::for_copy(&*self.drive, copied_path, root, StartTime::read_clock(), DEFAULT_TIMEOUT).await?;
+        self.check_unchanged_tree(&destination.path, members).await?;
+        let get_lease_epoch =
+            |path: &DrivePath| self.create_write_options(request, &Resource::new(path, None)).lease_epoch;
+        let files: HashMap<_, _> = members.files.iter().map(|file| (file.path.fold(), file)).collect();
+        let errors = Mutex::new(MemberErrors::default());
+        let apply_step = async |step: &TreeStep| {
+            if errors.lock().is_final() {
+                return;
+            }
+            match step.apply_to(&*self.drive, WriteOptions::default(), &get_lease_epoch).await {
+                Ok(versions) => versions.iter().for_each(|saved| self.record_copy_step(request, &files, saved)),
+                Err(error) => {
+                    let change = &step.get_changes()[0];
+                    errors.lock().add_error(change.path.clone(), change.kind, error);
+                }
+            }
+        };
+        plan.run_steps(MAX_CONCURRENT_WRITES, |step| apply_step(step)).boxed().count().await;
+        self.sync_bases().await;
+        errors.into_inner().into_result(&destination.path)?;
+        self.move_local_state(request, destination, None).await;
+        match copied_path {
+            Some(path) => self.dead_properties.copy_subtree(path, &destination.path, &[], |_: &mut Properties| {}),
+            None => self.copy_dead_properties(&source.path, &destination.path),
+        }
+        Ok(())
+    }
+
+    /// Records the client's own change `saved`. `files` are the earlier ones, by their folded paths.
+    fn record_copy_step(&self, request: &DavRequest, files: &HashMap<String, &Resource>, saved: &VersionInfo) {
+        if saved.deleted {
+            files.get(&saved.path.fold()).inspect(|file| self.record_member_removal(request, file));
+        } else if saved.kind == FileKind::File {
+            self.bases.update_bases(&request.client, &saved.path, Some(&saved.file_id), |known| {
+                record_last_save(known, None, saved);
+                record_own_save(known, saved);
+            });
+        }
+    }
+
+    /// Copies `source` beside `destination`, which is of the other kind, and moves the complete copy over that.
     pub(super) async fn copy_over(
         &self,
         request: &DavRequest,

@@ -28,6 +28,9 @@ impl WebDav {
         request.is_recursive()?;
         let Transfer { source, destination, replaced_members } = self.prepare_transfer(request, false).await?;
         match replaced_members {
+            Some(members) if source.is_directory() && destination.is_directory() => {
+                self.copy_into(request, &source, &destination, &members).await?;
+            }
             Some(members) => self.copy_over(request, &source, &destination, &members).await?,
             None => self.copy_to(request, &source, &destination).await?,
         }

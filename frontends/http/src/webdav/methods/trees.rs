@@ -17,7 +17,7 @@ use crate::webdav::errors::member_errors::MemberErrors;
 use crate::webdav::request::DavRequest;
 
 /// Each write takes two round trips, so several run at once.
-const MAX_CONCURRENT_WRITES: usize = 16;
+pub(super) const MAX_CONCURRENT_WRITES: usize = 16;
 
 /// The members of a directory tree before the first change.
 #[derive(Default)]

@@ -10,13 +10,14 @@ use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{MonotonicTime, Table};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
 use meshdrive_core::interface::Consistency;
+use meshdrive_core::path::MAX_PATH_BYTES;
 use meshdrive_core::record::{LogId, RecordKind};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::event_paths::{EventPath, EventPaths};
-use crate::gossip::change_feed::{FeedItem, MAX_BACKLOG};
+use crate::gossip::change_feed::{FeedItem, MAX_BACKLOG, is_concerned};
 use crate::gossip::messages::Change;
 use crate::gossip::move_order::SaveTime;
 use crate::gossip::policy::Read;
@@ -68,8 +69,6 @@ struct Backlog {
     content_deadline: Option<MonotonicTime>,
     /// When the wait for the file's path ends.
     path_deadline: Option<MonotonicTime>,
-    /// Whether the last search for the path has failed after that, and so has ended the event streams.
-    has_ended_streams: bool,
     /// The number of watchers that had been added at the last change.
     added_watcher_count: u64,
 }
@@ -250,7 +249,7 @@ impl EventPublisher {
             }
         }
         let Some(path) = path else {
-            if is_abandoned || self.is_replaced_deletion(file_key, backlog).await {
+            if is_abandoned {
                 backlog.discard_versions();
             }
             return;
@@ -338,15 +337,21 @@ impl EventPublisher {
         }
     }
 
-    /// Returns whether `backlog` has only deletions in a directory that a move has replaced, and has ended its streams.
-    async fn is_replaced_deletion(&self, file_key: FileKey, backlog: &Backlog) -> bool {
-        if !backlog.has_ended_streams || backlog.entries.values().any(|entry| entry.kind != EntryKind::Tombstone) {
-            return false;
+    /// Returns the folded path at which a move has replaced the directory of `file_key`, or one above it.
+    async fn find_replaced_path(&self, mut file_key: FileKey) -> Option<Arc<str>> {
+        let (metadata_reader, policy) = (&self.metadata_reader, build_step_policy());
+        for _ in 0..MAX_PATH_BYTES {
+            let move_log = FileKey::for_directory_moves(file_key.directory);
+            let marker = metadata_reader.get_entry(move_log, policy).await.ok()??;
+            (metadata_reader.context.open_manifest(move_log, &marker)?.name == REPLACEMENT_MARKER_NAME).then_some(())?;
+            // The first part of the marker's transaction is in the log that named the directory.
+            file_key = marker.transaction?.other_parts.first()?.0;
+            let entry = metadata_reader.get_entry(file_key, policy).await.ok()??;
+            if let Some(path) = self.paths.find_path(file_key, Some(&entry)).await {
+                return path.scope.path;
+            }
         }
-        let context = &self.metadata_reader.context;
-        let move_log = FileKey::for_directory_moves(file_key.directory);
-        let Ok(Some(entry)) = self.metadata_reader.get_entry(move_log, build_step_policy()).await else { return false };
-        context.open_manifest(move_log, &entry).is_some_and(|manifest| manifest.name == REPLACEMENT_MARKER_NAME)
+        None
     }
 
     fn read_last_time(&self, file_key: FileKey, backlog: &Backlog) -> Option<SaveTime> {
@@ -375,12 +380,18 @@ impl EventPublisher {
             path = check.await.ok().and(path);
         }
         let now = context.environment.get_time();
-        backlog.has_ended_streams = false;
         if path.is_some() {
             backlog.path_deadline = None;
         } else if now >= *backlog.path_deadline.get_or_insert(now + PATH_TIMEOUT) {
-            backlog.has_ended_streams = true;
-            feed.end_event_streams(added_count, |_| true);
+            // The deletions that follow the replacement of a directory never get a path, and concern only its prefix.
+            if backlog.entries.values().all(|entry| entry.kind == EntryKind::Tombstone)
+                && let Some(replaced_path) = self.find_replaced_path(file_key).await
+            {
+                feed.end_event_streams(added_count, |prefix| is_concerned(prefix, &replaced_path));
+                backlog.discard_versions();
+            } else {
+                feed.end_event_streams(added_count, |_| true);
+            }
         }
         path
     }
