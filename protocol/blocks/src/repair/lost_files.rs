@@ -1,7 +1,7 @@
 //! Finds the files whose holders have all failed. No pass counts those, because each server visits only what it holds.
 //!
-//! That takes at least 3 failed disks. So each server remembers a checkpoint of every disk, and when 3 of those are
-//! gone, it looks for the content of the newest version of each file in its shards.
+//! That takes at least 3 failed disks, and any restart may be one from a snapshot. So each server remembers the boot of
+//! every server, and when 3 of those have ended, it looks for the content of the newest version of each file in its shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ const SEARCH_PAUSE_FACTOR: u32 = 20;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct KnownDisks {
-    /// A checkpoint of each server that has not failed, with the boot that made it.
+    /// The last known boot of each server that has not failed. Only earlier releases use the number.
     checkpoints: BTreeMap<PeerId, (BootId, u64)>,
     /// The disks that have failed since the last search that found no lost file.
     failure_count: usize,
@@ -95,7 +95,7 @@ impl Repair {
 
     /// Returns the number of lost files, or `None` if a live server has not answered the search.
     async fn check_lost_files(&self, view: &ServerView) -> Option<u64> {
-        let mut disks = self.update_known_disks(view).await;
+        let mut disks = self.update_known_disks(view);
         if disks.failure_count < REPLICA_COUNT {
             return Some(0);
         }
@@ -108,24 +108,19 @@ impl Repair {
     }
 
     /// Counts the disks that have failed since the last call, and stores the result.
-    async fn update_known_disks(&self, view: &ServerView) -> KnownDisks {
+    fn update_known_disks(&self, view: &ServerView) -> KnownDisks {
         let old_disks = self.load_known_disks();
         let get_known_boot = |server: PeerId| old_disks.checkpoints.get(&server).map(|&(boot_id, _)| boot_id);
         let servers = view.iterate_live_servers().filter(|&server| get_known_boot(server) != view.get_boot_id(server));
-        let requests: BTreeMap<_, _> =
-            servers.map(|server| (server, BTreeSet::from_iter(get_known_boot(server)))).collect();
-        let replies = self.fetch_checkpoints(requests.clone()).await;
+        let new_boots =
+            BTreeMap::from_iter(servers.filter_map(|server| Some((server, (view.get_boot_id(server)?, 0)))));
         let mut disks = old_disks.clone();
-        disks.checkpoints.retain(|server, &mut (boot_id, number)| match replies.get(server) {
-            Some(reply) => reply.get_number(boot_id) >= Some(number),
-            // It may be a full disk, which cannot sync a checkpoint. Counting it costs at most a search.
-            None if requests.contains_key(server) => false,
-            None => view.servers.get(server).is_some_and(|&presence| presence != Presence::Overdue),
+        disks.checkpoints.retain(|server, _| {
+            !new_boots.contains_key(server)
+                && view.servers.get(server).is_some_and(|&presence| presence != Presence::Overdue)
         });
         disks.failure_count += old_disks.checkpoints.len() - disks.checkpoints.len();
-        for (server, reply) in replies {
-            disks.checkpoints.extend(reply.get_number(reply.boot_id).map(|number| (server, (reply.boot_id, number))));
-        }
+        disks.checkpoints.extend(new_boots);
         if disks != old_disks {
             self.environment.database.put_value(KNOWN_DISKS, [], &disks);
         }

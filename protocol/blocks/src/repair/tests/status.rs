@@ -123,3 +123,25 @@ fn file_whose_holders_have_all_lost_their_disks_is_reported_until_it_is_replaced
     cluster.save_file("file");
     cluster.wait_for_clean_status();
 }
+
+#[test]
+fn file_whose_holders_were_all_restored_from_snapshots_of_their_last_boot_is_reported() {
+    let mut cluster = Cluster::start();
+    cluster.wait_for_clean_status();
+    cluster.simulation.run_for(Duration::from_secs(30));
+    let snapshots = Vec::from_iter((0..WRITER.0).map(|id| cluster.simulation.snapshot_disk(PeerId(id))));
+    let (_, content) = cluster.save_file("file");
+    cluster.wait_for_clean_status();
+    cluster.simulation.set_message_filter(|message| match message.is_request::<CopyRequest>() {
+        true => Verdict::Drop,
+        false => Verdict::Deliver,
+    });
+    for holder in &content.holders {
+        cluster.simulation.restore_disk(holder.peer, snapshots[holder.peer.0 as usize].clone());
+        cluster.restart_peer(holder.peer);
+        cluster.simulation.run_for(Duration::from_secs(30));
+    }
+    cluster.simulation.clear_message_filter();
+    cluster.simulation.run_for(Duration::from_secs(120));
+    assert_eq!(cluster.list_problem_codes(WRITER), ["content_unavailable"]);
+}
