@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{REPLICA_COUNT, TreeRoot};
+use crate::entry::Entry;
 use crate::ids::{
     Ballot, BootId, DirectoryId, DriveId, FileKey, Generation, KeyVersion, MemberId, PeerId, PublicKey, RosterVersion,
     ShardId, SiteId, Version,
@@ -253,6 +254,9 @@ pub struct Roster {
     /// Those of `recovery_versions` that may have undone records, because the lost servers were a quorum by themselves.
     #[serde(skip)]
     pub lossy_recovery_versions: Vec<RosterVersion>,
+    /// The key version that the last of those has added, or 0. Only a record under an earlier key can have been undone.
+    #[serde(skip)]
+    pub recovered_key_version: KeyVersion,
     /// The generations in which the survivors of those recoveries merge their states.
     #[serde(skip)]
     pub merge_generations: BTreeSet<(ShardId, Generation)>,
@@ -330,6 +334,11 @@ impl Roster {
     /// Returns the acceptors of `shard` in `generation`.
     pub fn get_acceptor_set(&self, shard: ShardId, generation: Generation) -> Option<&AcceptorSet> {
         self.get_shard(shard)?.generations.get(generation as usize)
+    }
+
+    /// Returns whether a recovery since the save of `entry` may have lost the other records of its transaction.
+    pub fn predates_lossy_recovery(&self, entry: &Entry) -> bool {
+        entry.manifest.key_version < self.recovered_key_version
     }
 
     /// Returns whether a server at `site` that is neither removed nor draining is or was an acceptor of the roster log.

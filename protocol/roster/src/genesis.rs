@@ -172,6 +172,7 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         reclassified_sites: BTreeSet::new(),
         recovery_versions: Vec::new(),
         lossy_recovery_versions: Vec::new(),
+        recovered_key_version: 0,
         purged_versions: Default::default(),
         merge_generations: BTreeSet::new(),
     };

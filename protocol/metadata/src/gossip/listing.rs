@@ -176,14 +176,20 @@ impl MetadataReader {
         let is_new = |head: &&Arc<CertifiedRecord>| {
             head.get_file_key().and_then(|key| listing.positions.get(&key)).is_none_or(|&(slot, _)| slot < head.slot)
         };
-        let heads = Vec::from_iter(heads.iter().filter(is_new).cloned());
+        let (heads, roster) = (Vec::from_iter(heads.iter().filter(is_new).cloned()), self.context.roster.get_roster());
         for (head, verdict) in heads.iter().zip(self.visibility_filter.evaluate_heads(&heads, coverage, read).await) {
             let Some(file_key) = head.get_file_key() else { continue };
             let version = match &verdict {
                 Verdict::Visible(entry) => {
                     let range = PartRange { file_key, after: 0, last_version: entry.previous_part_version };
-                    let past_transactions = self.context.iterate_past_parts(range).flat_map(|part| part.transaction);
-                    let parts = past_transactions.chain(entry.transaction.clone()).flat_map(|past| past.other_parts);
+                    let own_parts = self
+                        .context
+                        .iterate_past_parts(range)
+                        .chain(entry.transaction.is_some().then(|| entry.clone()));
+                    let transactions = own_parts
+                        .filter(|part| !roster.predates_lossy_recovery(part))
+                        .flat_map(|part| part.transaction);
+                    let parts = transactions.flat_map(|transaction| transaction.other_parts);
                     for (part_key, version) in parts.filter(|(part_key, _)| part_key.directory == file_key.directory) {
                         let required = listing.required_versions.entry(part_key).or_default();
                         *required = version.max(*required);

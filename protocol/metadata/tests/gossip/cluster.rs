@@ -102,6 +102,7 @@ pub struct Peer {
     pub environment: Environment,
     pub heads: Arc<HeadStore>,
     pub consensus: Arc<Consensus>,
+    pub roster: Arc<RosterStore>,
     pub liveness: Arc<ServerLiveness>,
     pub metadata_reader: Arc<MetadataReader>,
 }
@@ -167,13 +168,13 @@ impl Cluster {
         let availability = self.availability.clone();
         let metadata_reader = MetadataReader::start(
             environment.clone(),
-            roster,
+            roster.clone(),
             heads.clone(),
             consensus.clone(),
             liveness.clone(),
             availability,
         );
-        Peer { environment, heads, consensus, liveness, metadata_reader }
+        Peer { environment, roster, heads, consensus, liveness, metadata_reader }
     }
 
     pub fn get_peer(&self, peer: PeerId) -> &Peer {

@@ -7,6 +7,7 @@ mod events;
 mod laptops;
 mod liveness;
 mod malformed;
+mod recovery;
 mod roster_leases;
 mod slow_sites;
 mod start;

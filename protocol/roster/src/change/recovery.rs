@@ -105,6 +105,7 @@ impl Recovery {
         let is_lost_quorum = |set: &AcceptorSet| set.has_quorum(|server| self.is_lost(server));
         if roster.iterate_shards().flat_map(|(_, shard)| shard.get_active_sets()).any(is_lost_quorum) {
             roster.lossy_recovery_versions.push(roster.version);
+            roster.recovered_key_version = roster.key_version;
         }
         for (id, acceptor_set) in &self.acceptor_sets {
             let shard = get_shard_mut(roster, *id);

@@ -85,9 +85,21 @@ impl LogReader {
     }
 
     /// Returns the first version that remains, if the first of `request` was only on servers that a recovery has removed.
+    async fn skip_lost_versions(&self, request: &ReadVersions, view: &QuorumView) -> Option<Version> {
+        let replies = self.ask_recovered_acceptors(request, view).await?;
+        let remaining_versions = replies.into_iter().flatten().map(|entry| entry.version);
+        let limit = view.head.as_ref()?.get_version().min(request.versions.end().saturating_add(1));
+        Some(remaining_versions.fold(limit, Version::min)).filter(|version| version > request.versions.start())
+    }
+
+    /// Returns the replies of all acceptors of the log of `view`, if a recovery may have lost some of its records.
     ///
     /// The quorum of `view` is caught up and has the head, so it has every earlier record that the drive still has.
-    async fn skip_lost_versions(&self, request: &ReadVersions, view: &QuorumView) -> Option<Version> {
+    async fn ask_recovered_acceptors<R: Request + Sync>(
+        &self,
+        request: &R,
+        view: &QuorumView,
+    ) -> Option<Vec<R::Reply>> {
         let (roster, head) = (&view.roster, view.head.as_ref()?);
         let shard = roster.get_log_shard(view.log);
         let is_recovered = !roster.lossy_recovery_versions.is_empty()
@@ -95,30 +107,33 @@ impl LogReader {
         let has_head = view.answers.iter().all(|answer| answer.value.head_slot >= head.slot);
         (is_recovered && has_head).then_some(())?;
         let acceptors = roster.get_shard(shard)?.get_active_sets().iter().flat_map(|set| &set.acceptors);
-        let replies = try_join_all(acceptors.map(|&acceptor| self.environment.call(acceptor, request, STEP_TIMEOUT)));
-        let remaining_versions = replies.await.ok()?.into_iter().flatten().map(|entry| entry.version);
-        let limit = head.get_version().min(request.versions.end().saturating_add(1));
-        Some(remaining_versions.fold(limit, Version::min)).filter(|version| version > request.versions.start())
+        try_join_all(acceptors.map(|&acceptor| self.environment.call(acceptor, request, STEP_TIMEOUT))).await.ok()
     }
 
-    /// Returns the record of `slot`, which must be below a decided slot.
+    /// Returns the record of `slot`, which must be below a decided slot, or `None` if a recovery has lost it.
     pub(super) async fn read_record(
         &self,
         file_key: FileKey,
         slot: Slot,
         retry: &mut Retry<'_>,
-    ) -> Result<SignedRecord, Rejection> {
+    ) -> Result<Option<SignedRecord>, Rejection> {
         let (log, request) = (LogId::File(file_key), ReadRecords(vec![SlotRange { file_key, slots: slot..=slot }]));
         let select_record = |pages: Vec<RecordPage>| {
             pages.into_iter().flat_map(|page| page.records).find(|record| (record.log, record.slot) == (log, slot))
         };
         loop {
             if let Some(record) = self.ask_nearest_acceptors(log, &request, select_record, retry).await? {
-                return Ok(record);
+                return Ok(Some(record));
             }
             retry.wait_after(Rejection::Unavailable(format!("no reachable acceptor has slot {slot}"))).await?;
             // The acceptors may have been replaced, which their answers reveal.
-            self.read_quorum(log, Vec::new(), retry).await?;
+            let view = self.read_quorum(log, Vec::new(), retry).await?;
+            self.send_missing_head(&view);
+            if view.get_head_slot() > slot
+                && let Some(replies) = self.ask_recovered_acceptors(&request, &view).await
+            {
+                return Ok(replies.into_iter().find_map(select_record));
+            }
         }
     }
 

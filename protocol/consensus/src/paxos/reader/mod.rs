@@ -84,12 +84,19 @@ impl LogReader {
                 self.read_decided(log, Vec::new(), retry).await?;
             }
             let Some(head) = self.logs.get_head(log).filter(|head| head.slot >= intent.primary_slot) else {
-                return Ok(Err((log, intent.primary_slot)));
+                // The primary record continues the slot before it, so it can never be decided if that is lost.
+                let is_lost = self.logs.get_head_slot(log) + 1 < intent.primary_slot
+                    && self.roster.get_roster().predates_lossy_recovery(&intent.entry);
+                return Ok(if is_lost { Ok(false) } else { Err((log, intent.primary_slot)) });
             };
             let record = if head.slot == intent.primary_slot || intent.is_committed_by(&head) {
                 Cow::Borrowed(&head.signed)
             } else {
-                Cow::Owned(self.read_record(intent.primary, intent.primary_slot, retry).await?)
+                // If a recovery has lost the outcome, an abort keeps the previous version of the intent's file.
+                let Some(record) = self.read_record(intent.primary, intent.primary_slot, retry).await? else {
+                    return Ok(Ok(false));
+                };
+                Cow::Owned(record)
             };
             match intent.find_parent_intent(&record) {
                 Some(parent) => intent = Cow::Owned(parent.clone()),

@@ -63,8 +63,12 @@ impl Transactions {
     }
 
     /// Returns the ID of the transaction of `entry`, unless it has none or this peer has returned it.
+    ///
+    /// One from before a lossy recovery counts as returned. Another part may be gone for good, and no peer has an older
+    /// state of those that remain: the survivors have merged their heads, and laptops have discarded theirs.
     pub fn find_unreturned_transaction(&self, entry: &Entry) -> Option<TransactionId> {
         let id = entry.transaction.as_ref()?.id;
+        (!self.context.roster.get_roster().predates_lossy_recovery(entry)).then_some(())?;
         self.context.environment.database.get(RETURNED_TRANSACTIONS, &id.0).is_none().then_some(id)
     }
 

@@ -1,0 +1,18 @@
+# After `recover`, partial moves left paths that could not be read, replaced or deleted
+
+**Found by** model-run independent testing.
+
+**Symptom.** With 4 of 6 servers lost during renames, up to 17 paths and some listings answered 503 for good.
+
+**Cause.** The survivors had one part of a move without the other, or an intent without the slot that decided it. Reads and writes waited for those records.
+
+**Fix.** A recovery rotates the key, so an entry's key version tells whether it is older than the last lossy one.
+
+| Lost | Rule |
+| --- | --- |
+| Another part | The parts of such a transaction are visible one by one. No peer has an older state of those that remain. |
+| The deciding slot, which no acceptor has although the head is later, or the slot before it | The intent is aborted. That keeps the source of a move, so nothing more is lost. |
+
+**Cost.** A moved file can have both names. After a recovery, an old part with unavailable content no longer hides the other parts of its file set.
+
+**Tests.** `protocol/metadata/tests/gossip/recovery.rs`.
