@@ -77,6 +77,16 @@ impl CopyRecords {
         self.write_value(hash_key("present", local_path), &get_time_ns())
     }
 
+    /// Returns the `file_id` of the version with `etag`, if that was the last one transferred to or from `local_path`.
+    pub fn get_file_id(&self, local_path: &Path, etag: &str) -> Result<Option<String>> {
+        let stored: Option<(String, String)> = self.read_value(hash_key("file_id", local_path))?;
+        Ok(stored.filter(|(stored_etag, _)| stored_etag == etag).map(|(_, file_id)| file_id))
+    }
+
+    pub fn set_file_id(&self, local_path: &Path, etag: &str, file_id: &str) -> Result<()> {
+        self.write_value(hash_key("file_id", local_path), &(etag, file_id))
+    }
+
     pub fn get_tree_origin(&self, directory: &Path) -> Result<Option<TreeOrigin>> {
         self.read_value(hash_key("tree", directory))
     }

@@ -67,12 +67,24 @@ impl RemovalKeys {
         Ok(confirmed)
     }
 
-    /// Records that the peers which had `names` are removed.
-    pub fn confirm_removal(&self, names: &[String]) -> Result<()> {
-        let sql = "UPDATE removals_v1 SET is_confirmed = TRUE WHERE drive_id = ?1 AND name = ?2";
-        Ok(names
-            .iter()
-            .try_for_each(|name| self.connection.execute(sql, params![self.drive_id, fold_name(name)]).map(drop))?)
+    /// Records that the peers which had `names` are removed at `key_version`, which is then the value of `is_confirmed`.
+    pub fn confirm_removal(&self, names: &[String], key_version: u32) -> Result<()> {
+        let sql = "UPDATE removals_v1 SET is_confirmed = ?3 WHERE drive_id = ?1 AND name = ?2 AND NOT is_confirmed";
+        Ok(names.iter().try_for_each(|name| {
+            self.connection.execute(sql, params![self.drive_id, fold_name(name), key_version]).map(drop)
+        })?)
+    }
+
+    /// Returns whether a removal was confirmed at a later version of the drive key than `key_version`.
+    pub fn has_removal_after(&self, key_version: u32) -> Result<bool> {
+        let sql = "SELECT 1 FROM removals_v1 WHERE drive_id = ?1 AND is_confirmed > ?2";
+        Ok(self.connection.prepare(sql)?.exists(params![self.drive_id, key_version])?)
+    }
+
+    /// Forgets the removals that were confirmed at a later version of the drive key than `key_version`.
+    pub fn forget_removals_after(&self, key_version: u32) -> Result<()> {
+        let sql = "DELETE FROM removals_v1 WHERE drive_id = ?1 AND is_confirmed > ?2";
+        Ok(self.connection.execute(sql, params![self.drive_id, key_version]).map(drop)?)
     }
 
     /// Forgets the removals of the names of `peers`, except those that may still be draining the listed server.

@@ -186,6 +186,7 @@ async fn remove_access(session: &Session, request: RemovalRequest) -> Result<()>
 
 /// A repetition waits for the peers that the first command named, and fails if others have their names now.
 async fn remove_peers(session: &Session, names: Vec<String>, lost: bool) -> Result<()> {
+    forget_undone_removals(session).await.ok();
     // A removal must also work with a full or read-only home directory.
     let claim =
         RemovalKeys::open(session.drive.get_drive_id().await?).and_then(|keys| Ok((keys.claim_key(&names)?, keys)));
@@ -199,10 +200,23 @@ async fn remove_peers(session: &Session, names: Vec<String>, lost: bool) -> Resu
         wait_for_rotation(session, session.drive.remove_access_with_key(request, key, session.timeout)).await?;
     if let Some(((_, is_repetition), keys)) = claim {
         // A failure only keeps the key while a later bearer drains.
-        keys.confirm_removal(&names).ok();
+        keys.confirm_removal(&names, rotation.key_version).ok();
         check_names_unused(session, if is_repetition { &names } else { &[] }).await?;
     }
     print_removal(session, &names, &rotation)
+}
+
+/// Forgets the user's removals that a restore has undone: the drive key is older than it was after them.
+async fn forget_undone_removals(session: &Session) -> Result<()> {
+    let keys = RemovalKeys::open(session.drive.get_drive_id().await?)?;
+    let key_version = session.drive.get_status().await?.key_version;
+    if keys.has_removal_after(key_version)? {
+        // This call gives the peer a quorum's roster, since it may only be behind.
+        session.drive.list_tickets(session.timeout).await?;
+        let key_version = session.drive.get_status().await?.key_version;
+        keys.forget_removals_after(key_version)?;
+    }
+    Ok(())
 }
 
 /// Fails if a peer has one of `removed_names`.

@@ -4,13 +4,14 @@ pub mod units;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use meshdrive_client::advance_base;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
-use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use meshdrive_client::{advance_base, is_version_undone, parse_etag_version};
+use meshdrive_core::interface::{Consistency, Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
@@ -32,6 +33,8 @@ use crate::tree::TreeEntry;
 /// The longest chain of symbolic links, and the longest name, as on Linux.
 const MAX_LINK_COUNT: usize = 40;
 const MAX_NAME_BYTES: usize = 255;
+/// Bounds the delay of a download at a site that is cut off.
+const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Downloader<'a> {
     pub session: &'a Session,
@@ -99,6 +102,11 @@ impl Downloader<'_> {
         if self.is_replaced(remote_path, local_path)? {
             saved_hashes.extend(old_origin.iter().flat_map(CopyOrigin::list_content_hashes));
         }
+        if let Some(base) = &base
+            && self.is_base_undone(base, local_path, info).await?
+        {
+            saved_hashes.retain(|hash| *hash != base.content_hash || *hash == content_hash);
+        }
         // Checked after the transfer, since the user may have edited the file during it.
         let (sidecars, has_unsaved_commits) =
             self.find_obsolete_sidecars(remote_path, &temporary_path, target_path).await?;
@@ -152,8 +160,22 @@ impl Downloader<'_> {
         if !is_origin_kept {
             self.records.set_origin(local_path, Some(&origin))?;
         }
+        self.records.set_file_id(local_path, &info.etag, &info.file_id)?;
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
+    }
+
+    /// Returns whether a restore of the servers has undone `base`, which `info` is about to replace at `local_path`.
+    async fn is_base_undone(&self, base: &BaseVersion, local_path: &Path, info: &VersionInfo) -> Result<bool> {
+        let is_at_risk =
+            base.etag != info.etag && !self.discard_edits && self.options.consistency != Consistency::Offline;
+        let Some(file_id) = self.records.get_file_id(local_path, &base.etag)?.filter(|_| is_at_risk) else {
+            return Ok(false);
+        };
+        let timeout = self.options.timeout.min(VERSION_CHECK_TIMEOUT);
+        let result = is_version_undone(&self.session.drive, &info.path, (&file_id, &base.etag), timeout).await;
+        // A site that is cut off must still get later versions.
+        Ok(result.unwrap_or(file_id == info.file_id && parse_etag_version(&base.etag) >= Some(info.version)))
     }
 
     /// Returns the journal and the log beside `target_path` that the drive lacks, if `new_path` is a database. SQLite

@@ -472,6 +472,7 @@ impl Uploader<'_> {
 
     fn set_base(&self, item: &UploadItem, version: &VersionInfo, digest: ContentDigest) -> Result<()> {
         let base = BaseVersion { etag: version.etag.clone(), content_hash: digest.hash.into() };
+        self.records.set_file_id(&item.local_path, &version.etag, &version.file_id)?;
         self.bases.set_base(&item.remote_path, &item.local_path, &base)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -96,5 +97,70 @@ async fn servers_that_have_all_lost_their_state_do_not_show_an_empty_drive() -> 
 
     restart_servers(servers, Peer::restore_disk).await?;
     assert_eq!(read_file().with_timeout(TIMEOUT).await?.bytes, "saved");
+    Ok(())
+}
+
+/// Returns the sorted contents of the files directly in `directory`.
+fn list_contents(directory: &Path) -> Result<Vec<String>> {
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    let mut contents =
+        paths.iter().filter(|path| path.is_file()).map(fs::read_to_string).collect::<Result<Vec<_>, _>>()?;
+    contents.sort();
+    Ok(contents)
+}
+
+#[tokio::test]
+async fn sync_and_get_through_a_restored_server_keep_the_copies_of_undone_saves() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
+    let (servers, client) = (&fleet.peers, &fleet.peers[1].client);
+    let [synced, backup] = ["synced", "backup"].map(|name| fleet.directory.join(name));
+    let update_copies = async || {
+        run_meshdrive(&servers[0].data_directory, &format!("sync --once {} job", synced.display())).await.ok();
+        let command = format!("get -r --consistency latest job {}", backup.display());
+        retry_until_ok(TIMEOUT, || run_meshdrive(&servers[0].data_directory, &command)).await
+    };
+    let mut etags = Vec::new();
+    for name in ["lower", "overtaken", "untouched"] {
+        etags.push(client.create(&format!("job/{name}"), "old").with_timeout(TIMEOUT).await?.etag);
+    }
+    update_copies().await?;
+    restart_servers(servers, Peer::snapshot_disk).await?;
+    for name in ["lower", "overtaken", "created"] {
+        fs::write(synced.join(name), format!("undone {name}"))?;
+    }
+    update_copies().await?;
+    assert_eq!(list_contents(&backup)?, ["old", "undone created", "undone lower", "undone overtaken"]);
+
+    restart_servers(servers, Peer::restore_disk).await?;
+    let second = client.overwrite("job/overtaken", &etags[1], "second").with_timeout(TIMEOUT).await?;
+    client.overwrite("job/overtaken", &second.etag, "third").with_timeout(TIMEOUT).await?;
+    client.overwrite("job/untouched", &etags[2], "newer").with_timeout(TIMEOUT).await?;
+    update_copies().await?;
+    for directory in [&synced, &backup] {
+        let mut contents = list_contents(directory)?;
+        // The backup also gets the conflict copies that `sync` has saved.
+        contents.dedup();
+        assert_eq!(contents, ["newer", "old", "third", "undone created", "undone lower", "undone overtaken"]);
+    }
+    assert!(!backup.join("untouched.local-1").exists() && backup.join("overtaken.local-1").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn removal_that_a_restore_has_undone_can_be_repeated() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 1)).await?;
+    let servers = &fleet.peers[..4];
+    fleet.peers[4].terminate()?;
+    restart_servers(servers, Peer::snapshot_disk).await?;
+    let roster_files = Vec::from_iter(servers.iter().map(|server| server.data_directory.join("roster")));
+    let rosters = roster_files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    run_meshdrive(&servers[0].data_directory, "peer remove laptop-0").await?;
+    servers.iter().try_for_each(Peer::terminate)?;
+    roster_files.iter().zip(rosters).try_for_each(|(path, roster)| fs::write(path, roster))?;
+    servers.iter().try_for_each(|server| server.restore_disk().and_then(|()| server.start()))?;
+    futures::future::try_join_all(servers.iter().map(Peer::wait_until_ready)).await?;
+    assert_eq!(servers[0].client.get_status().await?.key_version, 1);
+    run_meshdrive(&servers[0].data_directory, "peer remove laptop-0").await?;
+    assert!(!run_meshdrive(&servers[0].data_directory, "peer list").await?.contains("laptop-0"));
     Ok(())
 }

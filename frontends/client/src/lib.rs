@@ -37,6 +37,7 @@ pub mod shapefile_restores;
 pub mod sqlite_files;
 pub mod sync;
 pub mod trees;
+mod undone_versions;
 pub mod wire;
 
 pub use bases::*;
@@ -47,3 +48,4 @@ pub use min_version::read_at_least;
 pub use moved_files::find_moved_path;
 pub use outages::{is_outage, retry_during_outage, stream_across_outages};
 pub use retry::{generate_idempotency_key, retry_write};
+pub use undone_versions::is_version_undone;

@@ -1,14 +1,14 @@
 //! Feeds the changes of both sides into the tree.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::TryStreamExt;
-use meshdrive_client::retry_write;
+use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key};
 use meshdrive_client::sync::{Kind, Record, RemoteEntry, Update, VersionUsage};
+use meshdrive_client::{is_version_undone, retry_write};
 use meshdrive_core::interface::{Consistency, DirectoryEntry, Drive, DriveError, ReadOptions, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use tokio::task::JoinSet;
@@ -26,6 +26,9 @@ use crate::transfer::local_tree::list_mounts;
 use crate::tree::list_tree;
 
 const MAX_CONCURRENT_LISTINGS: usize = 32;
+const MAX_CONCURRENT_VERSION_CHECKS: usize = 16;
+/// Bounds the delay of a listing at a site that is cut off.
+const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTING_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A scan finds what no notification reports, such as a change through a hard link outside the directory,
@@ -37,6 +40,8 @@ pub struct Listing {
     key: Key,
     sequence_number: u64,
     result: Result<Vec<DirectoryEntry>>,
+    /// An [`Update::Undone`] for each recorded version that the listing does not descend from.
+    undone_versions: Vec<Update>,
 }
 
 #[derive(Default)]
@@ -110,6 +115,32 @@ async fn list_root(
         Ancestor::Root { path, entry_id }.confirm_location(&executor.drive, executor.timeout).await?;
     }
     Ok(entries)
+}
+
+/// Looks up each of the `recorded` versions, by file ID, that `entries` of `directory` show as replaced.
+///
+/// A restore of the servers ends the event stream, so a listing is the first to show its effects.
+async fn list_undone_versions(
+    executor: &Executor,
+    directory: &DrivePath,
+    entries: &[DirectoryEntry],
+    mut recorded: HashMap<String, (Key, String)>,
+) -> Vec<Update> {
+    let start_check = |entry: &DirectoryEntry| {
+        let (key, etag) = recorded.remove(&entry.file_id).filter(|(_, etag)| entry.etag.as_ref() != Some(etag))?;
+        let (path, file_id) = (directory.join(&entry.name).ok()?, entry.file_id.clone());
+        Some(async move {
+            let is_undone = is_version_undone(&executor.drive, &path, (&file_id, &etag), VERSION_CHECK_TIMEOUT).await;
+            is_undone.map(|is_undone| is_undone.then_some(Update::Undone(key, etag)))
+        })
+    };
+    let checks = Vec::from_iter(entries.iter().filter_map(start_check));
+    let (mut results, mut updates) = (stream::iter(checks).buffer_unordered(MAX_CONCURRENT_VERSION_CHECKS), Vec::new());
+    // One directory has one shard, so after a failure the other lookups would fail too.
+    while let Some(Ok(update)) = results.next().await {
+        updates.extend(update);
+    }
+    updates
 }
 
 impl Engine {
@@ -266,6 +297,12 @@ impl Engine {
             let (path, sequence_number) =
                 (self.roots.get_remote_path(&self.tree, &key), self.tree.get_sequence_number());
             let executor = self.executor.clone();
+            let describe_record = |key: Key| {
+                let remote = &self.tree.get_node(&key).record.as_ref()?.remote;
+                Some((remote.file_id.clone(), (key, remote.etag.clone())))
+            };
+            let recorded = self.tree.list_children(&key).into_iter().filter_map(describe_record).collect();
+            let directory = path.as_ref().ok().cloned();
             started_keys.insert(key.clone());
             tasks.spawn(async move {
                 let list_entries = async {
@@ -275,7 +312,13 @@ impl Engine {
                     }
                 };
                 let result = list_entries.await;
-                Listing { key, sequence_number, result }
+                let undone_versions = match (&result, directory) {
+                    (Ok(entries), Some(directory)) => {
+                        list_undone_versions(&executor, &directory, entries, recorded).await
+                    }
+                    _ => Vec::new(),
+                };
+                Listing { key, sequence_number, result, undone_versions }
             });
         }
         if *is_enabled && tasks.is_empty() && !unlisted_keys.contains("") && !self.listings.is_current {
@@ -283,7 +326,11 @@ impl Engine {
         }
     }
 
-    pub(super) fn finish_listing(&mut self, Listing { key, sequence_number, result }: Listing) -> Result<()> {
+    pub(super) fn finish_listing(
+        &mut self,
+        Listing { key, sequence_number, result, undone_versions }: Listing,
+    ) -> Result<()> {
+        undone_versions.into_iter().for_each(|update| self.tree.apply_update(update));
         self.listings.started_keys.remove(&key);
         self.listings.failures.retain(|other, _| *other != key && self.tree.get_unlisted_keys().contains(other));
         self.needs_plan |= self.listings.is_current || key.is_empty();

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
+use meshdrive_client::is_version_undone;
 use meshdrive_client::sync::{
     ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, add_replaced_version,
     resolve_pull,
@@ -98,6 +99,10 @@ impl Executor {
             acquire_transfer_slot(parts.iter().filter_map(|part| Some(part.node.remote.as_ref()?.size)).sum()).await;
         // The events of a transaction's parts arrive one at a time. A second reading of all shows whether any is missing.
         let versions = try_join_all(parts.iter().map(|part| self.find_version(part, parts.len() > 1))).await?;
+        let updates = try_join_all(parts.iter().map(|part| self.find_undone_save(part))).await?;
+        if updates.iter().any(Option::is_some) {
+            return Ok(Effects { updates: updates.into_iter().flatten().collect(), ..Effects::default() });
+        }
         if parts.iter().any(|part| part.node.record.is_some() && !part.node.has_recorded_file_id()) {
             self.confirm_ancestor(&parts[0]).await?;
         }
@@ -150,6 +155,15 @@ impl Executor {
             ));
         }
         Ok(effects)
+    }
+
+    /// Returns the update that spares the local file of `part`, if the drive lacks it because a restore has undone it.
+    async fn find_undone_save(&self, part: &Part) -> Result<Option<Update>> {
+        let is_missing = part.node.local.is_some() && !part.node.has_recorded_file_id();
+        let Some(Record { remote, .. }) = part.node.record.as_ref().filter(|_| is_missing) else { return Ok(None) };
+        let is_undone =
+            is_version_undone(&self.drive, &part.remote_path, (&remote.file_id, &remote.etag), self.timeout);
+        Ok(is_undone.await?.then(|| Update::Undone(part.key.clone(), remote.etag.clone())))
     }
 
     /// Returns the file that the drive has at `part`. A deletion is confirmed by a quorum.

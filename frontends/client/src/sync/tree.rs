@@ -20,6 +20,8 @@ pub enum Update {
     Version(Key, VersionInfo),
     /// A quorum has confirmed that the path does not exist. It outdates the version with this etag.
     Absence(Key, String),
+    /// A restore has undone the version with this etag. If it is the record's, the local entry counts as new.
+    Undone(Key, String),
     /// Replaces or removes the record.
     Record(Key, Option<Record>),
     /// Moves the records below the first directory to the second.
@@ -204,6 +206,14 @@ impl Tree {
             Update::Absence(key, etag) => {
                 if self.get_node(&key).remote.as_ref().is_some_and(|remote| remote.etag == etag) {
                     self.set_remote(&key, None);
+                }
+            }
+            Update::Undone(key, etag) => {
+                if self.get_node(&key).record.as_ref().is_some_and(|record| record.remote.etag == etag) {
+                    // The drive's versions of this path are numbered again.
+                    self.marks.remove(&key);
+                    self.apply_update(Update::Absence(key.clone(), etag));
+                    self.apply_update(Update::Record(key, None));
                 }
             }
             Update::Record(key, record) => {
