@@ -10,6 +10,8 @@
 So that browsing offline does not end it, the tree also answers `local` reads, the directories above the pin, and its entry in its parent's listing.
 It lists as unavailable the names that a client had seen and the pin lacked. A pin that lags by two swaps keeps no tree of the directory in between, unless no client has looked.
 
+Independent testing of that fix found that a read of the past, and an offline history, ended the tree. The first now does so only if it returns the new directory, and the second is refused.
+
 **Rejected.** Ending the tree name by name mixes two directories in one. Answering a connected peer from it would show names that no longer open, with no bound in time.
 
 **Cost.** After a client has looked at the new directory while a server was reachable, or seemed so, its files are unavailable offline until they are downloaded.

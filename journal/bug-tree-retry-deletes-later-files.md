@@ -6,7 +6,7 @@
 
 **Cause.** The retry told later files by their timestamps. A move of their directory does not change those, and they come from another clock.
 
-**Fix.** Before its first write, a keyed call stores a fingerprint of each entry that it plans to replace or delete. A retry refuses every other entry. A request that an earlier release began has no such list, and still goes by time.
+**Fix.** Before its first write, a keyed call stores a fingerprint of each entry that it plans to replace or delete. A retry refuses every other entry. An unavailable file has no etag, so its times, mode and size identify it; independent testing found that the first fix refused it for ever. A request that an earlier release began has no such list, and still goes by time.
 
 **Cost.** 15 bytes on each server for each planned change, and one more commit for each 1,000 after the first.
 

@@ -497,6 +497,21 @@ async fn previous_tree_ends_when_a_reply_shows_the_new_one() -> Result<()> {
 }
 
 #[tokio::test]
+async fn previous_tree_outlasts_a_read_of_the_past_and_an_offline_history() -> Result<()> {
+    let (fleet, drives) = launch_replaced_pin().await?;
+    let (laptop, latest) = (&drives[4], build_read_options(Consistency::Latest));
+    let past = ReadOptions { at: Some(drives[0].get_info(&parse_path("archive/b"), latest).await?.saved_ns), ..latest };
+    assert_eq!(read_file(laptop, "maps/a", past).await?, b"first");
+    laptop.list_directory(&parse_path("maps"), Default::default(), past).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    let offline = build_read_options(Consistency::Offline);
+    let history = laptop.list_history(&parse_path("maps/a"), Default::default(), offline).await;
+    assert!(matches!(history, Err(DriveError::Unavailable(_))), "{history:?}");
+    assert_first_tree(laptop, "maps").await
+}
+
+#[tokio::test]
 async fn offline_listings_above_a_previous_tree_agree_with_it() -> Result<()> {
     let (fleet, drives, _) = launch_slow_pin().await?;
     let (writer, laptop, offline) = (&drives[0], &drives[4], build_read_options(Consistency::Offline));

@@ -46,7 +46,7 @@ impl Drive for Node {
             return self.finish_read(result).await;
         }
         let result = self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await;
-        self.pins.record_read(path, options, &result);
+        self.pins.record_read(path, options, &result, std::slice::from_ref);
         self.finish_read(result).await
     }
 
@@ -137,9 +137,10 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<HistoryPage> {
+        self.explain_result(self.check_history_read(path, options), READ_OUTCOME)?;
         let policy = self.build_read_policy(path, options);
         let result = self.namespace.list_history(path, &page, options.into(), policy).await;
-        self.pins.record_read(path, options, &result);
+        self.pins.record_read(path, options, &result, |history| &history.versions);
         self.finish_read(result).await
     }
 

@@ -31,7 +31,10 @@ impl Baseline {
     pub(super) fn protect_entry(&self, entry: &mut DirectoryEntry) {
         let is_later = match self {
             Self::Time(start_time) => start_time.precedes_save(entry),
-            Self::Plan(known) => compute_fingerprint(entry).is_none_or(|fingerprint| !known.contains(&fingerprint)),
+            Self::Plan(known) => {
+                compute_fingerprint(entry).is_none_or(|fingerprint| !known.contains(&fingerprint))
+                    && !known.contains(&hash_description(entry))
+            }
         };
         if is_later {
             // Without an etag, a write to a file is refused, but a directory is removed.
@@ -42,7 +45,36 @@ impl Baseline {
 
 /// Identifies a version of a file, or a directory under any name, since a restore may rename it.
 pub(super) fn compute_fingerprint(entry: &DirectoryEntry) -> Option<String> {
+    if entry.version.is_none() {
+        return Some(hash_description(entry));
+    }
     let etag = entry.etag.as_ref()?;
-    let identity = entry.directory_id.as_ref().filter(|_| entry.kind == FileKind::Directory).unwrap_or(etag);
-    Some(blake3::hash(identity.as_bytes()).to_hex()[..FINGERPRINT_LENGTH].to_owned())
+    Some(hash_identity(entry.directory_id.as_ref().filter(|_| entry.kind == FileKind::Directory).unwrap_or(etag)))
+}
+
+/// Identifies a version by what a listing shows of it while it is unavailable, which excludes its etag.
+fn hash_description(entry: &DirectoryEntry) -> String {
+    let DirectoryEntry { file_id, saved_ns, modified_ns, mode, size, manifest_size, .. } = entry;
+    hash_identity(&format!("{file_id} {saved_ns} {modified_ns} {mode} {}", size.or(*manifest_size).unwrap_or(0)))
+}
+
+fn hash_identity(identity: &str) -> String {
+    blake3::hash(identity.as_bytes()).to_hex()[..FINGERPRINT_LENGTH].to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plan_covers_the_version_that_was_unavailable_and_no_later_one() {
+        let unavailable = DirectoryEntry { saved_ns: 1, manifest_size: Some(5), ..DirectoryEntry::default() };
+        let baseline = Baseline::Plan(compute_fingerprint(&unavailable).into_iter().collect());
+        for saved_ns in [1, 2] {
+            let (version, size, etag) = (Some(1), Some(5), Some("etag".to_owned()));
+            let mut entry = DirectoryEntry { saved_ns, version, size, etag, ..unavailable.clone() };
+            baseline.protect_entry(&mut entry);
+            assert_eq!(entry.etag.is_some(), saved_ns == 1);
+        }
+    }
 }

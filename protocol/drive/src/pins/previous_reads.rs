@@ -138,11 +138,33 @@ impl Pins {
         }
     }
 
-    /// Like [`Self::record_reply`]. A read that names a file of another directory by its ID does not depend on `path`.
-    pub fn record_read<T>(&self, path: &DrivePath, options: ReadOptions, result: &DriveResult<T>) {
-        let is_at_path = |file_key| self.list_local_links(path).last() == Some(&file_key);
-        if !self.list_overlapping_pins(path).is_empty() && options.file_key.is_none_or(is_at_path) {
-            self.record_reply(path, result);
+    /// Like [`Self::record_reply`], for a read whose success `list_versions` describes.
+    ///
+    /// A read of the past, or of a file ID, says nothing about `path` unless it returns what is there now.
+    pub fn record_read<T>(
+        &self,
+        path: &DrivePath,
+        options: ReadOptions,
+        result: &DriveResult<T>,
+        list_versions: impl Fn(&T) -> &[VersionInfo],
+    ) {
+        if options.at.is_none() && options.file_key.is_none() {
+            return self.record_reply(path, result);
+        }
+        for version in result.iter().flat_map(list_versions) {
+            self.record_past_version(path, &version.file_id, version.directory_id.as_deref());
+        }
+    }
+
+    /// Calls [`Self::record_observation`] if `path` now leads to the log `file_id`, and to `directory_id` if that is given.
+    fn record_past_version(&self, path: &DrivePath, file_id: &str, directory_id: Option<&str>) {
+        if self.list_overlapping_pins(path).is_empty() || self.preserve_trees().is_empty() {
+            return;
+        }
+        let Some(link) = self.list_local_links(path).pop().filter(|link| link.to_string() == file_id) else { return };
+        let current_id = self.get_newest_entry(link).as_ref().and_then(get_directory_id).map(|id| id.to_string());
+        if directory_id.is_none() || directory_id == current_id.as_deref() {
+            self.record_observation(path);
         }
     }
 
@@ -172,8 +194,22 @@ impl Services {
         self.roster.get_roster().iterate_servers().any(|server| is_other_live(server.id))
     }
 
+    /// Refuses a read of the history of `path` while a previous tree answers for it. The tree has no history, and an
+    /// answer from its successor would end it.
+    pub fn check_history_read(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<()> {
+        if options.file_key.is_none() && self.pins.resolve_previous_path(path).is_some() && !self.is_connected() {
+            return Err(DriveError::Unavailable(format!("the pin has no history of {:?}", path.as_str())));
+        }
+        Ok(())
+    }
+
     /// Returns the answer of a previous tree to a read of `path`, if `options` permit it.
     fn find_previous_version(&self, path: &DrivePath, options: ReadOptions) -> Option<DriveResult<PreviousVersion>> {
+        if options.deleted
+            && let Err(error) = self.check_history_read(path, options)
+        {
+            return Some(Err(error));
+        }
         let result = self.pins.resolve_previous_path(path).filter(|_| self.permits_previous_tree(options))?;
         let is_connected = self.is_connected();
         let is_selected = |PreviousVersion { version, .. }: &PreviousVersion| {
@@ -211,6 +247,13 @@ impl Services {
         let result = self.namespace.list_selection(path, page, options.into(), self.build_read_policy(path, options));
         let mut result = result.await;
         if self.pins.list_overlapping_pins(path).is_empty() || self.pins.preserve_trees().is_empty() {
+            return result;
+        }
+        if options.at.is_some() {
+            for entry in result.iter().flat_map(|listing| &listing.entries) {
+                let Ok(child) = path.join(&entry.name) else { continue };
+                self.pins.record_past_version(&child, &entry.file_id, entry.directory_id.as_deref());
+            }
             return result;
         }
         let mut trees = self.pins.list_child_trees(path);
@@ -284,7 +327,7 @@ impl Services {
             if is_newest && let Err(DriveError::NotFound { version: Some(version), .. }) = result {
                 self.pins.record_absence(path, version);
             }
-            self.pins.record_read(path, options, &result);
+            self.pins.record_read(path, options, &result, |reader| std::slice::from_ref(reader.get_info()));
             self.namespace.sync_watermarks().await;
             return result;
         };
