@@ -48,6 +48,15 @@ async fn version_of_a_separately_saved_part_is_restored_only_if_it_identifies_th
     assert_contains(&ana.run_failing_script("meshdrive restore job/a.shx 1", 2).await?, &["saved one at a time"]);
     ana.run_script("meshdrive restore job/a.shp 1; meshdrive restore job/table.dbf 1").await?;
     assert_eq!(ana.run_script(PRINT_PARTS).await?, "a.dbf first\na.shp first\na.shx first\ntable.dbf first\n");
+
+    // The `.dbf` is uploaded again with the same bytes.
+    ana.run_script(
+        "for text in first other; do
+            echo same | meshdrive put --force - b.dbf; echo $text | meshdrive put --force - b.shp
+        done; meshdrive restore b.shp 1",
+    )
+    .await?;
+    assert_eq!(ana.run_script("meshdrive cat b.shp").await?, "first\n");
     Ok(())
 }
 

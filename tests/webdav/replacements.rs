@@ -1,7 +1,7 @@
 //! A `MOVE` replaces a directory whole or not at all, and a `COPY` deletes nothing before it is complete.
 
 use futures::future::join_all;
-use meshdrive_testbed::retry_until_ok;
+use meshdrive_testbed::{Consistency, retry_until_ok};
 
 use crate::drive::{TEST_TIMEOUT, TestDrive};
 use crate::resources::list_latest;
@@ -20,8 +20,9 @@ async fn reader_never_sees_a_deletion_before_the_replacement() {
         let (request_line, destination) = (format!("{method} next"), format!("/dav/{method}"));
         let headers = [("destination", &*destination)];
         let wait_for_first_change = retry_until_ok(TEST_TIMEOUT, || async {
-            let listing = reader.send_request(&format!("PROPFIND {method}"), &[("depth", "1")], "").await.text;
-            anyhow::ensure!(listing.matches("<D:response>").count() < FILE_COUNT + 2, "all members are listed");
+            let listing = reader.send_request(&format!("PROPFIND {method}"), &[("depth", "1")], "").await;
+            anyhow::ensure!(listing.status == 207, "{listing:?}");
+            anyhow::ensure!(listing.text.matches("<D:response>").count() < FILE_COUNT + 2, "all members are listed");
             let names = list_latest(&drive, method).await;
             assert!(names == ["plan"] || method == "COPY" && names.contains(&"plan".to_owned()), "{names:?}");
             Ok(())
@@ -87,4 +88,27 @@ async fn stale_save_after_the_replacement_of_its_directory_keeps_the_colleagues_
     editor.expect_status(200, "GET job/plan", &[], "").await;
     editor.expect_status(204, "PUT job/plan", &[], "ana first").await;
     assert_eq!(list_latest(&drive, "job").await, ["plan", "plan (version 1 by ops)"]);
+}
+
+#[tokio::test]
+async fn outage_after_the_first_change_leaves_no_part_of_the_replaced_directory() {
+    let drive = TestDrive::start_fleet().await;
+    let (client, servers) = (drive.create_client("explorer"), &drive.fleet.peers[..4]);
+    let paths = Vec::from_iter((0..FILE_COUNT).map(|index| format!("job/{index}")));
+    join_all(paths.iter().map(|path| drive.append_as_colleague(path, "old"))).await;
+    drive.append_as_colleague("next/plan", "plan").await;
+    let pause_at_first_change = retry_until_ok(TEST_TIMEOUT, || async {
+        anyhow::ensure!(client.send_request("HEAD job/0", &[], "").await.status == 404, "job/0 exists");
+        servers.iter().try_for_each(|server| server.pause())
+    });
+    tokio::join!(client.send_request("MOVE next", &[("destination", "/dav/job")], ""), pause_at_first_change)
+        .1
+        .unwrap();
+    servers.iter().for_each(|server| server.resume().unwrap());
+    let list_entries = || {
+        let listing = drive.get_colleague().list_directory("job");
+        listing.with_consistency(Consistency::Latest).collect_pages()
+    };
+    let entries = retry_until_ok(TEST_TIMEOUT, list_entries).await.unwrap();
+    assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.name)), ["plan"]);
 }

@@ -1,6 +1,5 @@
 //! Restores all parts of a shapefile in one transaction, when the user has named a past version of one.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +12,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::shapefile::{FIRST_INDEX_PART, MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
-use crate::trees::stream_history;
+use crate::trees::{hash_content, stream_history};
 
 /// The change of one part.
 pub struct PartRestore {
@@ -145,28 +144,39 @@ async fn find_sources(
         Some(successor) => successor.saved_ns,
     };
     histories.iter_mut().for_each(|versions| versions.retain(|info| info.saved_ns < end_ns));
-    select_separate_versions(histories, name.index).ok_or_else(|| {
-        DriveError::InvalidRequest(format!(
-            "the parts of this shapefile were saved one at a time, and version {} of {} has existed with several \
-             versions of another part; restore it to a time instead",
-            source.version, source.path
-        ))
-    })
+    let is_shapefile = histories[MAIN_PART].iter().any(is_file);
+    for index in (0..RECORD_PART_COUNT).filter(|index| is_shapefile && *index != name.index) {
+        if !has_one_content(drive, &histories[index], options).await? {
+            return Err(DriveError::InvalidRequest(format!(
+                "the parts of this shapefile were saved one at a time, and version {} of {} has existed with several \
+                 versions of {}; restore it to a time instead",
+                source.version, source.path, paths[index]
+            )));
+        }
+    }
+    // An index that was deleted as outdated stays deleted.
+    let select_version = |(index, versions): (usize, PartVersions)| {
+        versions.into_iter().find(|info| is_file(info) || index >= FIRST_INDEX_PART).filter(is_file)
+    };
+    Ok(histories.into_iter().enumerate().map(select_version).collect())
 }
 
-/// Selects among the versions that existed together with one of the part `named_index`, unless that needs a guess.
-fn select_separate_versions(histories: Vec<PartVersions>, named_index: usize) -> Option<Vec<Option<VersionInfo>>> {
-    let has_main_part = histories[MAIN_PART].iter().any(is_file);
-    let select_version = |(index, versions): (usize, PartVersions)| {
-        if index == named_index || index >= FIRST_INDEX_PART {
-            return Some(versions.into_iter().next().filter(is_file));
+/// Returns whether all files among `versions` have the same bytes. Each upload gives them another `content_id`.
+async fn has_one_content(drive: &dyn Drive, versions: &[VersionInfo], options: ReadOptions) -> DriveResult<bool> {
+    let mut files = Vec::from_iter(versions.iter().filter(|info| is_file(info)));
+    files.dedup_by_key(|info| info.content_id.as_ref());
+    if files.len() <= 1 || files.iter().any(|info| info.size != files[0].size) {
+        return Ok(files.len() <= 1);
+    }
+    let mut first_hash = None;
+    for info in files {
+        let reader = drive.open_file(&info.path, ReadOptions { version: Some(info.version), ..options }).await?;
+        let hash = hash_content(&*reader, options.timeout).await?;
+        if *first_hash.get_or_insert(hash) != hash {
+            return Ok(false);
         }
-        let content_ids =
-            BTreeSet::from_iter(versions.iter().filter(|info| is_file(info)).map(|info| &info.content_id));
-        (content_ids.len() <= 1 || index >= RECORD_PART_COUNT || !has_main_part)
-            .then(|| versions.into_iter().find(is_file))
-    };
-    histories.into_iter().enumerate().map(select_version).collect()
+    }
+    Ok(true)
 }
 
 /// Returns the versions of `path` from the one that it had at `start_ns`.
