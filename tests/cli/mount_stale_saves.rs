@@ -586,7 +586,8 @@ async fn stale_copy_that_the_backup_api_writes_over_a_database_leaves_a_conflict
         ben.run_script(&format!("sqlite3 {path} 'PRAGMA journal_mode = {mode}; CREATE TABLE points(name)'")).await?;
         ana.run_script(&format!("meshdrive ls --consistency latest; cp {path} copy; {}", insert_row("copy", "ana")))
             .await?;
-        ben.run_script(&insert_row(&path, "ben")).await?;
+        // The database becomes larger than the copy.
+        ben.run_script(&format!("{}; sqlite3 {path} 'CREATE TABLE notes(text)'", insert_row(&path, "ben"))).await?;
         // The second backup replaces only the user's own version.
         let backup = format!("sqlite3 copy '.backup {path}'");
         ana.run_script(&format!("meshdrive ls --consistency latest; {backup}; {backup}")).await?;

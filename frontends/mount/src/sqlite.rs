@@ -39,6 +39,16 @@ fn read_number(bytes: &[u8], range: Range<usize>) -> u64 {
     bytes.get(range).unwrap_or_default().iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
+/// Returns the size that the header of the database in `draft` states. A commit truncates the file only after its end.
+pub fn read_stated_size(draft: &Draft) -> io::Result<u64> {
+    let header = draft.read_range(0..DATABASE_HEADER_BYTES)?.0;
+    let page_size = match read_number(&header, 16..18) {
+        1 => 1 << 16,
+        page_size => page_size,
+    };
+    Ok(page_size * read_number(&header, 28..32))
+}
+
 /// Returns whether `journal` ends with the name of a super-journal, as it does in a commit of several databases.
 pub fn names_super_journal(journal: &Draft) -> io::Result<bool> {
     let size = journal.get_size();

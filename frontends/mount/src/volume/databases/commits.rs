@@ -17,7 +17,7 @@ use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::database::Database;
 use crate::inodes::{Inode, Writer};
-use crate::sqlite::{DATABASE_LOCK_RANGE, SCHEMA_COOKIE_RANGE, Sidecar, names_super_journal};
+use crate::sqlite::{DATABASE_LOCK_RANGE, SCHEMA_COOKIE_RANGE, Sidecar, names_super_journal, read_stated_size};
 use crate::volume::{ContentChange, OpenFile, Volume};
 
 /// The lease outlasts a transaction by this much, so that a program's consecutive transactions share it.
@@ -277,8 +277,12 @@ impl Volume {
 
     /// Returns whether a commit replaces every page and the schema, as the backup API does with a copy of any age.
     async fn is_whole_rewrite(&self, main: &Inode, draft: &Draft) -> bool {
+        let size = read_stated_size(draft).ok().filter(|size| *size > 0).unwrap_or(draft.get_size());
         // SQLite never writes the page that has its locks.
-        let is_whole = draft.list_clean_ranges().iter().all(|range| range.start == DATABASE_LOCK_RANGE.start);
+        let is_whole = draft
+            .list_clean_ranges()
+            .iter()
+            .all(|range| range.start >= size || range.start == DATABASE_LOCK_RANGE.start);
         let Some(saved) = main.get_saved_version().filter(|saved| is_whole && saved.size > 0) else { return false };
         let saved_cookie = self.blocks.read_range(&saved, SCHEMA_COOKIE_RANGE).await.ok();
         saved_cookie.as_deref() != draft.read_range(SCHEMA_COOKIE_RANGE).ok().as_ref().map(|(cookie, _)| &cookie[..])
