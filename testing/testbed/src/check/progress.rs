@@ -68,6 +68,7 @@ pub(super) fn check_progress(index: &Index<'_>, violations: &mut Violations) {
         }
     }
     check_each_kind_succeeds(index, violations);
+    check_each_peer_succeeds(index, violations);
     for (path, file) in &index.files {
         if let Some((log, _)) = file.writes.last()
             && index.is_audit(log.attempts[0])
@@ -82,6 +83,29 @@ pub(super) fn check_each_kind_succeeds(index: &Index<'_>, violations: &mut Viola
     for (kind, counts) in count_replies(index) {
         if counts.values().sum::<usize>() >= MIN_CALLS_FOR_A_SUCCESS && !counts.contains_key("ok") {
             violations.add(Rule::Progress, format!("no {kind} succeeded: {counts:?}"), []);
+        }
+    }
+}
+
+/// The other peers' successes must not hide a peer that can never save, or never read.
+fn check_each_peer_succeeds(index: &Index<'_>, violations: &mut Violations) {
+    let mut calls_by_peer: BTreeMap<_, Vec<&Call>> = BTreeMap::new();
+    for &call in &index.calls {
+        match call.request {
+            Request::Write(_) => calls_by_peer.entry((&call.peer, "write")).or_default().push(call),
+            Request::Read { .. } => calls_by_peer.entry((&call.peer, "read")).or_default().push(call),
+            _ => {}
+        }
+    }
+    for ((peer, kind), calls) in calls_by_peer {
+        let faults = Vec::from_iter(index.faults.iter().filter(|fault| fault.peers.contains(peer)));
+        let is_undisturbed = |call: &&&Call| {
+            faults.iter().all(|fault| call.end < fault.start || (fault.kind != "Removal" && fault.end < call.start))
+        };
+        if !calls.iter().any(|call| call.reply.is_answer())
+            && calls.iter().filter(is_undisturbed).count() >= MIN_CALLS_FOR_A_SUCCESS
+        {
+            violations.add(Rule::Progress, format!("no {kind} on {peer} succeeded"), calls.last().copied());
         }
     }
 }

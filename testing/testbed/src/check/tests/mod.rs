@@ -403,6 +403,19 @@ fn a_removed_peers_write_may_be_saved_only_by_a_retry_elsewhere() {
 }
 
 #[test]
+fn a_peer_without_a_fault_that_never_succeeds_fails_the_run() {
+    let mut record = RecordBuilder::new();
+    for _ in 0..50 {
+        record.add_read("reader", ReadMode::Local, build_file(2, &[1, 2]));
+        record.add_read("other", ReadMode::Local, build_problem(503, "unavailable"));
+    }
+    record.assert_violations(&[Rule::Progress]);
+    let (start, end, peers) = (Timestamp(0), record.now, vec!["other".to_owned()]);
+    record.entries.push(Entry::Fault(Fault { start, end, kind: "Pause".to_owned(), peers }));
+    record.assert_violations(&[]);
+}
+
+#[test]
 fn too_few_successes_or_an_unwritable_file_fail_the_run() {
     let mut record = RecordBuilder::new();
     for id in 3..6 {
