@@ -1,0 +1,30 @@
+# Old fault runs whose violations were never explained
+
+Found by a model's review of [fault testing](fault-testing.md) and [overload](overload.md). Their records were not kept, and the fault kinds have changed since, so a seed now gives another schedule.
+
+The repeats used a release build of d17f4ca on a shared machine, at load averages of 90 to 300:
+
+```sh
+meshdrive-testbed faults --profile field --sites 10 --servers 10 --laptops 14 --retention 60s --cache-quota 1MB \
+  --workloads directories,large-files,pins,restores,webdav --seed 38 --duration 8m
+```
+
+Where it was measured, the fleet got 3 to 6 cores, while 40 to 57 of its threads were waiting for one.
+
+| Seed | Rate | Result |
+| --- | --- | --- |
+| 34 | 50 | **Progress** (4,957 of 19,723 writes, and no large one) and **Visibility** (45 of 3,133 probes). The audit read every retained version. |
+| 38, twice | 50 | **Progress**, and a removal of two servers did not end in 300 s, so no audit ran. Almost no save succeeded for 2 minutes of the drain. |
+| 38 | 50 | **Progress**, and a server was not ready after 120 s, so no audit ran. |
+| 38 | 10 | Passed: 25 faults, 9,057 versions. That removal took under 50 s. |
+
+No run had a violation of any other rule, apart from the missing audits.
+
+| Old violation | Finding |
+| --- | --- |
+| Seed 34, 31 of Progress; seed 38, Visibility | Both rules fail again when the fleet lacks CPU time, which is the documented limit under overload. |
+| Seed 56, a server not ready after 120 s | The same symptom occurred in seed 38. The server's log shows roster commits that timed out, and its status one shard in `catching_up`. That fits the proposer of a replacement, which is not ready until its roster slot is decided. |
+| Seed 38, 1 of Retention | Not reproduced. The rule also fires if an audit's read hangs for its 40 s and the version expires before the retry. That build had a bound on replies that made large reads that slow. This is an inference. |
+| One unread violation of an overloaded benchmark | Its record is gone. Seeds 1 to 4 of that benchmark each broke Progress. |
+
+**Open.** No repeat at the full rate had enough CPU time. It is not shown whether the drain of seed 38 would stop saves on an idle machine too.
