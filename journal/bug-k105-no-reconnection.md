@@ -10,7 +10,7 @@
 `site set`, `peer set --site` and `join` refuse to take away the last inbound server.
 
 **Why an operator is needed at each site.** A survivor receives packets only from addresses that it has dialled. It dials only addresses that it knew before the loss, and no survivor is reachable
-at any of them. So nothing that happens elsewhere, such as a `join`, can reach it. The earlier expected failure asked for that, and is replaced by the test below.
+at any of them. So nothing that happens elsewhere, such as a `join`, can reach it. The expected failure `no_reconnection_after_loss_of_only_inbound_site.py` asks for that, and stays.
 
 | Option | Why not |
 | --- | --- |
