@@ -4,7 +4,7 @@
 
 **Cause.** The pin kept a name's last version for its next file only after a deletion, or a move within the pin.
 
-**Fix.** It keeps it after any move. While the move out of the pin is the name's newest version, no read gets the kept one.
+**Fix.** It keeps it after any move. While the move out of the pin is the name's newest version, no read gets the kept one. Nor does any once a client has seen that move, which independent testing found missing in the first fix. The event of a deletion now counts as seeing it, too.
 
 **Cost.** Such content is retained 20 s longer.
 

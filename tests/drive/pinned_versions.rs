@@ -390,6 +390,21 @@ async fn file_whose_backup_copy_leaves_the_pin_keeps_its_pinned_version_offline(
 }
 
 #[tokio::test]
+async fn file_whose_move_out_of_the_pin_a_client_has_seen_does_not_return_offline() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    move_path(writer, "maps/a", "backup").await?;
+    let result = laptop.get_info(&parse_path("maps/a"), build_read_options(Consistency::Latest)).await;
+    assert!(matches!(result, Err(DriveError::NotFound { .. })));
+    save_file(writer, "maps/a", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    wait_for_download(laptop).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert!(read_file(laptop, "maps/a", build_read_options(Consistency::Offline)).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
 async fn listing_shows_a_file_set_with_a_deletion_only_when_it_is_local() -> Result<()> {
     let (_fleet, drives, [saved, deleted]) = launch_slow_pin().await?;
     let parts = [(saved, Default::default(), 100 * DOWNLOAD_RATE), (deleted, PartChange::Delete, 0)];

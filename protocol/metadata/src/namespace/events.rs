@@ -74,7 +74,7 @@ impl Namespace {
                     }
                 } else if delivery == Delivery::Events {
                     // A raised read watermark ends the fallback to a pinned version, so only a delivered event raises it.
-                    namespace.metadata_reader.record_returned(version.file_key, version.entry);
+                    namespace.metadata_reader.record_event(version.file_key, &version.entry);
                 }
                 Ok(event)
             }

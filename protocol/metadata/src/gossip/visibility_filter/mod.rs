@@ -161,10 +161,7 @@ impl VisibilityFilter {
                 && !self.would_hide_pinned_version(candidate.file_key, &entry, read)
             {
                 self.record_visibility(candidate.file_key, &entry, is_newest && candidate.is_confirmed);
-                // A deletion has no content, so a client that has seen it has all of that version.
-                if entry.kind == EntryKind::Tombstone && entry.transaction.is_none() {
-                    self.raise_delivered_version(candidate.file_key, entry.version);
-                }
+                self.record_shown_tombstone(candidate.file_key, &entry);
             }
             if result.is_ok() || is_newest {
                 candidate.result = result.map(|()| entry);

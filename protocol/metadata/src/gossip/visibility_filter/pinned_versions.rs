@@ -13,7 +13,7 @@ use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
 use crate::gossip::{MetadataReader, Visibility};
 
-/// Maps a file key to its [`PinnedVersion`], and its [departure key](build_departure_key) to the version of a tombstone.
+/// Maps a file key to its [`PinnedVersion`], and the keys of its [`MoveMark`]s to versions of tombstones.
 const PINNED_VERSIONS: Table = Table(79);
 /// Maps a file key to the version up to which all of its transactions have ended the fallbacks of their parts.
 const DELIVERED_PART_VERSIONS: Table = Table(78);
@@ -25,16 +25,50 @@ struct PinnedVersion {
     delivered_version: Version,
 }
 
-/// Returns the key of the row that names the move which has taken the pinned version of `file_key` out of its pin.
-fn build_departure_key(file_key: FileKey) -> Vec<u8> {
-    [&file_key.to_bytes()[..], &[0]].concat()
+/// What is known of a move that has taken a pinned version from its name. The two may be recorded in either order.
+#[derive(Clone, Copy)]
+enum MoveMark {
+    /// Its destination is outside the pin.
+    Departure = 0,
+    /// A client has seen it.
+    Shown = 1,
+}
+
+fn build_mark_key(file_key: FileKey, mark: MoveMark) -> Vec<u8> {
+    [&file_key.to_bytes()[..], &[mark as u8]].concat()
 }
 
 impl VisibilityFilter {
-    /// Returns whether the newest version of `file_key` is a move out of its pin.
-    fn has_left_pin(&self, file_key: FileKey) -> bool {
-        let version = self.context.environment.database.get_value(PINNED_VERSIONS, &build_departure_key(file_key));
-        version.is_some_and(|version: Version| self.transactions.read_entry(file_key, version + 1).is_none())
+    fn read_mark(&self, file_key: FileKey, mark: MoveMark) -> Option<Version> {
+        self.context.environment.database.get_value(PINNED_VERSIONS, &build_mark_key(file_key, mark))
+    }
+
+    /// Returns whether `version` was moved out of its pin, and a client has seen that or the name has no later file.
+    fn has_left_pin(&self, file_key: FileKey, version: Version) -> bool {
+        self.read_mark(file_key, MoveMark::Departure).is_some_and(|departure| {
+            departure > version
+                && (self.read_mark(file_key, MoveMark::Shown) >= Some(departure)
+                    || self.transactions.read_entry(file_key, departure + 1).is_none())
+        })
+    }
+
+    /// Records that a client sees `entry`, if that is a tombstone.
+    pub(super) fn record_shown_tombstone(&self, file_key: FileKey, entry: &Entry) {
+        if entry.kind != EntryKind::Tombstone {
+            return;
+        }
+        // A deletion has no content, so a client that has seen it has all of that version.
+        if entry.transaction.is_none() {
+            return self.raise_delivered_version(file_key, entry.version);
+        }
+        let _guard = self.pinned_lock.lock();
+        if self.read_pinned_version(file_key).is_some()
+            && self.read_mark(file_key, MoveMark::Shown) < Some(entry.version)
+        {
+            let key = build_mark_key(file_key, MoveMark::Shown);
+            self.context.environment.database.put_value(PINNED_VERSIONS, key, &entry.version);
+            self.watermarks.require_sync();
+        }
     }
 
     fn read_pinned_version(&self, file_key: FileKey) -> Option<PinnedVersion> {
@@ -49,7 +83,7 @@ impl VisibilityFilter {
             Visibility::Returned | Visibility::Pinned => !read.is_latest(),
         };
         let PinnedVersion { entry, delivered_version } = is_permitted.then(|| self.read_pinned_version(file_key))??;
-        (entry.version >= delivered_version.max(read.policy.min_version) && !self.has_left_pin(file_key))
+        (entry.version >= delivered_version.max(read.policy.min_version) && !self.has_left_pin(file_key, entry.version))
             .then_some(entry)
     }
 
@@ -108,7 +142,9 @@ impl VisibilityFilter {
     pub fn record_unpinned(&self, file_key: FileKey) {
         let _guard = self.pinned_lock.lock();
         self.context.environment.database.delete_value(PINNED_VERSIONS, file_key.to_bytes());
-        self.context.environment.database.delete_value(PINNED_VERSIONS, build_departure_key(file_key));
+        for mark in [MoveMark::Departure, MoveMark::Shown] {
+            self.context.environment.database.delete_value(PINNED_VERSIONS, build_mark_key(file_key, mark));
+        }
     }
 
     pub fn get_pinned_entry(&self, file_key: FileKey) -> Option<Entry> {
@@ -147,9 +183,19 @@ impl MetadataReader {
     }
 
     /// Records that the tombstone `version` has moved the pinned version of `file_key` out of its pin. Reads get that
-    /// version again only as the predecessor of a new file under the name.
+    /// version again only as the predecessor of a new file under the name, unless a client has seen the move.
     pub fn record_departure(&self, file_key: FileKey, version: Version) {
-        self.context.environment.database.put_value(PINNED_VERSIONS, build_departure_key(file_key), &version);
+        self.context.environment.database.put_value(
+            PINNED_VERSIONS,
+            build_mark_key(file_key, MoveMark::Departure),
+            &version,
+        );
+    }
+
+    /// Records that a client gets the event of `entry`.
+    pub fn record_event(&self, file_key: FileKey, entry: &Entry) {
+        self.visibility_filter.record_returned(file_key, entry);
+        self.visibility_filter.record_shown_tombstone(file_key, entry);
     }
 
     /// Makes the next [`MetadataReader::sync_watermarks`] cover all rows that have been written so far.
