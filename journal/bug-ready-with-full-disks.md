@@ -9,6 +9,8 @@ Found by model-run independent testing.
 **Fix.** `status` already surveys the servers' disks. It now repeats its count of possible holders without the full ones, and reports `no_space` instead of `ready`
 if too few remain. `rm`, `put`, `sync`, `cluster up` and the web page used `ready` to tell an outage from other errors, and treat `no_space` as before, because reads and deletions work.
 
+The mount's check before a deferred save waited for `ready`, so on a full drive each such `close` then took 10 s and gave `EIO`. Model-run independent testing found that. It now gives `ENOSPC` at once.
+
 **Cost.** `meshdrive status` exits with 5 on a full drive. The metric `meshdrive_ready` asks no other peer and is unchanged; `meshdrive_disk_available_bytes` shows a full server.
 
-**Test.** `peer_is_ready_only_while_three_other_servers_have_space`.
+**Test.** `peer_is_ready_only_while_three_other_servers_have_space`, `close_of_a_redirected_file_on_a_full_drive_reports_no_space`.

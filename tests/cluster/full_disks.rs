@@ -110,6 +110,27 @@ async fn peer_is_ready_only_while_three_other_servers_have_space() -> Result<()>
 
 #[tokio::test]
 #[ignore = "needs root, to mount small file systems"]
+async fn close_of_a_redirected_file_on_a_full_drive_reports_no_space() -> Result<()> {
+    let fleet = launch_small_disks().await?;
+    let (laptop, home) = (&fleet.peers[SERVER_COUNT], tempfile::tempdir()?);
+    laptop.client.create("first", "content").await?;
+    fleet.peers[..2].iter().try_for_each(fill_disk)?;
+    wait_for_problem(&laptop.client, "no_space", "1 are missing").await?;
+    let script = r#"cd; mkdir drive; "$0" --data-dir "$1" mount drive > /dev/null 2>&1 &
+        until [ -e drive/first ]; do sleep 0.1; done
+        { /bin/echo 1; /bin/echo 2; } 2>&1 > drive/new; true"#;
+    // The end of the namespaces ends the mount.
+    let mut command = Command::new("timeout");
+    command.args(["--signal=KILL", "120", "unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
+    command.args(["bash", "-c", script, BINARY]).arg(&laptop.data_directory);
+    command.env("HOME", home.path()).env("XDG_DATA_HOME", home.path()).env("LC_ALL", "C");
+    let output = run_command(&mut command)?;
+    ensure!(output.contains("No space left") && !output.contains("Input/output error"), "{output}");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs root, to mount small file systems"]
 async fn servers_with_two_disks_hold_as_much_as_they_report() -> Result<()> {
     let fleet = provision_small_disks()?;
     for server in &fleet.peers[..SERVER_COUNT] {

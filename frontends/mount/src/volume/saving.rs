@@ -127,13 +127,20 @@ impl Volume {
             Err(error) => return Err(error),
         }
         let wait_until_ready = async {
-            while !self.drive.get_status().await.is_ok_and(|status| status.ready) {
+            loop {
+                if let Ok(status) = self.drive.get_status().await {
+                    match status.problems.into_iter().find(|problem| problem.code == "no_space") {
+                        Some(problem) => return Err(DriveError::NoSpace(problem.detail)),
+                        None if status.ready => return Ok(()),
+                        None => {}
+                    }
+                }
                 tokio::time::sleep(LEASE_POLL_INTERVAL).await;
             }
         };
         let (readiness, space) =
             tokio::join!(tokio::time::timeout(self.timeout, wait_until_ready), self.drive.get_space());
-        readiness.map_err(|_| DriveError::Unavailable(format!("the peer was not ready for {:?}", self.timeout)))?;
+        readiness.map_err(|_| DriveError::Unavailable(format!("the peer was not ready for {:?}", self.timeout)))??;
         let size = writer.draft.get_size();
         match space {
             Ok(space) if space.available_bytes < size => Err(DriveError::NoSpace(format!(
