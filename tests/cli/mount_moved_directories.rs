@@ -297,13 +297,14 @@ async fn shapefile_is_edited_during_a_colleagues_renames() -> Result<()> {
             } print "ended\n"'"#,
     )?;
     program.read_until("ready").await?;
-    for index in 0..RENAME_COUNT {
+    let rename_count = 2 * RENAME_COUNT;
+    for index in 0..rename_count {
         ana.retry_script("rm round").await?;
         ben.retry_script(&format!("meshdrive mv job-{index} job-{}", index + 1)).await?;
     }
     ana.run_script("touch stop").await?;
     assert_eq!(program.read_until("ended").await?, "ended\n");
-    assert_eq!(list_names(&ben, "/").await?, format!("job-{RENAME_COUNT}\n"));
+    assert_eq!(list_names(&ben, "/").await?, format!("job-{rename_count}\n"));
     assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
     Ok(())
 }

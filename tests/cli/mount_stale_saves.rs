@@ -627,7 +627,7 @@ async fn users_take_turns_with_a_backup_of_any_name() -> Result<()> {
             .await?;
     }
     assert_eq!(read_latest(&ben, "notes").await?, "done\n".repeat(5));
-    assert!(list_conflict_copies(&ben).await?.iter().all(|name| !name.ends_with(".old")));
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
     assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
     Ok(())
 }

@@ -67,7 +67,8 @@ fn may_share_redirection(source: &str) -> bool {
     };
     let is_function_or_subshell = |(index, _)| {
         let (before, after) = source.split_at(index);
-        before.trim_end().ends_with('(') || is_redirection(&after[1..])
+        let is_substitution = before.rfind(['(', ')']).is_some_and(|start| before[..=start].ends_with("$("));
+        before.trim_end().ends_with('(') || is_redirection(&after[1..]) && !is_substitution
     };
     let is_shared = |command: &str| {
         let mut words = command.split([' ', '\t', '<', '>']).filter(|word| !word.is_empty());
@@ -90,7 +91,7 @@ mod tests {
             "tar -c . > b 2>&1",
             "awk '{ print $1 }' a > ${name}",
             "for name in a b; do sort $name > $name.out; done\nif true; then cat a > b; fi",
-            "cat $(ls) a \\\n > b",
+            "cat $(ls) \\\n > b",
         ] {
             assert!(!may_share_redirection(source), "{source}");
         }
@@ -100,6 +101,7 @@ mod tests {
             "{ a; b; } \\\n 2>&1 >file",
             "{ { a; b; } } > file",
             "(a; b) 1> file",
+            "(a; b $(c)) > file",
             "for name in a b; do $name; done < list > file",
             "if a; then b; fi > file",
             "case a in a) b; c;; esac > file",
