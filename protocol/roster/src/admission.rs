@@ -1,6 +1,7 @@
 //! The rules that a new record must meet, beyond those of [`crate::state::rules`], to get a vote.
 //!
-//! They do not apply to a certified record. So a release may tighten them, and still read the logs of earlier ones.
+//! They do not apply to a certified record. So a release may tighten them, and still read the logs of earlier ones. But
+//! it must not run beside those: a record that only they have voted for could be neither decided nor replaced.
 
 use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster};

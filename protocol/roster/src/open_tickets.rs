@@ -54,14 +54,18 @@ impl Tickets {
         listed.map(|terms| terms.ticket_key).chain(name_key).collect()
     }
 
-    /// Refuses a ticket that the log does not list, if it or its member's name was revoked under the current key version.
+    /// Returns the keys whose revocation ends the ticket with `terms`. One that was not recorded ends only with its name.
+    pub fn list_revocation_keys(&self, terms: &TicketTerms) -> Vec<PublicKey> {
+        let name_key = (!self.open.contains_key(&terms.ticket_key)).then(|| derive_name_key(&terms.member));
+        [terms.ticket_key].into_iter().chain(name_key).collect()
+    }
+
+    /// Refuses a ticket that the log does not list, if its member's name was removed under the current key version.
     pub fn check_unlisted_ticket(&self, terms: &TicketTerms) -> Result<(), RosterError> {
-        let is_revoked = |key| self.revoked_names.contains(&key);
         require!(
-            self.open.contains_key(&terms.ticket_key)
-                || !(is_revoked(terms.ticket_key) || is_revoked(derive_name_key(&terms.member))),
+            self.open.contains_key(&terms.ticket_key) || !self.revoked_names.contains(&derive_name_key(&terms.member)),
             Forbidden,
-            "a removal or an admin has revoked the ticket; ask an admin for a new one"
+            "a removal has revoked the ticket; ask an admin for a new one"
         );
         Ok(())
     }
@@ -107,6 +111,7 @@ impl Tickets {
                 self.open.extend(issued.iter().map(|terms| (terms.ticket_key, terms.clone())));
                 self.revoked_names.extend(revoked.iter().filter(|key| !self.open.contains_key(key)));
                 self.revoke_tickets(revoked);
+                self.shown.retain(|key, _| !revoked.contains(key));
             }
             RosterChange::SetRole(..) => self.revoke_tickets(&self.list_affected_tickets(roster)),
             _ => {}

@@ -40,12 +40,12 @@ impl Membership {
     pub async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
         let build_change = |roster: &Roster| {
             self.check_admin(roster)?;
-            let mut keys = self.roster.list_open_tickets().into_iter().map(|(terms, _)| terms.ticket_key);
-            let key = keys.find(|&key| format_ticket_id(key).eq_ignore_ascii_case(id.trim()));
+            let mut tickets = self.roster.list_open_tickets().into_iter().map(|(terms, _)| terms);
+            let terms = tickets.find(|terms| format_ticket_id(terms.ticket_key).eq_ignore_ascii_case(id.trim()));
             // A mistaken argument may be the secret ticket itself.
-            let key = key
+            let terms = terms
                 .ok_or_else(|| describe_unknown_name("open ticket with the ID", &format!("{id:.TICKET_ID_LENGTH$}")))?;
-            Ok(Some(RosterChange::ChangeTickets { issued: None, revoked: vec![key] }))
+            Ok(Some(RosterChange::ChangeTickets { issued: None, revoked: self.roster.list_revocation_keys(&terms) }))
         };
         self.commit_change(timeout, build_change).await.map(drop)
     }

@@ -163,6 +163,11 @@ impl RosterStore {
         self.log.lock().tickets.list_ticket_keys(member)
     }
 
+    /// Returns the keys whose revocation ends the ticket with `terms`.
+    pub fn list_revocation_keys(&self, terms: &TicketTerms) -> Vec<PublicKey> {
+        self.log.lock().tickets.list_revocation_keys(terms)
+    }
+
     /// Refuses a ticket that this peer knows to be spent or revoked.
     pub fn check_ticket(&self, terms: &TicketTerms) -> Result<(), RosterError> {
         let log = self.log.lock();

@@ -44,3 +44,16 @@ fn removal_of_a_member_without_peers_revokes_its_ticket() {
     drive.commit_change(0, &drive.create_removal(&[laptop.member.0]));
     assert_eq!(drive.stores[0].list_open_tickets(), []);
 }
+
+/// The previous release votes for this enrolment. If this one refused it, a rolling upgrade could block the slot for good.
+#[test]
+fn unrecorded_ticket_ends_with_its_name_and_not_with_its_key() {
+    let drive = Drive::start();
+    let terms = TicketTerms { member: "invited".to_owned(), ..drive.create_terms(0, 5) };
+    drive.commit_change(1, &Enrol(drive.create_enrolment(&terms, 9)));
+    drive.commit_change(0, &ChangeTickets { issued: None, revoked: vec![terms.ticket_key] });
+    drive.stores[1].validate_change(&Enrol(drive.create_enrolment(&terms, 10))).unwrap();
+    drive.commit_change(0, &ChangeTickets { issued: None, revoked: drive.stores[0].list_revocation_keys(&terms) });
+    let error = drive.stores[1].validate_change(&Enrol(drive.create_enrolment(&terms, 10))).unwrap_err();
+    assert!(error.to_string().contains("revoked"), "{error}");
+}
