@@ -506,7 +506,10 @@ async fn previous_tree_ends_when_a_reply_shows_the_new_one() -> Result<()> {
     for request in REQUESTS {
         let path = format!("maps/{request}/current/withdrawn");
         let result = read_file(laptop, &path, build_read_options(Consistency::Offline)).await;
-        assert_eq!(result.is_ok(), request == "control", "{path}: {result:?}");
+        match request {
+            "control" => assert_eq!(result?, b"first"),
+            _ => assert!(matches!(result, Err(DriveError::NotFound { .. })), "{path}: {result:?}"),
+        }
     }
     Ok(())
 }

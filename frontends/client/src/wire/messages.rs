@@ -36,9 +36,9 @@ pub struct ReadQuery {
     /// How recent the version must be. Default: `local`.
     #[param(inline)]
     pub consistency: Option<Consistency>,
-    /// Reads exactly this version.
+    /// Reads exactly this version. A listing and a history refuse it.
     pub version: Option<u64>,
-    /// Waits for this version or a later one.
+    /// Waits for this version or a later one. A listing refuses it.
     pub min_version: Option<u64>,
     /// On a pinned path, selects the newest version that is completely on this peer.
     pub prefer_pinned: Option<bool>,
@@ -47,7 +47,7 @@ pub struct ReadQuery {
     pub at: Option<String>,
     /// Lists and describes deleted entries too.
     pub deleted: Option<bool>,
-    /// With `version`, and for a history, reads this file, whichever one the path leads to.
+    /// With `version`, and for a history, reads this file, whichever one the path leads to. A listing refuses it.
     pub file_id: Option<String>,
     /// What a history says about moves. Default: `ignore`.
     #[param(inline)]

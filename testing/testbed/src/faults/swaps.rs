@@ -88,7 +88,9 @@ impl SwapWorkload {
                 self.recorder.send_call(endpoint, Request::AddPin { directory: self.format_path(directory) }).await;
                 // A reply without content shows its directory too.
                 let head = Request::Read { path: path.clone(), mode: ReadMode::Pinned, part: ReadPart::Metadata };
-                self.recorder.send_call(endpoint, head).await;
+                if rng.random() {
+                    self.recorder.send_call(endpoint, head).await;
+                }
                 return drop(self.read_file(endpoint, &path, ReadMode::Pinned).await);
             }
             Operation::LeasedWrite => return self.write_under_lease(rng, endpoint, path).await,
