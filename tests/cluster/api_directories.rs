@@ -226,5 +226,10 @@ async fn a_retry_completes_the_undeletion_of_a_moved_directory() -> Result<()> {
 
     restore_tree().await?;
     assert_eq!([read_latest(&ben, "job/plan").await?, read_latest(&ben, "job/new").await?], ["plan", "new"]);
+
+    // That call has refused to delete `new`, so it has stored no report.
+    let directory = ben.create_directory("job").await?;
+    ben.move_path("job", directory["etag"].as_str().context("the reply has no etag")?, "other", None).await?;
+    assert_problem(restore_tree().await, 409, "path_conflict");
     Ok(())
 }

@@ -103,6 +103,9 @@ pub async fn plan_rest_of_undeletion(
         {
             plan_before_move(drive, &deletion.tombstone, baseline, options).await
         }
+        Some(deletion) if deletion.tombstone.version > version => Err(DriveError::PathConflict(format!(
+            "/{root} was deleted or moved again since the first call with this idempotency key"
+        ))),
         _ => plan_undeletion(drive, root, timeout).await,
     }
 }
