@@ -73,3 +73,17 @@ async fn restore_of_a_version_keeps_what_other_parts_gained_before_it_was_replac
     assert_eq!(ana.run_script(PRINT_PARTS).await?, expected);
     Ok(())
 }
+
+#[tokio::test]
+async fn version_never_selects_an_incomplete_or_half_replaced_state() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "save() { text=$1; shift; for name; do echo $text > $name; done; meshdrive put --force --atomic \"$@\" job/; }
+        save first a.shp; save second a.shp a.dbf
+        save first b.shp b.dbf; save second b.dbf; save second b.shp b.dbf",
+    )
+    .await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore job/a.shp 1", 2).await?, &["before job/a.dbf existed"]);
+    assert_contains(&ana.run_failing_script("meshdrive restore job/b.shp 1", 2).await?, &["saved one at a time"]);
+    Ok(())
+}

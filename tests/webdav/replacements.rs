@@ -61,8 +61,18 @@ async fn copy_continues_the_histories_and_deletes_nothing_if_a_file_fails() {
     for path in ["next/plan", "next/new", "next/kind/member", "job/plan", "job/kind", "job/old"] {
         drive.append_as_colleague(path, &path[..3]).await;
     }
+    for path in ["next/dated", "next/a.shp", "next/a.dbf"] {
+        client.expect_status(201, &format!("PUT {path}"), &[("x-oc-mtime", "86400")], "1").await;
+    }
     let onto_job = [("destination", "/dav/job")];
     client.expect_status(204, "COPY next", &onto_job, "").await;
+    for name in ["dated", "a.shp", "a.dbf"] {
+        let properties = client.expect_status(207, &format!("PROPFIND job/{name}"), &[], "").await.text;
+        assert!(!properties.contains("Jan 1970"), "{properties}");
+        for directory in ["job", "next"] {
+            client.expect_status(204, &format!("DELETE {directory}/{name}"), &[], "").await;
+        }
+    }
     assert_eq!(list_latest(&drive, "job").await, ["kind", "new", "plan"]);
     assert_eq!(drive.read_latest("job/plan").await, Some((2, "nex".into())));
     assert_eq!(drive.read_latest("job/kind/member").await, Some((1, "nex".into())));

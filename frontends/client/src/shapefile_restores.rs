@@ -53,6 +53,13 @@ impl ShapefileRestore {
         }
         let paths = Vec::from_iter((0..PART_COUNT).map(|index| name.create_path(index)));
         let current_parts = try_join_all(paths.iter().map(|path| find_file(drive, path, options))).await?;
+        let lacks_part = |index: &usize| sources[*index].is_none() && current_parts[*index].is_some();
+        if let Some(index) = (0..RECORD_PART_COUNT).find(lacks_part).filter(|_| time_ns.is_none()) {
+            return Err(DriveError::InvalidRequest(format!(
+                "version {} of {} was replaced before {} existed; restore a later version, or to a time",
+                source.version, source.path, paths[index]
+            )));
+        }
         let get_content = |info: &Option<VersionInfo>| info.as_ref().map(|info| info.content_id.clone());
         let mut parts = Vec::new();
         for (index, (source, current)) in sources.into_iter().zip(current_parts).enumerate() {
@@ -134,15 +141,21 @@ async fn find_sources(
     let is_in_transaction = |info: &VersionInfo| {
         histories.iter().flatten().any(|other| other.file_id != info.file_id && other.saved_ns == info.saved_ns)
     };
+    let count_record_parts = |time_ns| select_state(time_ns).iter().take(RECORD_PART_COUNT).flatten().count();
+    // A transaction that only adds parts to `source` completes its state.
+    let replaces_parts = |info: &VersionInfo| {
+        is_in_transaction(info) && count_record_parts(info.saved_ns) <= count_record_parts(info.saved_ns - 1)
+    };
     let is_successor = |info: &&VersionInfo| {
-        info.saved_ns > start_ns && (info.content_id != source.content_id || is_in_transaction(info))
+        info.saved_ns > start_ns && (info.content_id != source.content_id || replaces_parts(info))
     };
-    // The last state with `source` undoes the fewest changes. Before a transaction, no save of the parts was half done.
-    let end_ns = match histories[name.index].iter().rfind(is_successor) {
-        None => return Ok(select_state(i64::MAX)),
-        Some(successor) if is_in_transaction(successor) => return Ok(select_state(successor.saved_ns - 1)),
-        Some(successor) => successor.saved_ns,
-    };
+    let Some(successor) = histories[name.index].iter().rfind(is_successor) else { return Ok(select_state(i64::MAX)) };
+    // The last state with `source` undoes the fewest changes. A part that was saved alone may belong to the next one.
+    let (end_ns, last_state) = (successor.saved_ns, select_state(successor.saved_ns - 1));
+    let is_settled = |info: &VersionInfo| info.saved_ns <= start_ns || is_in_transaction(info);
+    if is_in_transaction(successor) && last_state.iter().take(RECORD_PART_COUNT).flatten().all(is_settled) {
+        return Ok(last_state);
+    }
     histories.iter_mut().for_each(|versions| versions.retain(|info| info.saved_ns < end_ns));
     let is_shapefile = histories[MAIN_PART].iter().any(is_file);
     for index in (0..RECORD_PART_COUNT).filter(|index| is_shapefile && *index != name.index) {

@@ -36,7 +36,8 @@ impl TreeStep {
 
     /// Commits all changes or none, and returns the version that each has saved.
     ///
-    /// `options` gives the idempotency key and the timeout, and `get_lease_epoch` the leases that the caller holds.
+    /// `options` gives the idempotency key, the timeout and any attributes that files get instead of their past ones, and
+    /// `get_lease_epoch` the leases that the caller holds.
     pub async fn apply_to(
         &self,
         drive: &dyn Drive,
@@ -77,6 +78,7 @@ impl TreeChange {
     async fn prepare_part(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<FileSetPart> {
         let (mut path, mut base_etag, mut lease_epoch) =
             (self.path.clone(), self.base_etag.clone(), options.lease_epoch);
+        let attributes = options.attributes;
         match (&self.displacement, self.action) {
             (None, _) => {}
             (Some(displacement), TreeAction::Restore) => displacement.free_path(drive, &path, options).await?,
@@ -94,7 +96,7 @@ impl TreeChange {
             Some(_) => PartChange::Replace,
             None => PartChange::Delete,
         };
-        let (attributes, body) = (Attributes::default(), Bytes::new().into());
+        let body = Bytes::new().into();
         Ok(FileSetPart { path, base_etag, lease_epoch, attributes, change, body })
     }
 

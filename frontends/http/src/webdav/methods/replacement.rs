@@ -6,10 +6,11 @@
 use std::collections::HashMap;
 
 use futures::StreamExt;
+use jiff::Timestamp;
 use meshdrive_client::insert_label;
 use meshdrive_client::trees::{StartTime, TreePlan, TreeStep};
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
+    Attributes, Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -80,7 +81,13 @@ impl WebDav {
             if errors.lock().is_final() {
                 return;
             }
-            match step.apply_to(&*self.drive, WriteOptions::default(), &get_lease_epoch).await {
+            // With the source's time, a mirror that compares sizes and times could miss the change.
+            let attributes =
+                Attributes { modified_ns: Some(Timestamp::now().as_nanosecond() as i64), ..Attributes::default() };
+            match step
+                .apply_to(&*self.drive, WriteOptions { attributes, ..WriteOptions::default() }, &get_lease_epoch)
+                .await
+            {
                 Ok(versions) => versions.iter().for_each(|saved| self.record_copy_step(request, &files, saved)),
                 Err(error) => {
                     let change = &step.get_changes()[0];
