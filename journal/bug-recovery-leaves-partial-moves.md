@@ -10,9 +10,11 @@
 
 | Lost | Rule |
 | --- | --- |
-| Another part | The parts of such a transaction are visible one by one. No peer has an older state of those that remain. |
+| Another part | Nothing waits for a part of such a transaction that a fetch does not find. The others are still visible together. |
 | The deciding slot, which no acceptor has although the head is later, or the slot before it | The intent is aborted. That keeps the source of a move, so nothing more is lost. |
 
-**Cost.** A moved file can have both names. After a recovery, an old part with unavailable content no longer hides the other parts of its file set.
+**Cost.** A moved file can have both names.
+
+A first version showed all such parts one by one. Model-run independent testing found that a survivor then fell back to the version that it had shown earlier, and mixed a file set.
 
 **Tests.** `protocol/metadata/tests/gossip/recovery.rs`.

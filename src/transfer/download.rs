@@ -4,6 +4,7 @@ pub mod units;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -35,6 +36,9 @@ const MAX_LINK_COUNT: usize = 40;
 const MAX_NAME_BYTES: usize = 255;
 /// Bounds the delay of a download at a site that is cut off.
 const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Whether a lookup of a base version has failed during this command.
+static HAS_VERSION_CHECK_FAILED: AtomicBool = AtomicBool::new(false);
 
 pub struct Downloader<'a> {
     pub session: &'a Session,
@@ -173,9 +177,14 @@ impl Downloader<'_> {
             return Ok(false);
         };
         let timeout = self.options.timeout.min(VERSION_CHECK_TIMEOUT);
+        // A site that is cut off must still get later versions, and without a timeout for each.
+        let is_no_later = file_id == info.file_id && parse_etag_version(&base.etag) >= Some(info.version);
+        if !is_no_later && HAS_VERSION_CHECK_FAILED.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
         let result = is_version_undone(&self.session.drive, &info.path, (&file_id, &base.etag), timeout).await;
-        // A site that is cut off must still get later versions.
-        Ok(result.unwrap_or(file_id == info.file_id && parse_etag_version(&base.etag) >= Some(info.version)))
+        HAS_VERSION_CHECK_FAILED.fetch_or(result.is_err(), Ordering::Relaxed);
+        Ok(result.unwrap_or(is_no_later))
     }
 
     /// Returns the journal and the log beside `target_path` that the drive lacks, if `new_path` is a database. SQLite

@@ -96,3 +96,16 @@ fn intent_is_aborted_if_a_recovery_has_lost_the_slot_before_its_primary_slot() {
     let decision = cluster.get_peer(SURVIVOR).consensus.proposer.decide_intent(head.get_intent().unwrap(), SECOND * 10);
     assert!(!cluster.block_on(decision).unwrap());
 }
+
+#[test]
+fn parts_of_a_complete_file_set_are_not_mixed_after_a_recovery() {
+    let (cluster, [primary, secondary]) = start_with_two_files();
+    let pair = FilePair { primary: (primary, 2), primary_slot: 2, secondary: (secondary, 2) };
+    cluster.commit_intent(&pair);
+    cluster.commit_primary(&pair);
+    cluster.run_for(SECOND * 30);
+    recover_drive(&cluster);
+    assert_eq!(cluster.read_version(SURVIVOR, primary, LOCAL).unwrap(), 2);
+    cluster.set_available(secondary, 2, false);
+    assert_ne!(cluster.read_version(SURVIVOR, secondary, LOCAL).ok(), Some(1));
+}

@@ -368,7 +368,7 @@ impl VisibilityFilter {
         let mut parts = Vec::new();
         // For each other directory, whether its parts include one that is no tombstone.
         let mut directories = BTreeMap::new();
-        for (part_key, version) in iterate_other_parts(entry) {
+        for (part_key, version) in self.transactions.iterate_remaining_parts(entry) {
             let newest = self.transactions.read_entry(part_key, version)?;
             *directories.entry(part_key.directory).or_insert(false) |= newest.kind != EntryKind::Tombstone;
             parts.extend((newest.version == version).then_some((part_key, newest)));
@@ -411,7 +411,8 @@ impl VisibilityFilter {
     }
 
     fn build_part_watermarks(&self, entry: &Entry) -> Vec<(FileKey, ReadWatermark)> {
-        iterate_other_parts(entry)
+        self.transactions
+            .iterate_remaining_parts(entry)
             .map(|(part_key, version)| (part_key, self.build_watermark(part_key, version)))
             .collect()
     }

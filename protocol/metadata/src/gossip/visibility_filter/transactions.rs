@@ -63,13 +63,15 @@ impl Transactions {
     }
 
     /// Returns the ID of the transaction of `entry`, unless it has none or this peer has returned it.
-    ///
-    /// One from before a lossy recovery counts as returned. Another part may be gone for good, and no peer has an older
-    /// state of those that remain: the survivors have merged their heads, and laptops have discarded theirs.
     pub fn find_unreturned_transaction(&self, entry: &Entry) -> Option<TransactionId> {
         let id = entry.transaction.as_ref()?.id;
-        (!self.context.roster.get_roster().predates_lossy_recovery(entry)).then_some(())?;
         self.context.environment.database.get(RETURNED_TRANSACTIONS, &id.0).is_none().then_some(id)
+    }
+
+    /// Returns the other parts of the transaction of `entry`, except unknown ones that a recovery since may have lost.
+    pub fn iterate_remaining_parts(&self, entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
+        let is_complete = !self.context.roster.get_roster().predates_lossy_recovery(entry);
+        iterate_other_parts(entry).filter(move |&(key, version)| is_complete || self.read_entry(key, version).is_some())
     }
 
     pub fn record_returned(&self, entry: &Entry) {
