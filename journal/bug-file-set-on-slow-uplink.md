@@ -14,7 +14,7 @@ They also overtook the content that their votes needed, so servers filled their 
 | The content first, and then batches of about 1 s that begin with 2 intents (chosen) | Passed in 6 of 6 runs, and at 50 kB/s |
 | A shorter intent | Not built: it changes a signed format |
 
-**Cost.** A set of more than 13 files takes up to 6 more round trips, and more where a round trip takes over 500 ms. Smaller sets and moves are unchanged.
+**Cost.** A set of more than 13 files takes up to 6 more round trips, and more where a round trip takes over 500 ms. Model-run independent testing measured 157 s instead of 83 s at a round trip of 1.2 s. Smaller sets and moves are unchanged.
 
 **Test.** `file_set_whose_records_take_longer_than_the_timeout_is_saved`.
 

@@ -6,5 +6,5 @@ Found by CI: `patched_version_survives_the_loss_of_its_writer_and_two_holders` s
 If a voter leaves a ping unanswered for 15 ms, the writer also sends a copy to a second server of its own site, so that a paused server costs no round trip. Busy loops did not
 reproduce that in over 40 runs. Pausing 4 servers for 60 ms did: 10 of 18 saves had 6 copies, against 0 of 18 without the pause.
 
-**Replacement.** The first version may go to each of the 6 servers once. The patches together must be smaller than one copy, however few copies the first version had. That is the old limit
+**Replacement.** The first version may go to each of the 6 servers once. All 12 patches, counted from the return of that save, must together be smaller than one copy, however few copies the first version had. That is the old limit
 for 5 copies, and stricter for fewer.

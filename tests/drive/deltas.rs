@@ -67,15 +67,14 @@ async fn patched_version_survives_the_loss_of_its_writer_and_two_holders() -> Re
     let (writer, reader) = (&fleet.peers[6], &fleet.peers[7]);
     let mut content = build_content(1, 300_000);
     let mut saved = writer.client.create("plan.dwg", content.clone()).await?;
-    let mut sent_counts = Vec::new();
+    // The first version goes to its 5 voters, and to the sixth server if one of them answers a ping late.
+    let initial_bytes = count_object_bytes(writer, "sent").await?;
+    ensure!(initial_bytes < 6.0 * (300_000.0 + MAX_RECEIVED_BYTES));
     for round in 0..12 {
         content.splice(round * 20_000..round * 20_000, *b"inserted");
         saved = writer.client.overwrite("plan.dwg", &saved.etag, content.clone()).await?;
-        sent_counts.push(count_object_bytes(writer, "sent").await?);
     }
-    // The first version goes to its 5 voters, and to the sixth server if one of them answers a ping late.
-    let copy_count = (sent_counts[0] / 300_000.0).floor();
-    ensure!(copy_count <= 6.0 && sent_counts[11] < (copy_count + 1.0) * 300_000.0, "{sent_counts:?}");
+    ensure!(count_object_bytes(writer, "sent").await? - initial_bytes < 300_000.0);
     writer.kill()?;
     for holder in fleet.peers.iter().filter(|peer| saved.replicas[..2].contains(&peer.spec.name)) {
         holder.kill()?;
