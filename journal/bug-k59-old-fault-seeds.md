@@ -17,6 +17,7 @@ Where it was measured, the fleet got 3 to 6 cores, while 40 to 57 of its threads
 | 38, twice | 50 | **Progress**, and a removal of two servers did not end in 300 s, so no audit ran. Almost no save succeeded for 2 minutes of the drain. |
 | 38 | 50 | **Progress**, and a server was not ready after 120 s, so no audit ran. |
 | 38 | 10 | Passed: 25 faults, 9,057 versions. That removal took under 50 s. |
+| 56, with `pinned-writes` and `--watcher-stride 4` | 10 | Passed: 6,818 versions. It was not run at the full rate. |
 
 No run had a violation of any other rule, apart from the missing audits.
 
