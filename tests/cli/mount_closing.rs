@@ -193,7 +193,11 @@ async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
         ("perl -e 'kill 9, $$'", "old\n"),
         ("{ /bin/echo first; kill -9 $$; }", "old\n"),
         ("{ /bin/echo first; perl -e '$SIG{INT} = q(DEFAULT); kill 2, $$'; }", "old\n"),
-        ("{ /bin/echo first; perl -e 'fork or kill 2, $$; wait'; }", "old\n"),
+        (
+            "{ /bin/echo first; (read process_id rest < /proc/self/stat; kill -INT $process_id; for _ in 1 2; do :; done); }",
+            "old\n",
+        ),
+        ("{ /bin/echo first; perl -e 'fork or kill 2, $$; wait'; }", "first\n"),
         ("{ /bin/echo first; perl -e 'kill 15, $$'; }", "first\n"),
         ("{ /bin/echo first; timeout -s INT 0.1 sleep 60; }", "first\n"),
         ("{ perl -e 'kill 15, $$' & wait; }", ""),

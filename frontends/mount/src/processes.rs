@@ -200,6 +200,7 @@ pub struct ChildRole {
     pub is_command: bool,
     /// Whether it is in the foreground of a terminal, where Ctrl-C reaches it.
     pub is_in_foreground: bool,
+    pub parent_id: i32,
 }
 
 pub async fn find_child_role(thread_id: u32) -> ChildRole {
@@ -208,7 +209,7 @@ pub async fn find_child_role(thread_id: u32) -> ChildRole {
         let own_ignored_signals = stat.sigignore & !Process::new(stat.ppid)?.stat()?.sigignore;
         let is_background_job = own_ignored_signals & 1 << (Signal::INT.as_raw() - 1) != 0;
         let is_command = !is_background_job && stat.flags & StatFlags::PF_FORKNOEXEC.bits() == 0;
-        Ok(ChildRole { is_command, is_in_foreground: stat.tpgid == stat.pgrp })
+        Ok(ChildRole { is_command, is_in_foreground: stat.tpgid == stat.pgrp, parent_id: stat.ppid })
     })
     .await
 }

@@ -224,7 +224,9 @@ fn is_pending_overwrite(file: &OpenFile, writer: &Writer) -> bool {
 /// signals also end the helpers of a program that succeeds.
 async fn record_idle_exit(thread_id: u32, file: &OpenFile) {
     let is_interruption = |signal, role: ChildRole| {
-        signal == Signal::INT.as_raw() && role.is_in_foreground
+        // A copy of the opener is a subshell. A copy of another program is its worker, which it may end with `SIGINT`.
+        let is_part_of_command = role.is_command || role.parent_id == file.opener.process.process_id;
+        signal == Signal::INT.as_raw() && role.is_in_foreground && is_part_of_command
             || signal != Signal::PIPE.as_raw() && role.is_command && !file.has_been_written.load(Ordering::Relaxed)
     };
     if file.may_have_overwritten()
