@@ -28,4 +28,6 @@ No run had a violation of any other rule, apart from the missing audits.
 | Seed 38, 1 of Retention | Not reproduced. The rule also fires if an audit's read hangs for its 40 s and the version expires before the retry. That build had a bound on replies that made large reads that slow. This is an inference. |
 | One unread violation of an overloaded benchmark | Its record is gone. Seeds 1 to 4 of that benchmark each broke Progress. |
 
-**Open.** No repeat at the full rate had enough CPU time. It is not shown whether the drain of seed 38 would stop saves on an idle machine too.
+On the same machine with little else running (load average about 25), seed 38 passed at the full rate on e47add5: 24 faults, among them a drain and a retirement, 25,294 versions and no violation. That was one run.
+
+**Open.** Seeds 34 and 56 have had no run at the full rate with enough CPU time.

@@ -61,7 +61,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 ## d17f4ca
 
-- In 2 fault runs that lacked CPU time, a drain stopped nearly all saves for 2 minutes ([seed 38](bug-k59-old-fault-seeds.md)). In one, `content_unavailable` appeared for 30 s after a partition.
+- In 2 fault runs that lacked CPU time, and not in a later one that had it, a drain stopped nearly all saves for 2 minutes ([seed 38](bug-k59-old-fault-seeds.md)). In one, `content_unavailable` appeared for 30 s after a partition.
 - Core, once each: after a pinned directory and a file swapped names, the name gave 503 offline; `Meshdrive-Parent-Id` of a removed directory creates it again; `PATCH` of a symbolic link makes it a file; a file set ignores `Meshdrive-Mode`.
 - Core, by reading: the keyed retry of a tree restore refuses a `(replaced version ...)` file that its first call left, and that of an undeletion which stored no report gets 400. A server's cache index is not synced at a read.
 - Operator: a live `cp` of `state/` sometimes counts as corrupt. By reading, a draining server that imports its packs adopts nothing, so `peer remove` could return while it has last copies.
@@ -75,3 +75,10 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 - An admission rule of the roster that a release tightens can block the roster log in a rolling upgrade, if old acceptors have voted for an entry that it refuses.
 - Mount: a program that prints and then reopens its output as a pipe saves two versions under `sh -c`. Just after `tar xf` of only a `.dbf`, a `latest` read had the old table.
+- Mount: renaming a WAL database after an own commit, and then a current `cp`, leaves a copy of the user's own version.
+
+## e47add5
+
+- `restore a/b/f` below a deleted `a` still makes `restore -r a` fail with "is not deleted".
+- Mount: an `rsync` that is terminated during the `.shp` leaves the new `.dbf` beside the old geometry, if the record counts agree.
+- The rule that each peer makes progress counts a 404 as a success. The rule for pinned reads in swapped directories accepts 503.
