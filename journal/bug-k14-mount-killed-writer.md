@@ -8,7 +8,7 @@ Model-run independent testing found it. A program was killed after 1 of 5 MB, an
 that is how loggers end. The flag `PF_SIGNALED` alone is also set in the other threads of a process that exits normally, so the exit status counts too.
 
 `dash` and `timeout` open the file themselves, so a program that was killed before its first write left an empty version. The death of a process that has only inherited the descriptor now counts
-if it is a foreground command and nothing was written yet, or if `SIGINT` has ended it in the foreground of a terminal. That includes a subshell, as at the end of a pipeline, which a later test found missing. Counting every forked process then left the output of a program unsaved that ends its worker with `SIGINT`, so only the opener's own children count. Counting every signal was rejected: scripts end their helpers with `SIGTERM`, and pipelines with `SIGPIPE`.
+if it is a foreground command and nothing was written yet, or if `SIGINT` has ended it in the foreground of a terminal. That includes a subshell, as at the end of a pipeline, which a later test found missing. Counting every forked process then left the output of a program unsaved that ends its worker with `SIGINT`, so only the opener's own children count. That leaves a Ctrl-C open which ends only a worker, whose parent handles it: `interruption_that_a_workers_parent_handles_leaves_the_saved_version` is expected to fail. Counting every signal was rejected: scripts end their helpers with `SIGTERM`, and pipelines with `SIGPIPE`.
 
 **Cost.** The output of `program > existing-file` that Ctrl-C ends is an unsaved edit.
 

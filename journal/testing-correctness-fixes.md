@@ -82,15 +82,16 @@ now a known issue, and `move_into_itself_through_an_old_path_is_refused` ends be
 | ba25954 | Fixes of storage and the network | 3 | 2 |
 | e47add5 | Repairs of the clients | 8 | 5 |
 | e47add5 | Fixes of restores and recovery | 5 | 2 |
+| 6c06ae3 | The later repairs, for under 10 minutes | 2 | 1 |
 
-The regressions that remain are in the README or the [leads](open-leads.md): needless conflict copies, and a refused range of rclone.
+The repair of the last regression has had no independent test. The regressions that remain are in the README or the [leads](open-leads.md): needless conflict copies, and a refused range of rclone.
 
 | Test that a review found weaker | State |
 | --- | --- |
 | The rename phase of the applications test | Stricter than at d17f4ca. `rsync` may still fail until 2 s after a rename, which is over 70% of the phase; e9fcda0 allowed no such failure. |
 | `rotations_and_backups_are_not_stale_…` | It expects a conflict copy where it expected `ESTALE`, which was a bug. Refusals of an open editor and of a shapefile have their own tests. |
 | `file_whose_read_has_found_nothing_does_not_return_offline` | Its case that required the previous tree after a 404 in the new one now forbids it. |
-| `patched_version_survives_…` | Its first version may have a sixth copy, which a hedge sends: 10 of 18 runs with servers paused for 60 ms. The patches keep their bound. |
+| `patched_version_survives_…` | Its first version may have a sixth copy, which a hedge sends: 10 of 18 runs with servers paused for 60 ms. The patches keep their bound. A review calls it slightly looser: the total may be 2.13 MB instead of 1.8 MB, and it does not check that the sixth copy was a hedge. |
 | `renamed_file_and_directory_keep_…` | The read just after the outage is now an expected failure, in `pinned_file_is_unreadable_after_move.py`. |
 | `copy_by_a_user_who_has_only_saved_…`, the slow `rsync` of a shapefile | Each lost an input with a fix that was undone. Those inputs are expected failures. |
 | `interrupted_redirection_leaves_the_saved_version` | Its forked `perl` was a worker, whose death must not count. A subshell is a new input. The first form of that input failed, because a subshell of `bash` exits with 0 if `kill` is its last command. |

@@ -187,6 +187,37 @@ async fn close_of_the_only_command_of_a_redirection_saves_before_the_shell_close
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
+async fn script_that_inherits_a_redirection_saves_one_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    std::fs::write(ana.get_path("script"), "/bin/echo first\n/bin/echo second\ntrue\n")?;
+    for (index, shell) in ["bash -c '", "dash -c 'exec "].into_iter().enumerate() {
+        // The first run creates the file, and the second overwrites it.
+        let run = format!("{shell}dash script > drive/log-{index}'");
+        ana.run_script(&format!("{run}; {run}")).await?;
+        let sizes =
+            format!("meshdrive log --json --consistency latest log-{index} | grep -o '.size.:[0-9]*' | cut -d : -f 2");
+        assert_eq!(ben.run_script(&sizes).await?, "13\n13\n", "{shell}");
+    }
+    Ok(())
+}
+
+/// Runs a program in the foreground of a terminal, where it does not ignore `SIGINT`.
+const RUN_IN_TERMINAL: &str = r#"/usr/bin/python3 -c 'import os, pty, signal, sys; signal.signal(2, signal.SIG_DFL)
+process_id, _ = pty.fork(); os.wait() if process_id else os.execvp(sys.argv[1], sys.argv[1:])'"#;
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+#[should_panic(expected = "the partial output was saved")]
+async fn interruption_that_a_workers_parent_handles_leaves_the_saved_version() {
+    let (_fleet, ana, ben) = launch_mounted_drive().await.unwrap();
+    let script = "{ /bin/echo first; perl -e 'fork or kill 2, $$; wait; exit 130'; } > drive/log\ntrue\n";
+    std::fs::write(ana.get_path("script"), script).unwrap();
+    ana.run_script(&format!("echo old > drive/log; {RUN_IN_TERMINAL} bash script")).await.unwrap();
+    assert_eq!(ben.run_script(READ_LOG).await.unwrap(), "old\n", "the partial output was saved");
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
 async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     for (commands, expected_content) in [
@@ -205,10 +236,7 @@ async fn interrupted_redirection_leaves_the_saved_version() -> Result<()> {
     ] {
         std::fs::write(ana.get_path("script"), format!("{commands} > drive/log\ntrue\n"))?;
         for shell in ["dash", "bash"] {
-            // The shell is in the foreground of a terminal, and does not ignore `SIGINT`.
-            let terminal = r#"/usr/bin/python3 -c 'import os, pty, signal, sys; signal.signal(2, signal.SIG_DFL)
-process_id, _ = pty.fork(); os.wait() if process_id else os.execvp(sys.argv[1], sys.argv[1:])'"#;
-            ana.run_script(&format!("echo old > drive/log; {terminal} {shell} script")).await?;
+            ana.run_script(&format!("echo old > drive/log; {RUN_IN_TERMINAL} {shell} script")).await?;
             assert_eq!(ben.run_script(READ_LOG).await?, expected_content, "{shell}: {commands}");
         }
     }

@@ -19,19 +19,24 @@ const OPENING_WORDS: [&str; 9] = ["{", "!", "if", "then", "elif", "else", "while
 /// These define a function, make a redirection permanent, or run source text that is not known.
 const INDIRECT_COMMANDS: [&str; 7] = ["function", "exec", "eval", ".", "source", "command", "alias"];
 
-/// Returns whether the process is a shell whose source text is known, and redirects only single commands. A script below
-/// `mount_point` is not read, because the mount would wait for itself.
-pub async fn has_only_simple_redirections(process_id: i32, mount_point: PathBuf) -> bool {
+/// Returns the command line of the process, if it is one of [`SHELL_EXECUTABLES`].
+pub async fn read_shell_arguments(process_id: i32) -> Option<Vec<String>> {
     query_proc(move || {
         let process = Process::new(process_id)?;
         let executable = process.exe()?;
-        if !SHELL_EXECUTABLES.iter().any(|name| executable.ends_with(name)) {
-            return Ok(false);
-        }
-        let source = find_source(process_id, &process.cmdline()?, &mount_point);
-        Ok(source.is_some_and(|source| !may_share_redirection(&source)))
+        SHELL_EXECUTABLES.iter().any(|name| executable.ends_with(name)).then(|| process.cmdline()).transpose()
     })
     .await
+}
+
+/// Returns whether the process still is the shell with `arguments`, and its source text is known and redirects only single
+/// commands. A script below `mount_point` is not read, because the mount would wait for itself.
+pub async fn has_only_simple_redirections(process_id: i32, arguments: Vec<String>, mount_point: PathBuf) -> bool {
+    read_shell_arguments(process_id).await.as_ref() == Some(&arguments)
+        && query_proc(move || {
+            Ok(find_source(process_id, &arguments, &mount_point).is_some_and(|source| !may_share_redirection(&source)))
+        })
+        .await
 }
 
 fn find_source(process_id: i32, arguments: &[String], mount_point: &Path) -> Option<String> {

@@ -144,8 +144,9 @@ impl Volume {
     /// Returns whether the parent of the thread is a shell that has opened `file` for this command alone.
     async fn is_only_command(&self, thread_id: u32, file: &OpenFile) -> bool {
         let opener_id = file.opener.process.process_id;
+        let Some(arguments) = file.shell_arguments.clone() else { return false };
         find_parent_id(thread_id).await == Some(opener_id)
-            && has_only_simple_redirections(opener_id, self.mount_point.clone()).await
+            && has_only_simple_redirections(opener_id, arguments, self.mount_point.clone()).await
     }
 
     async fn is_inherited(&self, file: &OpenFile) -> bool {

@@ -20,6 +20,7 @@ use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Writer};
 use crate::lease_records::RecordedLease;
+use crate::processes::shells::read_shell_arguments;
 use crate::processes::{Caller, has_loaded_library, identify_caller};
 use crate::sqlite::Sidecar;
 
@@ -176,6 +177,7 @@ impl Volume {
             return Ok(created);
         }
         let opener = identify_caller(thread_id).await;
+        let shell_arguments = read_shell_arguments(opener.process.process_id).await;
         let lease = match self
             .take_earlier_lease(thread_id, &path)
             .map(Ok)
@@ -215,7 +217,7 @@ impl Volume {
         inode.state.lock().reserved_file_id = writer.get_file_id(None);
         *inode.writer.write().await = Some(writer);
         self.last_created_files.lock().insert(opener.process, Arc::downgrade(&inode));
-        let file = OpenFile::from_creation(Arc::clone(&inode), opener, flags);
+        let file = OpenFile { shell_arguments, ..OpenFile::from_creation(Arc::clone(&inode), opener, flags) };
         Ok((inode, self.register_open_file(file)))
     }
 }

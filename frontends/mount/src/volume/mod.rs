@@ -87,6 +87,8 @@ pub struct OpenFile {
     is_counting_reads: AtomicBool,
     /// The process ID that the kernel had allocated last when the file was opened for writing.
     last_process_id: Option<u32>,
+    /// The command line of the shell that has opened the file for writing. Its process may execute another script later.
+    shell_arguments: Option<Vec<String>>,
     /// The processes that have changed the file through this handle and not closed it.
     writing_processes: Mutex<HashSet<i32>>,
     last_writing_thread: AtomicU32,
@@ -108,6 +110,7 @@ impl OpenFile {
             has_been_read: false.into(),
             is_counting_reads: false.into(),
             last_process_id: flags.intersects(OFlags::WRONLY | OFlags::RDWR).then(read_last_process_id).flatten(),
+            shell_arguments: None,
             writing_processes: Mutex::default(),
             last_writing_thread: AtomicU32::default(),
             has_been_written: false.into(),

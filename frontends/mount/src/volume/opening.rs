@@ -17,6 +17,7 @@ use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState, Writer};
 use crate::lease_records::RecordedLease;
 use crate::processes::identify_caller;
+use crate::processes::shells::read_shell_arguments;
 
 /// The repeated `open` follows its lookup at once. A later one is a new call, and checks the version itself.
 const MAX_REOPENING_DELAY: Duration = Duration::from_secs(1);
@@ -78,6 +79,9 @@ impl Volume {
         let opener = identify_caller(thread_id).await;
         let is_layer = is_layer_opening(opener, &inode.get_path(), flags).await;
         let mut file = OpenFile { is_layer, ..OpenFile::new(Arc::clone(&inode), opener, flags) };
+        if file.is_writable() {
+            file.shell_arguments = read_shell_arguments(opener.process.process_id).await;
+        }
         if inode.is_sidecar() {
             return self.open_sidecar(file).await;
         }
