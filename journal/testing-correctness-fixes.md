@@ -83,8 +83,9 @@ now a known issue, and `move_into_itself_through_an_old_path_is_refused` ends be
 | e47add5 | Repairs of the clients | 8 | 5 |
 | e47add5 | Fixes of restores and recovery | 5 | 2 |
 | 6c06ae3 | The later repairs, for under 10 minutes | 2 | 1 |
+| dc71fdc | The repair of that regression, for 3 minutes | 2 | 2 |
 
-The repair of the last regression has had no independent test. The regressions that remain are in the README or the [leads](open-leads.md): needless conflict copies, and a refused range of rclone.
+The repair of the last two regressions has had no independent test. The regressions that remain are in the README or the [leads](open-leads.md): needless conflict copies, and a refused range of rclone.
 
 | Test that a review found weaker | State |
 | --- | --- |

@@ -201,6 +201,18 @@ async fn script_that_inherits_a_redirection_saves_one_version() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn script_that_runs_itself_with_a_redirection_saves_one_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let script = "if [ -z $IS_CHILD ]; then\nIS_CHILD=1 dash script > drive/log &\nwait\nexit\nfi\n/bin/echo first\n/bin/echo second\ntrue\n";
+    std::fs::write(ana.get_path("script"), script)?;
+    ana.run_script("dash script").await?;
+    assert_eq!(ben.run_script(READ_LOG).await?, "first\nsecond\n");
+    assert_eq!(ben.collect_field("meshdrive log --json --consistency latest log", "version").await?.len(), 1);
+    Ok(())
+}
+
 /// Runs a program in the foreground of a terminal, where it does not ignore `SIGINT`.
 const RUN_IN_TERMINAL: &str = r#"/usr/bin/python3 -c 'import os, pty, signal, sys; signal.signal(2, signal.SIG_DFL)
 process_id, _ = pty.fork(); os.wait() if process_id else os.execvp(sys.argv[1], sys.argv[1:])'"#;

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use procfs::process::Process;
+use procfs::process::{Process, StatFlags};
 
 use super::query_proc;
 
@@ -19,12 +19,15 @@ const OPENING_WORDS: [&str; 9] = ["{", "!", "if", "then", "elif", "else", "while
 /// These define a function, make a redirection permanent, or run source text that is not known.
 const INDIRECT_COMMANDS: [&str; 7] = ["function", "exec", "eval", ".", "source", "command", "alias"];
 
-/// Returns the command line of the process, if it is one of [`SHELL_EXECUTABLES`].
+/// Returns the command line of the process, if it is one of [`SHELL_EXECUTABLES`]. A subshell has none, because it can
+/// execute the same command line again.
 pub async fn read_shell_arguments(process_id: i32) -> Option<Vec<String>> {
     query_proc(move || {
         let process = Process::new(process_id)?;
         let executable = process.exe()?;
-        SHELL_EXECUTABLES.iter().any(|name| executable.ends_with(name)).then(|| process.cmdline()).transpose()
+        let is_shell = SHELL_EXECUTABLES.iter().any(|name| executable.ends_with(name))
+            && process.stat()?.flags & StatFlags::PF_FORKNOEXEC.bits() == 0;
+        is_shell.then(|| process.cmdline()).transpose()
     })
     .await
 }
@@ -77,8 +80,14 @@ fn may_share_redirection(source: &str) -> bool {
     };
     let is_shared = |command: &str| {
         let mut words = command.split([' ', '\t', '<', '>']).filter(|word| !word.is_empty());
-        let name = words.find(|word| !OPENING_WORDS.contains(word) && !word.contains('=')).unwrap_or_default();
-        INDIRECT_COMMANDS.contains(&&*name.replace(['\\', '"', '\''], ""))
+        let is_name = |word: &&str| !OPENING_WORDS.contains(word) && !word.contains('=');
+        let is_indirect = |word: &str| INDIRECT_COMMANDS.contains(&&*word.replace(['\\', '"', '\''], ""));
+        let name = words.find(is_name).unwrap_or_default();
+        // After a redirection that precedes the name, any word can be the name.
+        let is_name_late =
+            command.split([' ', '\t']).filter(|word| !word.is_empty()).find(is_name).is_some_and(is_redirection);
+        is_indirect(name)
+            || is_name_late && words.any(is_indirect)
             || CLOSING_WORDS.contains(&name) && command.contains(['<', '>'])
     };
     source.match_indices(')').any(is_function_or_subshell)
@@ -114,6 +123,8 @@ mod tests {
             "function run {\na\nb\n}\nrun > file",
             "\\. ./library; run > file",
             "exec>file; a; b",
+            "> file . ./script",
+            "2>/dev/null . ./script > file",
             "if true; then LANG=C . ./script > file; fi",
             "eval \"$commands\" > file",
         ] {
