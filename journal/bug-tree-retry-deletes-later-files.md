@@ -12,5 +12,4 @@
 
 **Test.** `a_retry_of_a_tree_deletion_changes_only_what_its_first_call_planned`.
 
-**Open.** A fingerprint covers only an entry that exists. So the retry of a restore brings back a file that was deleted or renamed since the first call, as it did before; nothing is replaced or lost.
-A fix needs the deletion that the first call saw for each absent path. It has not been tried. (`tree_restore_retry_undoes_later_deletions.py`)
+A fingerprint covers only an entry that exists. Absent paths have a [fix of their own](bug-tree-retry-undoes-later-deletions.md).

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
-use meshdrive_testbed::Consistency;
 use meshdrive_testbed::client::Method;
+use meshdrive_testbed::{Client, Consistency};
 
 use crate::support::*;
 
@@ -231,5 +231,85 @@ async fn a_retry_completes_the_undeletion_of_a_moved_directory() -> Result<()> {
     let directory = ben.create_directory("job").await?;
     ben.move_path("job", directory["etag"].as_str().context("the reply has no etag")?, "other", None).await?;
     assert_problem(restore_tree().await, 409, "path_conflict");
+    Ok(())
+}
+
+/// Returns the sorted names in `path`, as a quorum has them.
+async fn list_latest_names(client: &Client, path: &str) -> Result<Vec<String>> {
+    let entries = client.list_directory(path).with_consistency(Consistency::Latest).await?.items;
+    Ok(Vec::from_iter(BTreeSet::from_iter(entries.into_iter().map(|entry| entry.name))))
+}
+
+/// Returns the target of a request that restores `job` to the time of its new file `job/marker`.
+async fn build_restore_target(client: &Client) -> Result<String> {
+    let saved = client.build_call::<serde_json::Value>(Method::PUT, "/v1/files/job/marker").await?;
+    let time_ns = saved["saved_ns"].as_i64().context("the reply has no saved_ns")?;
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_nanos(time_ns.try_into()?);
+    Ok(format!("/v1/trees/job?at={}", humantime::format_rfc3339_nanos(time)))
+}
+
+async fn move_directory(client: &Client, from: &str, to: &str) -> Result<()> {
+    let directory = client.create_directory(from).await?;
+    client.move_path(from, directory["etag"].as_str().context("the reply has no etag")?, to, None).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_retry_of_a_tree_restore_undoes_no_later_deletion_or_move() -> Result<()> {
+    let (_fleet, ana, ben) = launch_small_fleet().await?;
+    let (draft, withdrawn) = (ben.create("job/draft", "1").await?, ben.create("job/withdrawn", "1").await?);
+    let (leased, nested) = (ben.create("job/leased", "1").await?, ben.create("job/swapped/nested", "1").await?);
+    ben.create("job/moved/plan", "1").await?;
+    let target = build_restore_target(&ben).await?;
+    let restore_tree = || ana.build_call::<serde_json::Value>(Method::POST, &target).with_idempotency_key("key");
+    ben.delete("job/withdrawn", &withdrawn.etag).await?;
+    ben.delete("job/leased", &leased.etag).await?;
+    ben.delete("job/swapped/nested", &nested.etag).await?;
+    let epoch = ben.acquire_lease("job/leased", LONG_TIMEOUT).await?.lease_epoch;
+    assert_eq!(restore_tree().await?["restored_count"], 2);
+
+    ben.move_path("job/draft", &draft.etag, "final", None).await?;
+    ben.build_call::<serde_json::Value>(Method::DELETE, "/v1/trees/job/withdrawn").await?;
+    move_directory(&ben, "job/moved", "archive").await?;
+    move_directory(&ben, "job/swapped", "backup").await?;
+    ben.create_directory("job/swapped").await?;
+    ben.release_lease("job/leased", epoch).await?;
+    let report = restore_tree().await?;
+    assert_eq!(list_latest_names(&ben, "job").await?, ["leased", "marker", "swapped"], "{report}");
+    assert!(list_latest_names(&ben, "job/swapped").await?.is_empty(), "{report}");
+    assert_eq!((&report["restored_count"], &report["failed_count"]), (&1.into(), &5.into()), "{report}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_retry_of_a_tree_restore_completes_the_directories_that_its_first_call_created() -> Result<()> {
+    let (_fleet, ana, ben) = launch_small_fleet().await?;
+    let paths = ["job/removed/deep/plan", "job/moved/deep/plan", "job/replaced/plan", "job/leased"];
+    for path in paths {
+        ben.create(path, "1").await?;
+    }
+    let target = build_restore_target(&ben).await?;
+    let restore_tree = || ana.build_call::<serde_json::Value>(Method::POST, &target).with_idempotency_key("key");
+    ben.append("job/leased", "2").await?;
+    move_directory(&ben, "job/moved", "archive").await?;
+    ben.build_call::<serde_json::Value>(Method::DELETE, &format!("/v1/trees/{}", paths[0])).await?;
+    let mut epochs = Vec::new();
+    for path in [paths[0], paths[3]] {
+        epochs.push((path, ben.acquire_lease(path, LONG_TIMEOUT).await?.lease_epoch));
+    }
+    for path in ["job/removed", "job/replaced"] {
+        ben.build_call::<serde_json::Value>(Method::DELETE, &format!("/v1/trees/{path}")).await?;
+    }
+    ben.create("job/replaced", "a file").await?;
+    assert_ne!(restore_tree().await?["failed_count"], 0);
+
+    for (path, epoch) in epochs {
+        ben.release_lease(path, epoch).await?;
+    }
+    let report = restore_tree().await?;
+    assert_eq!(report["failed_count"], 0, "{report}");
+    for path in paths {
+        assert_eq!(read_latest(&ben, path).await?, "1");
+    }
     Ok(())
 }

@@ -12,6 +12,7 @@ const FINGERPRINT_LENGTH: usize = 14;
 const UNMATCHED_ETAG: &str = "\"0-unplanned\"";
 
 /// The state of a tree that an operation applies to.
+#[derive(Clone)]
 pub enum Baseline {
     /// What existed at this time.
     Time(StartTime),
@@ -58,7 +59,12 @@ fn hash_description(entry: &DirectoryEntry) -> String {
     hash_identity(&format!("{file_id} {saved_ns} {modified_ns} {mode} {}", size.or(*manifest_size).unwrap_or(0)))
 }
 
-fn hash_identity(identity: &str) -> String {
+/// Identifies the tombstone `version` of the log `file_id`.
+pub(super) fn hash_deletion(file_id: &str, version: Option<u64>) -> String {
+    hash_identity(&format!("deletion {file_id} {}", version.unwrap_or(0)))
+}
+
+pub(super) fn hash_identity(identity: &str) -> String {
     blake3::hash(identity.as_bytes()).to_hex()[..FINGERPRINT_LENGTH].to_owned()
 }
 

@@ -1,5 +1,6 @@
 //! Operations on whole trees, built from those of a [`meshdrive_core::interface::Drive`]. The command line and the HTTP API share them.
 
+mod absences;
 mod baseline;
 mod changes;
 mod comparison;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::trees::baseline::compute_fingerprint;
+use crate::trees::baseline::{compute_fingerprint, hash_deletion};
 use crate::trees::displacements::{Displacement, plan_displacements};
 use crate::trees::file_sets::group_changes;
 use crate::trees::steps::TreeStep;
@@ -68,6 +68,12 @@ pub struct TreeChange {
     /// The fingerprint of the entry that is replaced or deleted.
     #[serde(skip)]
     pub(super) fingerprint: Option<String>,
+    /// The fingerprint of the tombstone that a deletion adds.
+    #[serde(skip)]
+    pub(super) deletion_fingerprint: Option<String>,
+    /// Whether it restores a path that has no entry of its kind.
+    #[serde(skip)]
+    pub(super) is_creation: bool,
     /// The rename that frees `path`, or a path above it, for an entry of the other kind.
     #[serde(skip)]
     pub(super) displacement: Option<Arc<Displacement>>,
@@ -83,14 +89,25 @@ impl TreeChange {
             base_etag: current.and_then(|current| current.etag.clone()),
             replaced_content_id: current.and_then(|current| current.content_id.clone()),
             fingerprint: current.and_then(compute_fingerprint),
+            deletion_fingerprint: None,
+            is_creation: current.is_none(),
             displacement: None,
         }
     }
 
     pub(super) fn build_deletion(path: DrivePath, current: DirectoryEntry) -> Self {
-        let fingerprint = compute_fingerprint(&current);
-        let (action, kind, base_etag) = (TreeAction::Delete, current.kind, current.etag);
-        Self { path, action, kind, past: None, base_etag, replaced_content_id: None, fingerprint, displacement: None }
+        Self {
+            path,
+            action: TreeAction::Delete,
+            kind: current.kind,
+            past: None,
+            fingerprint: compute_fingerprint(&current),
+            deletion_fingerprint: current.version.map(|version| hash_deletion(&current.file_id, Some(version + 1))),
+            base_etag: current.etag,
+            replaced_content_id: None,
+            is_creation: false,
+            displacement: None,
+        }
     }
 
     pub(super) fn get_order(&self) -> (Phase, Stage) {
@@ -112,7 +129,7 @@ impl TreeChange {
 /// The writes of a restore or deletion of a tree.
 #[derive(Default)]
 pub struct TreePlan {
-    steps: Vec<TreeStep>,
+    pub(super) steps: Vec<TreeStep>,
     /// The files that are already as they were.
     pub unchanged_count: u64,
 }
@@ -141,7 +158,11 @@ impl TreePlan {
 
     /// Returns a fingerprint of each entry that the plan replaces or deletes, for a [`crate::trees::Baseline::Plan`].
     pub fn get_fingerprints(&self) -> Vec<&str> {
-        self.steps.iter().flat_map(TreeStep::get_changes).filter_map(|change| change.fingerprint.as_deref()).collect()
+        self.iterate_changes().filter_map(|change| change.fingerprint.as_deref()).collect()
+    }
+
+    pub(super) fn iterate_changes(&self) -> impl Iterator<Item = &TreeChange> {
+        self.steps.iter().flat_map(TreeStep::get_changes)
     }
 
     /// Calls `apply` for each step, `job_count` at once, and streams the results. A failure does not stop the others.

@@ -18,6 +18,8 @@ pub struct TreeStep {
     changes: Vec<TreeChange>,
     pub(super) order: (Phase, Stage),
     unrestored_paths: Arc<UnrestoredPaths>,
+    /// The error that the step returns instead of writing.
+    pub(super) refusal: Option<DriveError>,
 }
 
 impl TreeStep {
@@ -26,7 +28,7 @@ impl TreeStep {
         let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
         let order = restores.clone().map(TreeChange::get_order).max().unwrap_or_else(|| changes[0].get_order());
         unrestored_paths.lock().extend(restores.map(|change| (order.0, change.path.clone())));
-        Self { changes, order, unrestored_paths: unrestored_paths.clone() }
+        Self { changes, order, unrestored_paths: unrestored_paths.clone(), refusal: None }
     }
 
     /// Returns the changes, of which there is at least one.
@@ -44,7 +46,7 @@ impl TreeStep {
         options: WriteOptions,
         get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
     ) -> DriveResult<Vec<VersionInfo>> {
-        self.check_earlier_phases()?;
+        self.refusal.clone().map_or_else(|| self.check_earlier_phases(), Err)?;
         let mut parts = Vec::new();
         for change in &self.changes {
             let lease_epoch = get_lease_epoch(&change.path);

@@ -49,6 +49,9 @@ struct StoredPlan {
     first_page: String,
     /// Each later page is a note of its own.
     page_count: usize,
+    /// Whether the pages also cover the paths that the plan creates. Earlier releases stored only existing entries.
+    #[serde(default)]
+    has_absences: bool,
 }
 
 /// One call of a request. Without an idempotency key it stores nothing.
@@ -156,20 +159,31 @@ impl<'a> TreeRequest<'a> {
         }
     }
 
+    /// In a retry, makes the steps of `plan` fail that would undo a deletion or move since the first call.
+    pub async fn restrict_plan(&self, plan: &mut TreePlan, baseline: &Baseline) -> DriveResult<()> {
+        if !self.note.plan.as_ref().is_some_and(|stored| stored.has_absences) {
+            return Ok(());
+        }
+        plan.refuse_unplanned_restores(&*self.backend.drive, baseline, self.options.timeout).await
+    }
+
     /// Precedes the first write of `plan`.
     pub async fn record_start(&mut self, plan: &TreePlan) -> DriveResult<()> {
         if self.is_retry || self.options.idempotency_key.is_none() {
             return Ok(());
         }
-        let pages = Vec::from_iter(plan.get_fingerprints().chunks(FINGERPRINTS_PER_NOTE).map(|page| page.join(" ")));
+        let absences = plan.read_absence_fingerprints(&*self.backend.drive, self.options.timeout).await?;
+        let mut fingerprints = plan.get_fingerprints();
+        fingerprints.extend(absences.iter().map(String::as_str));
+        let pages = Vec::from_iter(fingerprints.chunks(FINGERPRINTS_PER_NOTE).map(|page| page.join(" ")));
         let (request, pages) = (&*self, &pages);
         let add_page = |index: usize| async move {
             let options = request.build_page_options(index);
             request.backend.administration.add_request_note(request.path, &options, START_NOTE, &pages[index]).await
         };
         stream::iter(1..pages.len()).map(add_page).buffer_unordered(MAX_CONCURRENT_NOTES).try_collect::<()>().await?;
-        self.note.plan =
-            Some(StoredPlan { first_page: pages.first().cloned().unwrap_or_default(), page_count: pages.len() });
+        let first_page = pages.first().cloned().unwrap_or_default();
+        self.note.plan = Some(StoredPlan { first_page, page_count: pages.len(), has_absences: true });
         self.add_note(START_NOTE).await
     }
 

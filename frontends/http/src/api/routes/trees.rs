@@ -186,14 +186,16 @@ async fn change_tree(
     }
     let (drive, baseline, timeout) = (&*backend.drive, request.read_baseline().await?, options.timeout);
     let plan = match operation {
-        TreeOperation::Restore { at: Some(time_ns) } => plan_restore(drive, path, time_ns, baseline, timeout).await,
+        TreeOperation::Restore { at: Some(time_ns) } => {
+            plan_restore(drive, path, time_ns, baseline.clone(), timeout).await
+        }
         TreeOperation::Restore { at: None } => match request.get_first_root() {
-            Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline, timeout).await,
+            Some(first_root) => plan_rest_of_undeletion(drive, path, first_root, baseline.clone(), timeout).await,
             None => plan_undeletion(drive, path, timeout).await,
         },
-        TreeOperation::Delete => plan_deletion(drive, path, baseline, timeout).await,
+        TreeOperation::Delete => plan_deletion(drive, path, baseline.clone(), timeout).await,
     };
-    let plan = match plan {
+    let mut plan = match plan {
         // An earlier call has deleted the tree, but did not store its report.
         Err(DriveError::NotFound { .. }) if request.is_retry && operation == TreeOperation::Delete => {
             TreePlan::default()
@@ -201,6 +203,7 @@ async fn change_tree(
         plan => plan?,
     };
     request.check_root().await?;
+    request.restrict_plan(&mut plan, &baseline).await?;
     request.record_start(&plan).await?;
     let report = run_plan(drive, &plan, query, timeout).await;
     let (is_complete, report) =
