@@ -167,3 +167,14 @@ fn last_server_that_accepts_inbound_connections_keeps_its_site_and_its_setting()
     results.into_iter().for_each(|result| assert!(result.unwrap_err().to_string().contains("inbound")));
     assert_eq!(drive.get_roster(ADMIN).version, version);
 }
+
+#[test]
+#[should_panic(expected = "the removed member has the key that hashes new names")]
+fn removed_member_cannot_hash_a_guessed_name() {
+    let drive = Drive::start(5);
+    let known_key = drive.get_store(WRITER).get_naming_key().unwrap();
+    drive.remove_members(ADMIN, &[WRITER], false).unwrap();
+    let keys = [known_key, drive.get_store(ADMIN).get_naming_key().unwrap()];
+    let [guessed_hash, stored_hash] = keys.map(|key| key.hash_value("name", &"plan"));
+    assert!(guessed_hash != stored_hash, "the removed member has the key that hashes new names");
+}

@@ -102,7 +102,7 @@ fn check_each_peer_succeeds(index: &Index<'_>, violations: &mut Violations) {
         let is_undisturbed = |call: &&&Call| {
             faults.iter().all(|fault| call.end < fault.start || (fault.kind != "Removal" && fault.end < call.start))
         };
-        if !calls.iter().any(|call| call.reply.is_answer())
+        if !calls.iter().any(|call| call.reply.get_code() == "ok")
             && calls.iter().filter(is_undisturbed).count() >= MIN_CALLS_FOR_A_SUCCESS
         {
             violations.add(Rule::Progress, format!("no {kind} on {peer} succeeded"), calls.last().copied());

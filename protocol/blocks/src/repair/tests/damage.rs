@@ -23,21 +23,38 @@ fn corrupt_object(cluster: &Cluster, server: PeerId, object: &[u8]) {
     }
 }
 
-#[test]
-fn sweep_waits_for_a_page_that_all_holders_have_lost_only_for_the_retention_period() {
-    const RETENTION: Duration = Duration::from_secs(120);
-    let cluster = Cluster::start_with(|spec| spec.retention_seconds = RETENTION.as_secs());
+/// Corrupts all copies of a file's root page, and gives its first holder an unused object, whose ID is returned.
+fn lose_root_page(cluster: &Cluster) -> (Content, ObjectId) {
     let (_, content) = cluster.save_file("file");
     let (repair, simulation) = (cluster.get_repair(content.holders[0].peer), &cluster.simulation);
     let page = simulation.block_on(repair.store.get(content.root.id)).unwrap();
     for peer in (0..=WRITER.0).map(PeerId) {
-        corrupt_object(&cluster, peer, &page);
+        corrupt_object(cluster, peer, &page);
         assert_eq!(simulation.block_on(cluster.get_repair(peer).store.read_from_disk(content.root.id)), None);
     }
     let unused_id = ObjectId::compute(b"unused");
     simulation.block_on(repair.store.put(unused_id, b"unused"[..].into())).unwrap();
     simulation.block_on(repair.store.retain(Retention::Replica, &[unused_id])).unwrap();
     repair.request_sweep();
+    (content, unused_id)
+}
+
+#[test]
+#[should_panic(expected = "the unused object is still retained")]
+fn page_that_all_holders_have_lost_does_not_delay_the_release_of_other_objects() {
+    let cluster = Cluster::start();
+    let (content, unused_id) = lose_root_page(&cluster);
+    cluster.simulation.run_for(Duration::from_secs(600));
+    let store = &cluster.get_repair(content.holders[0].peer).store;
+    assert!(!store.is_retained(Retention::Replica, unused_id), "the unused object is still retained");
+}
+
+#[test]
+fn sweep_waits_for_a_page_that_all_holders_have_lost_only_for_the_retention_period() {
+    const RETENTION: Duration = Duration::from_secs(120);
+    let cluster = Cluster::start_with(|spec| spec.retention_seconds = RETENTION.as_secs());
+    let (content, unused_id) = lose_root_page(&cluster);
+    let (repair, simulation) = (cluster.get_repair(content.holders[0].peer), &cluster.simulation);
     simulation.run_for(RETENTION - STEP_TIMEOUT);
     assert!(repair.store.is_retained(Retention::Replica, unused_id));
     simulation.run_for(RETENTION * 2);

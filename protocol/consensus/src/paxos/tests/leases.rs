@@ -88,8 +88,8 @@ fn lease_survives_a_restart_of_all_acceptors() {
     assert_eq!(cluster.append_version(cluster.laptops[1], 1), 1);
 }
 
-#[test]
-fn expiry_of_a_lease_from_format_2_is_recorded() {
+/// Returns a cluster whose servers have stored a lease of the first laptop as format 2 does, and that lease's epoch.
+fn launch_with_format_2_lease() -> (Cluster, u64) {
     let mut cluster = Cluster::launch(5, 3);
     let epoch = cluster.acquire_lease(cluster.laptops[0], 100);
     cluster.run_for(LEASE_TTL / 4);
@@ -107,6 +107,22 @@ fn expiry_of_a_lease_from_format_2_is_recorded() {
         }
         cluster.block_on(database.sync()).unwrap();
     }
+    (cluster, epoch)
+}
+
+#[test]
+#[should_panic(expected = "an expired lease was renewed")]
+fn lease_that_expired_before_the_upgrade_from_format_2_stays_expired() {
+    let (mut cluster, epoch) = launch_with_format_2_lease();
+    cluster.servers.clone().into_iter().for_each(|server| cluster.crash_peer(server));
+    cluster.run_for(LEASE_TTL * 2);
+    cluster.start_all_peers();
+    assert!(renew_lease(&cluster, cluster.laptops[0], epoch).is_err(), "an expired lease was renewed");
+}
+
+#[test]
+fn expiry_of_a_lease_from_format_2_is_recorded() {
+    let (mut cluster, epoch) = launch_with_format_2_lease();
     cluster.start_all_peers();
     cluster.run_for(LEASE_TTL * 2);
     cluster.start_all_peers();

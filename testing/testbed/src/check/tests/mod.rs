@@ -416,6 +416,16 @@ fn a_peer_without_a_fault_that_never_succeeds_fails_the_run() {
 }
 
 #[test]
+fn a_peer_that_finds_no_file_fails_the_run() {
+    let mut record = RecordBuilder::new();
+    for _ in 0..50 {
+        record.add_read("reader", ReadMode::Local, build_file(2, &[1, 2]));
+        record.add_read("other", ReadMode::Local, build_problem(404, "not_found"));
+    }
+    record.assert_violations(&[Rule::Progress]);
+}
+
+#[test]
 fn too_few_successes_or_an_unwritable_file_fail_the_run() {
     let mut record = RecordBuilder::new();
     for id in 3..6 {
