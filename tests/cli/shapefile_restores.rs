@@ -87,3 +87,18 @@ async fn version_never_selects_an_incomplete_or_half_replaced_state() -> Result<
     assert_contains(&ana.run_failing_script("meshdrive restore job/b.shp 1", 2).await?, &["saved one at a time"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn version_never_selects_the_projection_or_index_of_the_next_state() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "save() { text=$1; shift; for name; do echo $text > $name; done; meshdrive put --force --atomic \"$@\" job/; }
+        save first a.shp a.dbf a.prj; save second a.prj; save second a.shp
+        save first b.shp b.dbf; save second b.qix; save second b.shp; meshdrive restore job/b.shp 1",
+    )
+    .await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore job/a.shp 1", 2).await?, &["versions of job/a.prj"]);
+    let expected = "a.dbf first\na.prj second\na.shp second\nb.dbf first\nb.shp first\n";
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, expected);
+    Ok(())
+}

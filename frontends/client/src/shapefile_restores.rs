@@ -129,7 +129,7 @@ async fn find_sources(
     if time_ns.is_some() && find_file(drive, &paths[name.index], past_options).await?.as_ref().is_some_and(is_source) {
         return try_join_all(paths.iter().map(|path| find_file(drive, path, past_options))).await;
     }
-    let mut histories = try_join_all(paths.iter().map(|path| list_versions(drive, path, start_ns, options))).await?;
+    let histories = try_join_all(paths.iter().map(|path| list_versions(drive, path, start_ns, options))).await?;
     let select_state = |time_ns: i64| {
         let select_version = |versions: &PartVersions| versions.iter().find(|info| info.saved_ns <= time_ns).cloned();
         Vec::from_iter(histories.iter().map(|versions| select_version(versions).filter(is_file)))
@@ -156,9 +156,11 @@ async fn find_sources(
     if is_in_transaction(successor) && last_state.iter().take(RECORD_PART_COUNT).flatten().all(is_settled) {
         return Ok(last_state);
     }
-    histories.iter_mut().for_each(|versions| versions.retain(|info| info.saved_ns < end_ns));
+    let select_period =
+        |versions: &PartVersions| Vec::from_iter(versions.iter().filter(|info| info.saved_ns < end_ns).cloned());
+    let histories = Vec::from_iter(histories.iter().map(select_period));
     let is_shapefile = histories[MAIN_PART].iter().any(is_file);
-    for index in (0..RECORD_PART_COUNT).filter(|index| is_shapefile && *index != name.index) {
+    for index in (0..FIRST_INDEX_PART).filter(|index| is_shapefile && *index != name.index) {
         if !has_one_content(drive, &histories[index], options).await? {
             return Err(DriveError::InvalidRequest(format!(
                 "the parts of this shapefile were saved one at a time, and version {} of {} has existed with several \
@@ -167,11 +169,12 @@ async fn find_sources(
             )));
         }
     }
-    // An index that was deleted as outdated stays deleted.
-    let select_version = |(index, versions): (usize, PartVersions)| {
-        versions.into_iter().find(|info| is_file(info) || index >= FIRST_INDEX_PART).filter(is_file)
+    // An index that was deleted as outdated stays deleted, and one that may belong to the next state is left out.
+    let select_version = |(index, versions): (usize, &PartVersions)| match index < FIRST_INDEX_PART {
+        true => versions.iter().find(|info| is_file(info)).cloned(),
+        false => versions.first().filter(|info| is_file(info) && is_settled(info)).cloned(),
     };
-    Ok(histories.into_iter().enumerate().map(select_version).collect())
+    Ok(histories.iter().enumerate().map(select_version).collect())
 }
 
 /// Returns whether all files among `versions` have the same bytes. Each upload gives them another `content_id`.

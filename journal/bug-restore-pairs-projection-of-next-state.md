@@ -1,0 +1,13 @@
+# A shapefile's restore took the projection of the next state
+
+Found by model-run independent testing of 9eac810.
+
+**Symptom.** A reprojected shapefile was uploaded in alphabetical order. `restore roads.shp 1` then paired the old geometry with the new `.prj`, and exited with 0.
+
+**Cause.** Where parts were saved one at a time, only the `.shp`, `.shx` and `.dbf` had to have one content during the version's lifetime. Any other part got its last version of that period.
+
+**Fix.** The rule covers the `.prj` and `.cpg` too. A spatial index that was saved alone during the period is left out, since programs work without one.
+
+**Cost.** More restores by version need `--at`, and an index may have to be built again.
+
+**Test.** `version_never_selects_the_projection_or_index_of_the_next_state`.
