@@ -15,7 +15,7 @@ use meshdrive_core::record::Record;
 use meshdrive_store::Retention;
 
 use crate::repair::{PAGE_LENGTH, Repair, STEP_TIMEOUT};
-use crate::transfer::{Placement, TreeWalk};
+use crate::transfer::TreeWalk;
 
 /// Logs whose histories are read at once.
 const CONCURRENT_LOGS: usize = 16;
@@ -127,10 +127,9 @@ impl Repair {
         self.store.verify_objects(&Vec::from_iter(objects.iter().map(|object| object.id))).await;
         let missing = objects.iter().filter(|object| !self.store.is_retained(Retention::Replica, object.id));
         let stripes = missing.fold(u64::MAX, |stripes, object| stripes & !(1 << StripeSet::get_stripe(object.id)));
-        if stripes == 0 || self.build_view().is_retired() {
+        if stripes == 0 {
             return Ok(());
         }
-        let sources = Placement::default();
-        self.block_service.acquire_reference(file_key, root, StripeSet(stripes), sources, STEP_TIMEOUT).await
+        self.block_service.adopt_reference(file_key, root, StripeSet(stripes), STEP_TIMEOUT).await
     }
 }

@@ -89,13 +89,13 @@ impl Request for ReportRequest {
 pub(crate) struct ServerReport {
     last_pass: PassReport,
     /// Whether nothing that `last_pass` depends on has changed since it began. For a draining server, that pass also
-    /// began after its last handover and its last receipt.
+    /// began after its last handover, its last receipt and its last adoption.
     is_current: bool,
     pending_reference_count: u64,
     /// The files of its shards or replica references that no live server holds, if it has checked that under the current servers.
     lost_file_count: Option<u64>,
     unstarted_servers: BTreeSet<PeerId>,
-    /// It includes the verification and the import of packs, for which no removal waits.
+    /// It includes the verification and the import of packs, for which no other server's removal waits.
     is_catching_up: bool,
     servers_digest: ServersDigest,
     roster_version: RosterVersion,
@@ -140,14 +140,15 @@ impl Repair {
     }
 
     fn build_report(&self) -> ServerReport {
-        // It is read before the view, which has the count of the objects that a verification has quarantined.
+        // These are read before the view, which counts the quarantined objects and the adopted replica references.
         let is_verified = !self.store.has_unverified_packs() && !self.store.has_imported_replicas();
+        let is_adopting = self.store.has_imported_replicas() || self.has_pending_adoptions();
         let (roster_version, view) = (self.roster.get_roster().version, self.build_view());
         let (last_pass, late_save_count) =
             (self.replica_reports.last_pass.lock(), &self.replica_reports.late_save_count);
         let is_current = |pass: &CompletedPass| {
             (&pass.view, pass.late_save_count) == (&view, late_save_count.load(Ordering::SeqCst))
-                && (view.is_retired() || !view.draining.contains(&self.environment.peer_id))
+                && (view.is_retired() && !is_adopting || !view.draining.contains(&self.environment.peer_id))
         };
         let lost_files = self.lost_files.lock();
         let lost_count = last_pass.as_ref().map_or(0, |pass| pass.report.lost_count).max(lost_files.file_count);

@@ -9,9 +9,23 @@ use meshdrive_core::ids::PeerId;
 use meshdrive_simenv::Verdict;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
+use crate::repair::STEP_TIMEOUT;
 use crate::repair::replication::CopyRequest;
 
 impl Cluster {
+    /// Drains `server`, and returns when it has handed over its shards.
+    fn drain_server(&self, server: PeerId) {
+        let admin = self.start_membership();
+        self.simulation.run_for(STEP_TIMEOUT);
+        self.simulation.block_on(admin.set_draining(&format!("peer-{server}"), true, STEP_TIMEOUT)).unwrap();
+        self.simulation.run_for(Duration::from_secs(60));
+        assert!(self.get_repair(server).build_view().is_retired());
+    }
+
+    fn count_remaining_replicas(&self, server: PeerId) -> Option<u64> {
+        self.simulation.block_on(self.get_repair(PeerId(0)).count_remaining_replicas(&[server], STEP_TIMEOUT))
+    }
+
     fn find_problem_detail(&self, peer: PeerId, code: &str) -> Option<String> {
         let problems = self.simulation.block_on(self.get_repair(peer).list_problems());
         problems.into_iter().find(|problem| problem.code == code).map(|problem| problem.detail)
@@ -82,11 +96,43 @@ fn removal_does_not_wait_for_a_server_that_imports_its_packs() {
     cluster.restart_peer(server);
     cluster.simulation.run_for(Duration::from_secs(60));
     assert_eq!(cluster.list_problem_codes(WRITER), ["checking_replicas"]);
-    let (repair, servers) = (cluster.get_repair(PeerId(0)), [server]);
-    assert_eq!(
-        cluster.simulation.block_on(repair.count_remaining_replicas(&servers, Duration::from_secs(10))),
-        Some(0)
-    );
+    assert_eq!(cluster.count_remaining_replicas(server), Some(0));
+}
+
+#[test]
+fn drain_of_a_server_that_imports_its_packs_ends_only_after_the_import() {
+    let mut cluster = Cluster::start();
+    let server = PeerId(1);
+    cluster.importing_server = Some(server);
+    cluster.restart_peer(server);
+    cluster.drain_server(server);
+    assert_eq!(cluster.count_remaining_replicas(server), None);
+    cluster.simulation.block_on(cluster.get_repair(server).adopt_imported_replicas());
+    cluster.simulation.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.count_remaining_replicas(server), Some(0));
+}
+
+#[test]
+fn retired_server_that_has_lost_its_references_hands_over_its_last_copies() {
+    let cluster = Cluster::start();
+    let (file_key, content) = cluster.save_file("file");
+    let (server, simulation) = (content.holders[0].peer, &cluster.simulation);
+    cluster.drain_server(server);
+    let repair = cluster.get_repair(server);
+    let reference = repair.block_service.get_reference(file_key, content.root).unwrap();
+    assert!(simulation.block_on(repair.block_service.release_reference(&reference)));
+    for other in (0..WRITER.0).map(PeerId).filter(|&other| other != server) {
+        cluster.drop_replica(other, file_key, content.root);
+    }
+    assert_eq!(cluster.list_retaining_servers(content.root), [server]);
+
+    simulation.block_on(repair.adopt_imported_replicas());
+    let is_drained = (0..600).any(|_| {
+        simulation.run_for(Duration::from_millis(100));
+        cluster.count_remaining_replicas(server) == Some(0)
+    });
+    let other_servers = cluster.list_retaining_servers(content.root).into_iter().filter(|&other| other != server);
+    assert_eq!((is_drained, other_servers.count()), (true, REPLICA_COUNT));
 }
 
 #[test]

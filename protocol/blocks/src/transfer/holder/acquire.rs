@@ -12,7 +12,7 @@ use meshdrive_core::ids::{FileKey, ObjectId, PeerId};
 use meshdrive_core::topology::Health;
 use meshdrive_store::Retention;
 
-use super::references::Acquisition;
+use super::references::{Acquisition, RetirementPolicy};
 use crate::transfer::BlockService;
 use crate::transfer::download::{Fetcher, SizedObject};
 use crate::transfer::monitor::Tolerance;
@@ -41,6 +41,20 @@ impl BlockService {
         self.sync_share(origin, root, stripes, timeout).await
     }
 
+    /// Like [`Self::acquire_reference`], for a share whose objects the store retains already. A retired server does that
+    /// too, so that its drain copies them.
+    pub(crate) async fn adopt_reference(
+        self: &Arc<Self>,
+        file_key: FileKey,
+        root: TreeRoot,
+        stripes: StripeSet,
+        timeout: Duration,
+    ) -> Result<(), ContentError> {
+        let acquisition = Acquisition::begin_with_policy(self, file_key, root, stripes, RetirementPolicy::Allow)?;
+        let origin = Origin { file_key, root: Some(root), placement: Placement::default(), writer: None };
+        self.complete_acquisition(acquisition, origin, root, stripes, timeout).await
+    }
+
     /// Returns the live servers of `placement` that may hold replicas, with more servers outside `excluded` added
     /// until each stripe has 3 valid holders or no server is left.
     pub fn plan_repair(&self, file_key: FileKey, mut placement: Placement, excluded: &BTreeSet<PeerId>) -> Placement {
@@ -66,6 +80,17 @@ impl BlockService {
         timeout: Duration,
     ) -> Result<(), ContentError> {
         let acquisition = Acquisition::begin(self, origin.file_key, root, stripes)?;
+        self.complete_acquisition(acquisition, origin, root, stripes, timeout).await
+    }
+
+    async fn complete_acquisition(
+        self: &Arc<Self>,
+        acquisition: Acquisition<'_>,
+        origin: Origin,
+        root: TreeRoot,
+        stripes: StripeSet,
+        timeout: Duration,
+    ) -> Result<(), ContentError> {
         let fetcher = Fetcher::for_holder(self, origin, timeout);
         let walk = TreeWalk::new(root, acquisition.known_root);
         let mut objects = self.fetch_index(&fetcher, walk, |subtree| acquisition.is_retained(subtree)).await?;

@@ -83,6 +83,14 @@ impl ReferenceTracker {
     }
 }
 
+/// Whether a retired server may begin an [`Acquisition`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RetirementPolicy {
+    Refuse,
+    /// For objects that the store retains already. No receipt may follow.
+    Allow,
+}
+
 /// A replica reference that is being acquired. Until it is dropped, neither that replica reference nor the one of
 /// `known_root` is released.
 pub struct Acquisition<'a> {
@@ -103,9 +111,20 @@ impl<'a> Acquisition<'a> {
         root: TreeRoot,
         stripes: StripeSet,
     ) -> Result<Self, ContentError> {
+        Self::begin_with_policy(block_service, file_key, root, stripes, RetirementPolicy::Refuse)
+    }
+
+    /// Like [`Self::begin`], but `policy` decides what a retired server does.
+    pub fn begin_with_policy(
+        block_service: &'a BlockService,
+        file_key: FileKey,
+        root: TreeRoot,
+        stripes: StripeSet,
+        policy: RetirementPolicy,
+    ) -> Result<Self, ContentError> {
         let corrupt_count = block_service.store.get_corrupt_count();
         let mut reference_tracker = block_service.holder.reference_tracker.lock();
-        if block_service.get_topology().is_retired {
+        if policy == RetirementPolicy::Refuse && block_service.get_topology().is_retired {
             return Err(ContentError::Unavailable("this server is draining, and takes no new replicas".to_owned()));
         }
         reference_tracker.acquisition_count += 1;
