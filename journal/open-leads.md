@@ -64,7 +64,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 - In 2 fault runs that lacked CPU time, and not in a later one that had it, a drain stopped nearly all saves for 2 minutes ([seed 38](bug-k59-old-fault-seeds.md)). In one, `content_unavailable` appeared for 30 s after a partition.
 - Core, once each: after a pinned directory and a file swapped names, the name gave 503 offline; `Meshdrive-Parent-Id` of a removed directory creates it again; `PATCH` of a symbolic link makes it a file; a file set ignores `Meshdrive-Mode`.
 - Core, by reading: the keyed retry of a tree restore refuses a `(replaced version ...)` file that its first call left, and that of an undeletion which stored no report gets 400. A server's cache index is not synced at a read.
-- Operator: a live `cp` of `state/` sometimes counts as corrupt. By reading, a draining server that imports its packs adopts nothing, so `peer remove` could return while it has last copies.
+- Operator: a live `cp` of `state/` sometimes counts as corrupt.
 - Operator: after a lossy recovery, a few lost files answer "the outcome of a move or file set is unknown" until they are removed. By reading, `directory_moves.rs` fails if a recovery has lost the slot before a pending move.
 - A shapefile's conflict copy in WebDAV or on the web page is no whole shapefile. A stale upload on the page recreated a file that a colleague had edited and deleted.
 - Mount: `rm -r d; mv new d` replaces a colleague's unread edit with no copy. `cp -b` of a stale shapefile leaves three copies, two of them mixtures. The mount and `get` share no bases.
