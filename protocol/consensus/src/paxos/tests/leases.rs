@@ -90,7 +90,7 @@ fn lease_survives_a_restart_of_all_acceptors() {
 
 /// Returns a cluster whose servers have stored a lease of the first laptop as format 2 does, and that lease's epoch.
 fn launch_with_format_2_lease() -> (Cluster, u64) {
-    let mut cluster = Cluster::launch(5, 3);
+    let cluster = Cluster::launch(5, 3);
     let epoch = cluster.acquire_lease(cluster.laptops[0], 100);
     cluster.run_for(LEASE_TTL / 4);
     // The votes for another log make the head durable. A head that is learned again would be indexed.
