@@ -1,6 +1,6 @@
 # Reused names and shrinking commits are judged wrongly on the mount
 
-Model-run independent testing found these in a review of [the rules for stale copies](bug-mount-stale-copies.md). None is fixed.
+Model-run independent testing found these in a review of [the rules for stale copies](bug-mount-stale-copies.md). The [first](bug-mount-erased-bases.md) and the [second](bug-mount-rotation-in-turns.md) were fixed later.
 
 | How it shows | Cause | What was tried |
 |---|---|---|
@@ -8,4 +8,4 @@ Model-run independent testing found these in a review of [the rules for stale co
 | Users who take turns to read and rotate a log get a conflict copy, and then `ESTALE` | Their own earlier rotation remains a base of `log.1` | Clearing it lost a save when a colleague had only moved the user's stale draft |
 | With `auto_vacuum`, `DROP TABLE` leaves a needless conflict copy after the read of an older version | The commit rewrites the schema and every remaining page, as a backup does | Without that rule, a stale backup that is smaller than the database leaves no copy |
 
-**Tests.** `mount_save_under_old_name_erases_colleagues_edit.py`, `mount_rotation_in_turns_refused.py` and `mount_shrinking_commit_leaves_copy.py` are expected to fail.
+**Test.** `mount_shrinking_commit_leaves_copy.py` is expected to fail.

@@ -44,7 +44,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 - Core: a lease that was refused as stale works again when its directory is moved back.
 - Operator: `rm -r` of a directory with lost files exits with 3, as if stale. A nightly `get -r` fails for ever once a file has become a directory.
 - Operator, by reading: a restore of most servers writes no recovery record, so a lost part blocks the rest of its file set (seen once). The upgrade does not build table 71, which orphan recovery reads.
-- Mount: `git checkout` by two users in turns leaves conflict copies in the work tree. A write through `mmap` after `close` publishes a killed program's partial overwrite.
+- Mount: `git checkout` by two users in turns leaves conflict copies in the work tree.
 - Reproduced: `rclone bisync` aborts at a conflict, since its rename of the colleague's version is refused as stale. Nothing is lost.
 
 ## 9a3ad99
@@ -67,8 +67,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 - Operator: a live `cp` of `state/` sometimes counts as corrupt.
 - Operator: after a lossy recovery, a few lost files answer "the outcome of a move or file set is unknown" until they are removed. By reading, `directory_moves.rs` fails if a recovery has lost the slot before a pending move.
 - A shapefile's conflict copy in WebDAV or on the web page is no whole shapefile. A stale upload on the page recreated a file that a colleague had edited and deleted.
-- Mount: `rm -r d; mv new d` replaces a colleague's unread edit with no copy. `cp -b` of a stale shapefile leaves three copies, two of them mixtures. The mount and `get` share no bases.
-- Mount: in `set -e; { a; b; c; } > f`, if the `close` of `b` fails and the peer then resumes, the shell's `close` saves the output of `a` and `b`.
+- Mount: `cp -b` of a stale shapefile leaves three copies, two of them mixtures. The mount and `get` share no bases.
 - After `get`, `chmod` and `put`, an edit of older content leaves no copy with `put`.
 
 ## 9133ec1 and ea4ee39

@@ -316,3 +316,56 @@ async fn close_of_a_child_fails_if_its_output_exceeds_the_free_space() -> Result
     assert_contains(&ana.run_script("cat errors").await?, &["No space", "failed"]);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn group_that_ends_at_a_failed_close_saves_no_partial_output() -> Result<()> {
+    let (fleet, ana, ben) = launch_mounted_drive().await?;
+    let peer = &fleet.peers[4];
+    // Perl leaves the `close` to its exit, so no program sees that error.
+    for (second_command, last_command, expected_content) in [
+        ("/bin/echo second", "/bin/echo third", "first\nsecond\nthird\n"),
+        (r#"perl -MPOSIX -e "syswrite STDOUT, 2; _exit 0""#, "true", "first\n2"),
+        ("/bin/echo second", "exit 1", "old\n"),
+    ] {
+        ana.retry_script("echo old | tee drive/log").await?;
+        let mut shell = ana.spawn_command(&format!(
+            "sh -c '{{ /bin/echo first; echo started >&3; until [ -e stopped ]; do sleep 0.02; done; rm stopped
+                {second_command}; echo closed >&3; read line; {last_command}; }} 3>&1 > drive/log'"
+        ))?;
+        shell.read_until("started").await?;
+        peer.kill()?;
+        ana.run_script("touch stopped").await?;
+        shell.read_until("closed").await?;
+        peer.start()?;
+        peer.wait_until_ready().await?;
+        ana.retry_script("echo probe | tee drive/probe").await?;
+        shell.wait_for_exit_code().await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, expected_content);
+    }
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "size").await?, ["first\nsecond\n".len()]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn overwrite_through_a_mapping_without_a_descriptor_is_kept_if_its_program_is_killed() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    // The `mmap` module would keep a duplicate of the descriptor.
+    let program = "import ctypes, os, sys
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+descriptor = os.open('drive/log', os.O_RDWR)
+address = libc.mmap(None, ctypes.c_size_t(8), 3, 1, descriptor, ctypes.c_long(0))
+os.close(descriptor)
+ctypes.memmove(address, sys.argv[1].encode(), 4)
+os.kill(os.getpid(), int(sys.argv[2]))";
+    std::fs::write(ana.get_path("program"), program)?;
+    ana.run_script("printf complete > drive/log; /usr/bin/python3 program next 0").await?;
+    ben.retry_script(&format!("{READ_LOG} | grep nextlete")).await?;
+    ana.run_failing_script("/usr/bin/python3 program part 9; exit", 137).await?;
+    ana.retry_script(&format!("{{ meshdrive unsaved; {READ_LOG}; }} | grep -e log -e partlete")).await?;
+    assert_eq!(ben.run_script(READ_LOG).await?, "nextlete");
+    assert_contains(&ana.run_failing_script("meshdrive unsaved retry", 1).await?, &["may be incomplete"]);
+    Ok(())
+}

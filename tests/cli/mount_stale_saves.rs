@@ -694,3 +694,81 @@ async fn edits_in_turns_leave_no_copy_after_a_reused_name_or_a_return_to_the_fir
     assert!(copies.iter().all(|name| name.starts_with("state (version 2 ")), "{copies:?}");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_directory_that_is_renamed_to_a_removed_one_gets_conflict_copies() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let names = ["current", "day/stale", ".git/HEAD", "sites.dbf", "sites.shp", "sites.shx", "unchanged"];
+    for name in names {
+        save_for_reader(&ben, &ana, &format!("job/{name}"), r"old\n").await?;
+    }
+    let refresh = "meshdrive ls -r --consistency latest; cd drive";
+    ana.run_script(&format!("{refresh}; cp -r job new")).await?;
+    for name in &names[..5] {
+        save_for_reader(&ben, &ana, &format!("job/{name}"), r"old\nben\n").await?;
+    }
+    ana.run_script(&format!("{refresh}; cp job/current new; rm -r job; mv new job; mv job other; mv other job"))
+        .await?;
+    let script =
+        "meshdrive ls -r --consistency latest >&2; cd drive/job; find . -name '*(version*' | cut -d '(' -f 1 | sort
+        cat day/*version* *version*.dbf *version*.shp *version*.shx";
+    let output = ben.run_script(script).await?;
+    assert_eq!(output, "./day/stale \n./sites \n./sites \n./sites \n".to_owned() + &"old\nben\n".repeat(3) + "old\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn save_under_the_old_name_of_a_renamed_file_keeps_its_base() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (index, (program, fetch)) in [("cp", ":"), ("rsync", ":"), ("cp", "cp drive/$new buffer")].iter().enumerate() {
+        let prefix = format!("meshdrive ls --consistency latest; old=draft-{index}; new=final-{index}");
+        save_for_reader(&ben, &ana, &format!("draft-{index}"), r"one\ntwo\n").await?;
+        ana.run_script(&format!("{prefix}; cp drive/$old buffer")).await?;
+        ben.run_script(&format!("{prefix}; mv drive/$old drive/$new; echo ben >> drive/$new")).await?;
+        ana.retry_script(&format!("{prefix}; test ! -e drive/$old")).await?;
+        let edit = format!("{fetch}; sed -i s/one/ana/ buffer");
+        ana.run_script(&format!("{prefix}; {program} buffer drive/$old; {edit}; {program} buffer drive/$new")).await?;
+    }
+    assert_eq!(list_conflict_copies(&ben).await?, ["final-0 (version 2 by user-1)", "final-1 (version 2 by user-1)"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and rsync"]
+async fn stale_copy_of_an_unread_save_leaves_a_conflict_copy_after_the_users_own_edit() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let commands = COPY_BACK_COMMANDS.iter().filter(|command| !command.starts_with("rsync --inplace"));
+    for (index, command) in commands.enumerate() {
+        for is_current in [false, true] {
+            let name = format!("notes-{index}-{is_current}");
+            ana.run_script(&format!("echo one two > {name}; cp {name} drive")).await?;
+            save_for_reader(&ben, &ana, &name, r"one two\nben\n").await?;
+            let fetch = if is_current { "cp drive/$name .; sed -i '/ben/d' $name" } else { ":" };
+            let save = format!("echo ana >> $name; cp $name backup; {command}; cp backup $name");
+            ana.run_script(&format!("name={name}; sed -i 1ititle drive/$name; {fetch}; {save}; {save}")).await?;
+            let mut copies = list_conflict_copies(&ben).await?;
+            copies.retain(|copy_name| copy_name.starts_with(&name));
+            assert_eq!(copies.len(), usize::from(!is_current), "{command}: {copies:?}");
+            if let Some(copy_name) = copies.first() {
+                assert_eq!(read_latest(&ben, copy_name).await?, "title\none two\nben\n");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn users_take_turns_to_read_and_rotate_a_log() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo 0 > drive/log").await?;
+    for (number, user) in (1..).zip([&ben, &ana, &ben, &ana, &ben, &ana]) {
+        let rotation = format!("cat log; mv log log.1; cat log.1; echo {number} > log");
+        user.run_script(&format!("meshdrive ls --consistency latest; cd drive; {rotation}")).await?;
+    }
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "log\nlog.1\n");
+    assert_eq!(read_latest(&ben, "log.1").await?, "5\n");
+    Ok(())
+}

@@ -464,6 +464,9 @@ impl AsyncFilesystem for FuseAdapter {
         let file = self.0.get_open_file(handle)?;
         file.record_writing_thread(context.pid()).await;
         self.0.write_file(&file, offset, &data).await?;
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.0.record_mapped_write(&file).await;
+        }
         if write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.0.clear_set_id_bits(context.pid(), &file.inode).await?;
         }

@@ -51,6 +51,9 @@ pub struct Writer {
     pub(super) failed_saves: FailedSaves,
     /// The `change_key` when a signal ended a program that was overwriting the file. That state is kept, and not saved.
     pub(super) interrupted_key: Option<String>,
+    /// The `change_key` when the `close` of a child process returned this error. Its parent may have skipped the commands
+    /// that follow, so that state is kept, and not saved.
+    pub(super) failed_close: Option<(String, DriveError)>,
     /// The process whose unsaved changes overwrite content that it has not read under this lease.
     pub replacing_caller: Option<Caller>,
     /// The process whose unsaved changes overwrite content through a handle that has read under this lease.
@@ -73,6 +76,7 @@ impl Writer {
             provisional_edit: None,
             failed_saves: FailedSaves::default(),
             interrupted_key: None,
+            failed_close: None,
             replacing_caller: None,
             updating_caller: None,
             is_closing: false,

@@ -32,6 +32,11 @@ impl ConflictCopy {
         Self { path, original_path: version.path.clone(), version }
     }
 
+    /// Returns the version that is copied.
+    pub fn get_version(&self) -> &VersionInfo {
+        &self.version
+    }
+
     /// Saves a copy of `version` under a free name, by itself. Returns that name.
     pub async fn save_version(drive: &dyn Drive, version: &VersionInfo, timeout: Duration) -> DriveResult<DrivePath> {
         let source = VersionSource { drive, path: &version.path, timeout };

@@ -71,6 +71,13 @@ impl Bases {
         self.has_read
     }
 
+    /// Returns whether the reader has itself removed the last version that it knows, or a later one.
+    pub fn has_removed_last_version(&self) -> bool {
+        let [removed_version, last_version] =
+            [self.removed_etag.as_ref(), self.get_last_etag()].map(|etag| parse_etag_version(etag?));
+        removed_version >= last_version
+    }
+
     /// Returns whether the reader has saved the file, or has a base from a file that it succeeds.
     pub fn has_save_or_inherited_base(&self) -> bool {
         self.held_etag.is_some() || self.read_etags.iter().any(|etag| parse_etag_version(etag).is_none())
@@ -209,6 +216,23 @@ impl FileBases {
     pub fn restore_superseded_read(&mut self, earlier: &Bases) {
         if let Some(etag) = self.user.superseded_etag.take_if(|etag| earlier.has_read_version(etag)) {
             self.user.record_read(&etag);
+        }
+    }
+
+    /// Returns the last save in the user's `earlier` bases, if a colleague has saved between it and their newest change.
+    pub fn find_superseded_save<'a>(&self, earlier: &'a Bases) -> Option<&'a String> {
+        let first_own_version = parse_etag_version(&self.user.own_changes.as_ref()?.0)?;
+        earlier
+            .held_etag
+            .as_ref()
+            .filter(|etag| parse_etag_version(etag).is_some_and(|version| version < first_own_version))
+    }
+
+    /// Makes the user's save with `etag` count like a superseded read, unless the program or the user may have a later
+    /// version: by the program's own read or save, or by any read since the user's last save.
+    pub fn add_superseded_save(&mut self, etag: &str) {
+        if !self.program.has_read && self.program.held_etag != self.user.held_etag && self.user.read_etags.is_empty() {
+            self.user.superseded_etag.get_or_insert_with(|| etag.to_owned());
         }
     }
 

@@ -125,19 +125,32 @@ impl Volume {
                 result => result?.file_id,
             },
         };
-        let bases = self.get_inherited_bases(caller, path, &file_id, current.map(|current| &*current.etag));
+        match self.plan_conflict_copy(caller, path, &file_id, current, content).await? {
+            Some(_) if current.is_none() && self.copy_removed_shapefile(path, path).await? => Ok(None),
+            copy => Ok(copy),
+        }
+    }
+
+    /// Applies the bases of the file with `file_id` to a save of `content` at `path` in place of `current`.
+    pub(super) async fn plan_conflict_copy(
+        &self,
+        caller: Caller,
+        path: &DrivePath,
+        file_id: &str,
+        current: Option<&VersionInfo>,
+        content: &NewContent,
+    ) -> DriveResult<Option<ConflictCopy>> {
+        let mut bases = self.get_inherited_bases(caller, path, file_id, current.map(|current| &*current.etag));
+        self.add_superseded_save(file_id, &mut bases);
         let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
         if self.has_only_partial_read(&bases) {
             verdict.record_partial_read();
         }
-        if let Some(etag) = self.get_loaded_etag(caller, &file_id).filter(|etag| bases.is_known_to_program(etag)) {
+        if let Some(etag) = self.get_loaded_etag(caller, file_id).filter(|etag| bases.is_known_to_program(etag)) {
             verdict.record_load(&etag);
         }
         let body = &mut self.create_whole_body(content.clone());
-        match verdict.plan_conflict_copy(&self.drive, path, body, self.timeout).await? {
-            Some(_) if current.is_none() && self.copy_removed_shapefile(path).await? => Ok(None),
-            copy => Ok(copy),
-        }
+        verdict.plan_conflict_copy(&self.drive, path, body, self.timeout).await
     }
 
     /// As [`Self::judge_save`], for changes through a handle that has read `current` under its lease.
@@ -192,7 +205,7 @@ impl Volume {
     ) {
         self.record_document_save(caller, version);
         let replaced_etag = replaced.map(|replaced| replaced.etag.as_str());
-        self.update_file_bases(caller, version, |bases| {
+        self.update_bases_for_save(caller, replaced, version, |bases| {
             if is_replacement || replaced_etag.is_none_or(|etag| bases.is_known_to_program(etag)) {
                 bases.record_save(replaced_etag, &version.etag);
             }
@@ -231,7 +244,7 @@ impl Volume {
         let source_bases = self.get_judged_bases(caller, moved);
         let has_older_base = source_bases.has_older_base(&self.drive, moved, self.timeout).await;
         self.record_removal(caller, moved);
-        self.update_file_bases(caller, version, |bases| match has_older_base {
+        self.update_bases_for_save(caller, replaced, version, |bases| match has_older_base {
             true => bases.record_stale_move(source_bases.qualify_etags(&moved.file_id), &version.etag),
             false => bases.record_move(&source_bases, replaced.map(|replaced| replaced.etag.as_str()), &version.etag),
         });
@@ -279,7 +292,11 @@ impl Volume {
 /// Returns whether git changes one of its own files. It reads them under its lock files and keeps no copy between runs,
 /// so only the process's reads count. It would take a conflict copy for a broken reference.
 pub(super) fn is_repository_change(caller: Caller, path: &DrivePath) -> bool {
-    caller.is_git && path.iterate_names().any(|name| name.ends_with(".git") || ["refs", "packed-refs"].contains(&name))
+    caller.is_git && is_repository_path(path)
+}
+
+pub(super) fn is_repository_path(path: &DrivePath) -> bool {
+    path.iterate_names().any(|name| name.ends_with(".git") || ["refs", "packed-refs"].contains(&name))
 }
 
 /// Returns the document of a lock file of LibreOffice, which deletes that file when it closes the document.

@@ -103,13 +103,26 @@ impl Volume {
             && !writer.is_interrupted()
             && !self.is_only_command(thread_id, file).await
         {
-            return self.defer_save(file.opener, &file.inode, writer).await;
+            return self.defer_save(file.opener, &file.inode, writer, !is_exiting(thread_id).await).await;
         }
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
         if is_only_handle && (!is_still_open || file.is_layer) {
             self.save_and_release(file.opener, &file.inode, writer).await
         } else {
             self.save_or_keep(file.opener, &file.inode, writer).await
+        }
+    }
+
+    /// Handles a write of mapped pages through `file`. If its opener has closed it, no `close` shows that a signal has
+    /// ended that process. Its exit waits for this write.
+    pub async fn record_mapped_write(&self, file: &OpenFile) {
+        if file.is_closed_by_opener.load(Ordering::SeqCst)
+            && is_killed(file.opener.process.process_id.cast_unsigned()).await
+            && let Some(writer) = file.inode.writer.write().await.as_mut()
+            && writer.handle_count == 1
+            && is_pending_overwrite(file, writer)
+        {
+            writer.interrupted_key.clone_from(&writer.change_key);
         }
     }
 

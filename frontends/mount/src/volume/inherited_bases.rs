@@ -132,12 +132,21 @@ impl Volume {
         let is_same_file = |version: &&VersionInfo| !version.deleted || version.file_id != current.file_id;
         let sources = versions.iter().take_while(is_same_file).filter(|version| version.file_id != current.file_id);
         let source_bases = sources.filter(|version| !version.deleted).find_map(|version| {
-            let bases = self.bases.get_bases(caller.process, &version.file_id);
-            bases.is_known_to_user(&version.etag).then(|| bases.qualify_etags(&version.file_id))
+            let candidates = [
+                (self.bases.get_bases(caller.process, &version.file_id), false),
+                (self.get_removed_file_bases(&version.file_id), true),
+            ];
+            let (bases, is_erased) = candidates.into_iter().find(|(bases, _)| bases.is_known_to_user(&version.etag))?;
+            Some((bases.qualify_etags(&version.file_id), is_erased))
         });
         self.traced_etags.lock().insert(current.etag.clone(), ());
-        if let Some(source_bases) = source_bases {
-            self.update_file_bases(caller, current, |bases| bases.merge_bases(source_bases, &current.file_id));
+        if let Some((source_bases, is_erased)) = source_bases {
+            self.update_file_bases(caller, current, |bases| {
+                bases.merge_bases(source_bases, &current.file_id);
+                if is_erased {
+                    bases.add_possible_base(&current.etag);
+                }
+            });
         }
         Ok(())
     }
@@ -184,6 +193,36 @@ impl Volume {
             (true, _) => {}
         });
         Ok(())
+    }
+
+    /// Returns whether only colleagues have written `moved` since its creation, and `replaced` is its unchanged predecessor
+    /// at the same path. The rename of one over the other then carries no edit of the user, whatever they have read.
+    pub(super) async fn is_rotation_of_colleagues_file(
+        &self,
+        caller: Caller,
+        moved: &VersionInfo,
+        replaced: &VersionInfo,
+    ) -> DriveResult<bool> {
+        let bases = self.get_judged_bases(caller, replaced);
+        let has_other_base =
+            bases.has_saved_other_version(&replaced.etag) || bases.find_older_base(&replaced.etag).is_some();
+        if !has_other_base || moved.peer == self.lease_records.own_peer {
+            return Ok(false);
+        }
+        let is_predecessor = |version: &VersionInfo| {
+            version.etag == replaced.etag
+                && version.moved_from.as_ref().is_some_and(|path| path.fold() == moved.path.fold())
+        };
+        if !self.list_recent_versions(replaced, MoveTracing::Link).await?.iter().any(is_predecessor) {
+            return Ok(false);
+        }
+        let versions = self.list_recent_versions(moved, MoveTracing::Link).await?;
+        let is_colleagues_write = |version: &&VersionInfo| {
+            !version.deleted && version.peer != self.lease_records.own_peer && version.moved_from.is_none()
+        };
+        let earlier_version = versions.iter().find(|version| !is_colleagues_write(version));
+        Ok(earlier_version
+            .is_none_or(|version| version.moved_to.as_ref().is_some_and(|path| path.fold() == replaced.path.fold())))
     }
 
     /// Returns the last versions at the path of `current`, newest first.

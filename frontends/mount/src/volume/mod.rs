@@ -7,6 +7,7 @@ mod content;
 mod creating;
 mod databases;
 mod entries;
+mod erased_bases;
 mod inherited_bases;
 mod leases;
 mod listing;
@@ -16,6 +17,7 @@ mod opening;
 mod partial_reads;
 mod qgis;
 mod renaming;
+mod replaced_directories;
 mod saving;
 mod serial_numbers;
 mod shapefiles;
@@ -147,6 +149,7 @@ pub type RenameGuard = Arc<OwnedRwLockReadGuard<()>>;
 type OpenFiles = HashMap<FileHandle, Arc<OpenFile>>;
 
 /// The deletion of a file or its rename to another path, which may be the first step of a save.
+#[derive(Clone)]
 struct Removal {
     file_id: String,
     etag: String,

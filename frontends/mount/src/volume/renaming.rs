@@ -62,9 +62,8 @@ impl Volume {
         if target.as_ref().is_some_and(|target| !target.state.lock().may_be_entry_of(&parent_id)) {
             return Err(DriveError::StaleVersion(None).into());
         }
-        let kind = source.state.lock().metadata.kind;
+        let (caller, kind) = (identify_caller(thread_id).await, source.state.lock().metadata.kind);
         if kind == FileKind::File {
-            let caller = identify_caller(thread_id).await;
             for path in [&from, &to] {
                 self.remove_snapshot(caller.process, path);
             }
@@ -86,9 +85,11 @@ impl Volume {
             return Err(DriveError::StaleVersion(None).into());
         }
         // A move cannot replace a directory, so the empty target is removed first, and created again after a failure.
-        let Some(target) = target else { return self.rename_directory(&source, info.etag, new_parent, to).await };
+        let Some(target) = target else {
+            return self.rename_directory(caller, &source, info.etag, new_parent, to).await;
+        };
         self.remove_directory(new_parent, &to).await?;
-        let result = self.rename_directory(&source, info.etag, new_parent, to).await;
+        let result = self.rename_directory(caller, &source, info.etag, new_parent, to).await;
         if result.is_err() {
             self.restore_directory(new_parent, &target).await;
         }
@@ -232,6 +233,9 @@ impl Volume {
             self.inherit_renamed_bases(caller, replaced).await?;
             self.remove_rotated_bases(caller, moved, replaced).await?;
             self.check_other_parts(caller, replaced).await?;
+            if self.is_rotation_of_colleagues_file(caller, moved, replaced).await? {
+                return self.commit_move(new_parent, request).await;
+            }
         } else if let Some(Removal { file_id, etag, .. }) = self.removed_files.lock().get(&request.to.fold()) {
             self.bases
                 .update_bases(caller.process, file_id, |bases| bases.remove_inherited_bases(&moved.file_id, etag));
@@ -246,12 +250,14 @@ impl Volume {
     /// Reads, saves and leases go by path, so those of the files below the directory pause during the move.
     async fn rename_directory(
         &self,
+        caller: Caller,
         source: &Arc<Inode>,
         etag: String,
         new_parent: &Inode,
         to: DrivePath,
     ) -> MountResult<()> {
         let from = source.get_path();
+        self.copy_displaced_files(caller, &from, &to).await?;
         // The parts of a shapefile have no lease of their own, and that of their edit follows the move.
         let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from) && state.shapefile_key.is_none());
         let mut writer_slots = Vec::new();

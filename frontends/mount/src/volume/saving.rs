@@ -100,8 +100,14 @@ impl Volume {
     }
 
     /// Makes the pending changes durable on the local disk, and leaves their save to a later call. A shell ignores the
-    /// result of its own `close`, so this call fails if that save would fail now.
-    pub(super) async fn defer_save(&self, caller: Caller, inode: &Inode, writer: &mut Writer) -> MountResult<()> {
+    /// result of its own `close`, so this call fails if that save would fail now. `is_result_returned` is false during an exit.
+    pub(super) async fn defer_save(
+        &self,
+        caller: Caller,
+        inode: &Inode,
+        writer: &mut Writer,
+        is_result_returned: bool,
+    ) -> MountResult<()> {
         if !writer.has_changes() || inode.state.lock().is_detached {
             return Ok(());
         }
@@ -109,10 +115,13 @@ impl Volume {
         let reason = "the mount stopped before the last process had closed the file".to_owned();
         let mut edit = self.describe_changes(inode, writer, generate_idempotency_key(), reason);
         edit.is_interrupted = edit.source.as_ref().is_some_and(|saved| writer.draft.is_overwriting(saved.size));
-        match self.unsaved.update_provisional_edit(&mut writer.provisional_edit, edit, &mut writer.draft) {
-            Ok(()) => Ok(check_result?),
-            Err(_) => self.save_or_keep(caller, inode, writer).await,
+        if self.unsaved.update_provisional_edit(&mut writer.provisional_edit, edit, &mut writer.draft).is_err() {
+            return self.save_or_keep(caller, inode, writer).await;
         }
+        if is_result_returned {
+            writer.failed_close = writer.change_key.clone().zip(check_result.clone().err());
+        }
+        Ok(check_result?)
     }
 
     /// Fails if the lease is lost, the drive is unreachable or full, or the peer does not become ready within the timeout.
@@ -206,6 +215,11 @@ impl Volume {
         }
         if writer.is_interrupted() {
             return Err(DriveError::Unavailable("a signal ended the program while it overwrote the file".to_owned()));
+        }
+        if let Some((_, error)) =
+            writer.failed_close.as_ref().filter(|(key, _)| writer.change_key.as_ref() == Some(key))
+        {
+            return Err(error.clone());
         }
         let version = loop {
             match self.save_draft(&state, writer).await {

@@ -91,9 +91,13 @@ impl Volume {
     }
 
     /// Returns whether the file that was deleted at `path` is a part of a shapefile that this mount has deleted. All its
-    /// parts then have a conflict copy. The new parts arrive in several transactions, so that copy has its own.
-    pub(in crate::volume) async fn copy_removed_shapefile(&self, path: &DrivePath) -> DriveResult<bool> {
-        let Some(name) = PartName::parse(path) else { return Ok(false) };
+    /// parts then have a conflict copy beside `new_path`. The new parts arrive in several transactions, so that copy has its own.
+    pub(in crate::volume) async fn copy_removed_shapefile(
+        &self,
+        path: &DrivePath,
+        new_path: &DrivePath,
+    ) -> DriveResult<bool> {
+        let Some((name, new_name)) = PartName::parse(path).zip(PartName::parse(new_path)) else { return Ok(false) };
         let Some(removed) = self.removed_shapefiles.lock().get(&name.key).cloned() else { return Ok(false) };
         let options = ReadOptions { deleted: true, timeout: self.timeout, ..ReadOptions::default() };
         let version = Some(self.drive.get_info(path, options).await?.version - 1);
@@ -102,7 +106,7 @@ impl Volume {
             return Ok(false);
         }
         if !removed.has_conflict_copy {
-            self.save_shapefile_copy(&name, &removed.versions).await?;
+            self.save_shapefile_copy(&new_name, &removed.versions).await?;
             self.removed_shapefiles.lock().insert(name.key, RemovedShapefile { has_conflict_copy: true, ..removed });
         }
         Ok(true)

@@ -1,0 +1,13 @@
+# `rm -r job; mv new job` replaced a colleague's edit with no conflict copy
+
+Model-run independent testing noted it as a lead. With `cp -r` in place of `mv`, the same steps left a copy.
+
+**Cause.** A removal is judged when the file is created again, and the rename of a directory creates no file.
+
+**Fix.** Before such a rename, each file whose new path the mount has vacated is judged as a creation there. Its conflict copy is saved in the renamed directory first, so a failure loses nothing. A shapefile is copied whole. Git's own files get no copy, which git would take for a broken reference.
+
+**Limit.** The mount knows its last 65,536 removals, and none from before its start. A file that the new directory lacks is only deleted.
+
+**Cost.** A few requests for each removed file of which the user knows another version. The mount's other changes wait meanwhile.
+
+**Test.** `stale_directory_that_is_renamed_to_a_removed_one_gets_conflict_copies`.

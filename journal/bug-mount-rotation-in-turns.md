@@ -1,0 +1,11 @@
+# Users who took turns to rotate a log got a conflict copy, and then `ESTALE`
+
+Model-run independent testing found it, as a regression of [the rules for stale copies](bug-mount-stale-copies.md).
+
+**Cause.** The user's own earlier rotation remained a base of `log.1`. The save with a conflict copy is no move, so the next rotation was not recognized at all.
+
+**Fix.** A rename is not judged if its target is the unchanged result of the previous rename from the same path, and only colleagues have written the source since. No version of the source is then the user's, and none has arrived by a rename, which is what [the earlier attempt](bug-mount-reused-names.md) had missed.
+
+**Cost.** Up to two more reads of a history, if the user knows another version of the target.
+
+**Test.** `users_take_turns_to_read_and_rotate_a_log`. `stale_draft_that_a_colleague_has_moved_replaces_no_save_without_a_conflict_copy` still passes.
