@@ -18,6 +18,4 @@ so `get` cannot check a copy that one of them has last transferred.
 
 **Test.** `sync_and_get_through_a_restored_server_keep_the_copies_of_undone_saves`.
 
-**Open**, both found by model-run independent testing, with no attempt yet and an expected failure each. `sync` does not check records below a renamed directory, because a listing names
-them under the other path (`sync_loses_undone_save_in_renamed_directory.py`). A running `sync` keeps the versions of undone deletions, so it does not fetch those paths until it restarts
-(`running_sync_ignores_restored_paths.py`).
+This check had [gaps](bug-undone-save-escaped-check.md), and a running `sync` [ignored restored paths](bug-running-sync-ignored-restored-paths.md).

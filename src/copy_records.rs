@@ -152,11 +152,13 @@ impl CopyRecords {
     pub fn move_records(&self, remote_path: &DrivePath, old_path: &Path, new_path: &Path) -> Result<()> {
         let [old_keys, new_keys] = [old_path, new_path].map(|path| {
             let (record_key, time_key) = (self.build_key(remote_path, path), self.build_time_key(remote_path, path));
-            [record_key, time_key, hash_key("link", path), hash_key("origin", path), hash_key("present", path)]
+            [record_key, time_key]
+                .into_iter()
+                .chain(["link", "origin", "present", "file_id"].map(|scope| hash_key(scope, path)))
         });
         let connection = self.connection.lock();
         let mut statement = connection.prepare_cached("UPDATE OR REPLACE records_v1 SET key = ?2 WHERE key = ?1")?;
-        Ok(old_keys.into_iter().zip(new_keys).try_for_each(|keys| statement.execute(keys).map(drop))?)
+        Ok(old_keys.zip(new_keys).try_for_each(|keys| statement.execute(keys).map(drop))?)
     }
 
     fn build_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {

@@ -15,6 +15,7 @@ mod sync;
 mod terminal;
 mod transfer;
 mod tree;
+mod version_checker;
 
 use std::process::ExitCode;
 

@@ -31,6 +31,9 @@ pub struct CopyOrigin {
     /// The hashes of the last contents that `get` wrote at the path, in hexadecimal and newest first.
     #[serde(default)]
     content_hashes: Vec<String>,
+    /// The file ID and the etag of each of them. Earlier releases recorded none, so the oldest may be missing.
+    #[serde(default)]
+    content_versions: Vec<(String, String)>,
     /// The bases that the path has had since its last `put`, newest first.
     #[serde(default)]
     pub earlier_etags: Vec<String>,
@@ -58,6 +61,7 @@ impl CopyOrigin {
             etag,
             destination_hashes,
             content_hashes,
+            content_versions: Vec::new(),
             earlier_etags: Vec::new(),
             has_earlier_copy: false,
             file_id,
@@ -68,11 +72,24 @@ impl CopyOrigin {
         })
     }
 
-    /// Records the download's `content_hash`, and those of the `earlier` downloads.
-    pub fn with_content_hashes(self, content_hash: blake3::Hash, earlier: Option<&Self>) -> Self {
-        let earlier_hashes = earlier.into_iter().flat_map(|earlier| earlier.content_hashes.iter().cloned());
-        let hashes = std::iter::once(content_hash.to_string()).chain(earlier_hashes);
-        Self { content_hashes: hashes.take(MAX_CONTENT_HASHES).collect(), ..self }
+    /// Records the download's `content_hash` and `file_id`, and those of the `earlier` downloads.
+    pub fn with_contents(mut self, content_hash: blake3::Hash, file_id: &str, earlier: Option<&Self>) -> Self {
+        self.content_hashes = vec![content_hash.to_string()];
+        self.content_versions = vec![(file_id.to_owned(), self.etag.clone())];
+        if let Some(earlier) = earlier {
+            self.content_hashes.extend(earlier.content_hashes.iter().take(MAX_CONTENT_HASHES - 1).cloned());
+            self.content_versions.extend(earlier.content_versions.iter().take(MAX_CONTENT_HASHES - 1).cloned());
+        }
+        self
+    }
+
+    /// Returns the file ID, if it was recorded, and the etag of the last download that had `content_hash`.
+    pub fn find_version(&self, content_hash: blake3::Hash) -> Option<(Option<&str>, &str)> {
+        let index = self.list_content_hashes().position(|hash| hash == content_hash)?;
+        match self.content_versions.get(index) {
+            Some((file_id, etag)) => Some((Some(file_id), etag)),
+            None => (index == 0).then_some((None, &self.etag)),
+        }
     }
 
     /// Records what has become of the copy of `base_etag` at `path`, before the download takes that path.
@@ -108,7 +125,7 @@ impl CopyOrigin {
     }
 
     pub fn without_content_hashes(self) -> Self {
-        Self { content_hashes: Vec::new(), ..self }
+        Self { content_hashes: Vec::new(), content_versions: Vec::new(), ..self }
     }
 
     /// Returns whether the file has been fetched from or saved to the path with `path_hash`.

@@ -4,15 +4,13 @@ pub mod units;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
-use meshdrive_client::{advance_base, is_version_undone, parse_etag_version};
-use meshdrive_core::interface::{Consistency, Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use meshdrive_client::{advance_base, parse_etag_version};
+use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
@@ -30,20 +28,20 @@ use crate::copy_records::{CopyRecords, Modes};
 use crate::session::{Session, allow_missing};
 use crate::terminal::{OutputFormat, print_diagnostic};
 use crate::tree::TreeEntry;
+use crate::version_checker::VersionChecker;
 
 /// The longest chain of symbolic links, and the longest name, as on Linux.
 const MAX_LINK_COUNT: usize = 40;
 const MAX_NAME_BYTES: usize = 255;
-/// Bounds the delay of a download at a site that is cut off.
-const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Whether a lookup of a base version has failed during this command.
-static HAS_VERSION_CHECK_FAILED: AtomicBool = AtomicBool::new(false);
+/// Why a displaced copy is kept.
+const EDITED_REASON: &str = "had unsaved changes, which are kept";
+const UNCONFIRMED_REASON: &str = "had a version that the drive may lack, which is kept";
 
 pub struct Downloader<'a> {
     pub session: &'a Session,
     pub bases: BaseVersionStore,
     pub records: CopyRecords,
+    pub version_checker: VersionChecker,
     pub options: ReadOptions,
     /// Whether to overwrite a local copy with unsaved edits, instead of renaming it.
     pub discard_edits: bool,
@@ -102,25 +100,28 @@ impl Downloader<'_> {
         }
         let base = self.bases.get_base(remote_path, local_path)?;
         let old_origin = self.records.get_origin(local_path)?;
-        let mut saved_hashes = Vec::from_iter(base.iter().map(|base| base.content_hash).chain([content_hash]));
-        if self.is_replaced(remote_path, local_path)? {
-            saved_hashes.extend(old_origin.iter().flat_map(CopyOrigin::list_content_hashes));
-        }
-        if let Some(base) = &base
-            && self.is_base_undone(base, local_path, info).await?
-        {
-            saved_hashes.retain(|hash| *hash != base.content_hash || *hash == content_hash);
-        }
         // Checked after the transfer, since the user may have edited the file during it.
+        let (local_status, local_hash) = (get_path_status(target_path).ok(), hash_existing_copy(target_path).await?);
+        let copied_version = match (&base, &old_origin, local_hash) {
+            (Some(base), _, Some(hash)) if hash == base.content_hash => Some((None, base.etag.as_str())),
+            (_, Some(origin), Some(hash)) if self.is_replaced(remote_path, local_path)? => origin.find_version(hash),
+            _ => None,
+        };
+        let is_saved = match copied_version {
+            _ if local_hash == Some(content_hash) => true,
+            Some(version) if !self.discard_edits => self.is_version_saved(version, local_path, info).await?,
+            _ => false,
+        };
+        let reason = if copied_version.is_some() && !is_saved { UNCONFIRMED_REASON } else { EDITED_REASON };
         let (sidecars, has_unsaved_commits) =
             self.find_obsolete_sidecars(remote_path, &temporary_path, target_path).await?;
-        let local_copy = self.inspect_copy(target_path, &saved_hashes).await?.filter(|_| !has_unsaved_commits);
+        let local_copy = local_status.filter(|_| is_saved && !has_unsaved_commits);
         let modes =
             Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
         self.records.set_modes(remote_path, local_path, modes)?;
         let origin =
             CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?
-                .with_content_hashes(content_hash, old_origin.as_ref())
+                .with_contents(content_hash, &info.file_id, old_origin.as_ref())
                 .with_earlier_copy(target_path, base.as_ref().map(|base| &base.etag), old_origin.as_ref());
         self.remove_outdated_indexes(remote_path, target_path, content_hash).await?;
         // The content of an unrelated path rests on no version that was transferred to or from `local_path`.
@@ -140,6 +141,7 @@ impl Downloader<'_> {
             }
         };
         temporary_path.disable_cleanup(true);
+        backup_path.iter().for_each(|backup_path| self.print_backup_notice(target_path, backup_path, reason));
         for SidecarPaths { kind, remote_path, local_path } in sidecars {
             match &backup_path {
                 Some(backup_path) => rename_no_replace(&local_path, &add_suffix(backup_path, kind)),
@@ -169,22 +171,18 @@ impl Downloader<'_> {
         Ok(info.clone())
     }
 
-    /// Returns whether a restore of the servers has undone `base`, which `info` is about to replace at `local_path`.
-    async fn is_base_undone(&self, base: &BaseVersion, local_path: &Path, info: &VersionInfo) -> Result<bool> {
-        let is_at_risk =
-            base.etag != info.etag && !self.discard_edits && self.options.consistency != Consistency::Offline;
-        let Some(file_id) = self.records.get_file_id(local_path, &base.etag)?.filter(|_| is_at_risk) else {
-            return Ok(false);
-        };
-        let timeout = self.options.timeout.min(VERSION_CHECK_TIMEOUT);
-        // A site that is cut off must still get later versions, and without a timeout for each.
-        let is_no_later = file_id == info.file_id && parse_etag_version(&base.etag) >= Some(info.version);
-        if !is_no_later && HAS_VERSION_CHECK_FAILED.load(Ordering::Relaxed) {
-            return Ok(false);
-        }
-        let result = is_version_undone(&self.session.drive, &info.path, (&file_id, &base.etag), timeout).await;
-        HAS_VERSION_CHECK_FAILED.fetch_or(result.is_err(), Ordering::Relaxed);
-        Ok(result.unwrap_or(is_no_later))
+    /// Returns whether the drive is known to have the version with `etag`, which `info` is about to replace at
+    /// `local_path`. Without a recorded file ID, it must be in the history of `info`.
+    async fn is_version_saved(
+        &self,
+        (file_id, etag): (Option<&str>, &str),
+        local_path: &Path,
+        info: &VersionInfo,
+    ) -> Result<bool> {
+        let recorded_id = self.records.get_file_id(local_path, etag)?;
+        let file_id = file_id.or(recorded_id.as_deref()).unwrap_or(&info.file_id);
+        let is_superseded = file_id != info.file_id || parse_etag_version(etag) < Some(info.version);
+        Ok(self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await == Ok(false))
     }
 
     /// Returns the journal and the log beside `target_path` that the drive lacks, if `new_path` is a database. SQLite
@@ -226,15 +224,17 @@ impl Downloader<'_> {
         let refusal = DriveError::StaleVersion(Some(Box::new(info.clone())));
         let is_advanced = !self.discard_edits
             && !self.is_replaced(remote_path, local_path)?
-            && advance_base(&self.session.drive, &mut Some(base.etag), &refusal, self.options.timeout).await
             && match hash_existing_copy(local_path).await? {
                 Some(hash) if hash == base.content_hash => {
                     self.find_obsolete_sidecars(remote_path, local_path, local_path).await?.1
                 }
                 hash => hash.is_some(),
-            };
+            }
+// Last, because it waits for the timeout at a peer that is cut off.
+            && advance_base(&self.session.drive, &mut Some(base.etag), &refusal, self.options.timeout).await;
         if is_advanced {
             let base = BaseVersion { etag: info.etag.clone(), content_hash: base.content_hash };
+            self.records.set_file_id(local_path, &info.etag, &info.file_id)?;
             self.bases.set_base(remote_path, local_path, &base)?;
         }
         Ok(is_advanced)
@@ -281,13 +281,6 @@ impl Downloader<'_> {
         Ok(reader.await.inspect(|_| self.bases.set_min_version(path, version))?)
     }
 
-    /// Returns the status of the file at `path`, if its content has one of `saved_hashes`.
-    async fn inspect_copy(&self, path: &Path, saved_hashes: &[blake3::Hash]) -> Result<Option<FileStatus>> {
-        let status = get_path_status(path).ok();
-        let hash = hash_existing_copy(path).await?;
-        Ok(status.filter(|_| hash.is_some_and(|hash| saved_hashes.contains(&hash))))
-    }
-
     /// Renames `new_path` to `target_path`. It keeps the file that it displaces, unless that still has `saved_status`,
     /// and returns its new path.
     fn install_file(
@@ -315,14 +308,13 @@ impl Downloader<'_> {
             remove_file(&backup_path).ok();
             return Ok(None);
         }
-        self.print_backup_notice(target_path, &backup_path);
         Ok(Some(backup_path))
     }
 
-    fn print_backup_notice(&self, local_path: &Path, backup_path: &Path) {
+    fn print_backup_notice(&self, local_path: &Path, backup_path: &Path, reason: &str) {
         let (local_path, backup_path) = (local_path.to_string_lossy(), backup_path.to_string_lossy());
         let notice = match self.session.format {
-            OutputFormat::Text => format!("note: {local_path} had unsaved changes, which are kept in {backup_path}"),
+            OutputFormat::Text => format!("note: {local_path} {reason} in {backup_path}"),
             OutputFormat::Json => json!({"local_path": local_path, "backup_path": backup_path}).to_string(),
         };
         self.progress.suspend(|| print_diagnostic(notice));

@@ -9,6 +9,7 @@ mod nat;
 mod recovery;
 mod removal;
 mod replacement;
+mod restored_copies;
 mod restored_founder;
 mod restored_servers;
 mod secrecy;

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -14,7 +13,7 @@ const SERVER_COUNT: usize = 5;
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Restarts all `servers` together, with `change_disk` applied to each in between.
-async fn restart_servers(servers: &[Peer], change_disk: impl Fn(&Peer) -> Result<()>) -> Result<()> {
+pub async fn restart_servers(servers: &[Peer], change_disk: impl Fn(&Peer) -> Result<()>) -> Result<()> {
     servers.iter().try_for_each(Peer::terminate)?;
     servers.iter().try_for_each(change_disk)?;
     servers.iter().try_for_each(Peer::start)?;
@@ -97,52 +96,6 @@ async fn servers_that_have_all_lost_their_state_do_not_show_an_empty_drive() -> 
 
     restart_servers(servers, Peer::restore_disk).await?;
     assert_eq!(read_file().with_timeout(TIMEOUT).await?.bytes, "saved");
-    Ok(())
-}
-
-/// Returns the sorted contents of the files directly in `directory`.
-fn list_contents(directory: &Path) -> Result<Vec<String>> {
-    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    let mut contents =
-        paths.iter().filter(|path| path.is_file()).map(fs::read_to_string).collect::<Result<Vec<_>, _>>()?;
-    contents.sort();
-    Ok(contents)
-}
-
-#[tokio::test]
-async fn sync_and_get_through_a_restored_server_keep_the_copies_of_undone_saves() -> Result<()> {
-    let fleet = Fleet::launch(BINARY, create_spec(4, 0)).await?;
-    let (servers, client) = (&fleet.peers, &fleet.peers[1].client);
-    let [synced, backup] = ["synced", "backup"].map(|name| fleet.directory.join(name));
-    let update_copies = async || {
-        run_meshdrive(&servers[0].data_directory, &format!("sync --once {} job", synced.display())).await.ok();
-        let command = format!("get -r --consistency latest job {}", backup.display());
-        retry_until_ok(TIMEOUT, || run_meshdrive(&servers[0].data_directory, &command)).await
-    };
-    let mut etags = Vec::new();
-    for name in ["lower", "overtaken", "untouched"] {
-        etags.push(client.create(&format!("job/{name}"), "old").with_timeout(TIMEOUT).await?.etag);
-    }
-    update_copies().await?;
-    restart_servers(servers, Peer::snapshot_disk).await?;
-    for name in ["lower", "overtaken", "created"] {
-        fs::write(synced.join(name), format!("undone {name}"))?;
-    }
-    update_copies().await?;
-    assert_eq!(list_contents(&backup)?, ["old", "undone created", "undone lower", "undone overtaken"]);
-
-    restart_servers(servers, Peer::restore_disk).await?;
-    let second = client.overwrite("job/overtaken", &etags[1], "second").with_timeout(TIMEOUT).await?;
-    client.overwrite("job/overtaken", &second.etag, "third").with_timeout(TIMEOUT).await?;
-    client.overwrite("job/untouched", &etags[2], "newer").with_timeout(TIMEOUT).await?;
-    update_copies().await?;
-    for directory in [&synced, &backup] {
-        let mut contents = list_contents(directory)?;
-        // The backup also gets the conflict copies that `sync` has saved.
-        contents.dedup();
-        assert_eq!(contents, ["newer", "old", "third", "undone created", "undone lower", "undone overtaken"]);
-    }
-    assert!(!backup.join("untouched.local-1").exists() && backup.join("overtaken.local-1").exists());
     Ok(())
 }
 

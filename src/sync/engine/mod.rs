@@ -35,6 +35,7 @@ use super::watcher::Watcher;
 use crate::session::Session;
 use crate::terminal::OutputFormat;
 use crate::transfer::secrets::Secrets;
+use crate::version_checker::VersionChecker;
 
 /// How often open files and the root are checked. A file that is open for less time needs no lease.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -133,7 +134,14 @@ impl Engine {
             plan_times: [Instant::now(); 2],
             status: watch::Sender::default(),
             has_met_conflict: false,
-            executor: Arc::new(Executor { drive, store, secrets, member: peer.member, timeout }),
+            executor: Arc::new(Executor {
+                version_checker: VersionChecker::new(drive.clone(), timeout),
+                drive,
+                store,
+                secrets,
+                member: peer.member,
+                timeout,
+            }),
             roots,
         })
     }

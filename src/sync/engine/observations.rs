@@ -24,11 +24,10 @@ use crate::sync::watcher::Watcher;
 use crate::terminal::print_diagnostic;
 use crate::transfer::local_tree::list_mounts;
 use crate::tree::list_tree;
+use crate::version_checker::VERSION_CHECK_TIMEOUT;
 
 const MAX_CONCURRENT_LISTINGS: usize = 32;
 const MAX_CONCURRENT_VERSION_CHECKS: usize = 16;
-/// Bounds the delay of a listing at a site that is cut off.
-const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTING_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A scan finds what no notification reports, such as a change through a hard link outside the directory,

@@ -29,6 +29,7 @@ use super::report::Notice;
 use super::store::Store;
 use crate::session::allow_missing;
 use crate::transfer::secrets::Secrets;
+use crate::version_checker::VersionChecker;
 
 /// Why an action has to be planned again. It is no fault.
 #[derive(Debug)]
@@ -65,6 +66,7 @@ pub struct Executor {
     pub secrets: Arc<Secrets>,
     pub member: String,
     pub timeout: Duration,
+    pub version_checker: VersionChecker,
 }
 
 impl Executor {

@@ -3,7 +3,6 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
-use meshdrive_client::is_version_undone;
 use meshdrive_client::sync::{
     ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, add_replaced_version,
     resolve_pull,
@@ -32,6 +31,13 @@ struct Download<'a> {
 }
 
 impl Download<'_> {
+    /// Returns whether the local file differs from another version of the recorded file.
+    fn is_overwriting(&self) -> bool {
+        self.contents.local.is_some()
+            && self.contents.local != self.contents.remote
+            && self.part.node.has_recorded_file_id()
+    }
+
     /// Returns the record that has the drive's version as its base.
     fn create_record(&self, placed_file: Option<PlacedFile>, is_refused: bool) -> Option<Record> {
         let mut record =
@@ -99,9 +105,9 @@ impl Executor {
             acquire_transfer_slot(parts.iter().filter_map(|part| Some(part.node.remote.as_ref()?.size)).sum()).await;
         // The events of a transaction's parts arrive one at a time. A second reading of all shows whether any is missing.
         let versions = try_join_all(parts.iter().map(|part| self.find_version(part, parts.len() > 1))).await?;
-        let updates = try_join_all(parts.iter().map(|part| self.find_undone_save(part))).await?;
-        if updates.iter().any(Option::is_some) {
-            return Ok(Effects { updates: updates.into_iter().flatten().collect(), ..Effects::default() });
+        let missing_parts = parts.iter().filter(|part| part.node.local.is_some() && !part.node.has_recorded_file_id());
+        if let Some(effects) = self.find_undone_saves(missing_parts.collect()).await? {
+            return Ok(effects);
         }
         if parts.iter().any(|part| part.node.record.is_some() && !part.node.has_recorded_file_id()) {
             self.confirm_ancestor(&parts[0]).await?;
@@ -110,6 +116,13 @@ impl Executor {
             try_join_all(parts.iter().zip(versions).map(|(part, version)| self.compare_contents(part, version)))
                 .await?;
         let resolution = resolve_pull(&Vec::from_iter(downloads.iter().map(|download| download.contents.clone())));
+        let overwritten_parts =
+            downloads.iter().filter(|download| download.is_overwriting()).map(|download| download.part);
+        if resolution == Resolution::Replace
+            && let Some(effects) = self.find_undone_saves(overwritten_parts.collect()).await?
+        {
+            return Ok(effects);
+        }
         let (mut effects, mut replacements) = (Effects::default(), Vec::new());
         let (main_version, mut outdated_sidecars) = (downloads[0].version.clone(), Vec::new());
         for (index, Download { part, version, contents, file, .. }) in downloads.iter_mut().enumerate() {
@@ -157,13 +170,20 @@ impl Executor {
         Ok(effects)
     }
 
-    /// Returns the update that spares the local file of `part`, if the drive lacks it because a restore has undone it.
+    /// Returns the effects that spare the local files of `parts`, if a restore has undone any of their recorded versions.
+    async fn find_undone_saves(&self, parts: Vec<&Part>) -> Result<Option<Effects>> {
+        let updates = try_join_all(parts.into_iter().map(|part| self.find_undone_save(part))).await?;
+        let updates = Vec::from_iter(updates.into_iter().flatten());
+        Ok((!updates.is_empty()).then(|| Effects { updates, ..Effects::default() }))
+    }
+
     async fn find_undone_save(&self, part: &Part) -> Result<Option<Update>> {
-        let is_missing = part.node.local.is_some() && !part.node.has_recorded_file_id();
-        let Some(Record { remote, .. }) = part.node.record.as_ref().filter(|_| is_missing) else { return Ok(None) };
-        let is_undone =
-            is_version_undone(&self.drive, &part.remote_path, (&remote.file_id, &remote.etag), self.timeout);
-        Ok(is_undone.await?.then(|| Update::Undone(part.key.clone(), remote.etag.clone())))
+        let Some(Record { remote: base, .. }) = &part.node.record else { return Ok(None) };
+        let is_superseded = part.node.has_recorded_file_id()
+            && part.node.remote.as_ref().is_some_and(|remote| remote.version > base.version);
+        let is_missing =
+            self.version_checker.is_version_missing(&part.remote_path, (&base.file_id, &base.etag), is_superseded);
+        Ok(is_missing.await?.then(|| Update::Undone(part.key.clone(), base.etag.clone())))
     }
 
     /// Returns the file that the drive has at `part`. A deletion is confirmed by a quorum.

@@ -11,7 +11,7 @@ use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{remove_file, rename_no_replace};
 
-use super::{Downloader, create_backup_path, hash_existing_copy};
+use super::{Downloader, EDITED_REASON, create_backup_path, hash_existing_copy};
 use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
 use crate::transfer::batch::Outcome;
@@ -91,7 +91,7 @@ impl Downloader<'_> {
         if etags.eq(items.iter().map(|(listed, _)| listed.entry.etag.as_ref())) {
             return Ok(());
         }
-        let (mut has_new_content, mut edited_paths) = (false, Vec::new());
+        let (mut changes, mut edited_paths) = (Vec::new(), Vec::new());
         for ((listed, local_path), base) in items.iter().zip(bases).filter(|((listed, _), _)| !is_spatial_index(listed))
         {
             let (reader, hash) =
@@ -103,17 +103,18 @@ impl Downloader<'_> {
             {
                 continue;
             }
-            let (mut etag, info) = (base.map(|base| base.etag), reader.get_info());
-            let refusal = DriveError::StaleVersion(Some(Box::new(info.clone())));
-            has_new_content = has_new_content
-                || etag.as_ref() != Some(&info.etag)
-                    && !advance_base(&self.session.drive, &mut etag, &refusal, self.options.timeout).await;
+            let (etag, info) = (base.map(|base| base.etag), reader.get_info());
+            if etag.as_ref() != Some(&info.etag) {
+                changes.push((etag, DriveError::StaleVersion(Some(Box::new(info.clone())))));
+            }
             if is_edited && !self.is_replaced(&listed.path, local_path)? {
                 edited_paths.push(local_path);
             }
         }
-        if has_new_content && !edited_paths.is_empty() {
-            self.rename_to_backup_paths(items, &edited_paths)?;
+        for (mut etag, refusal) in changes.into_iter().filter(|_| !edited_paths.is_empty()) {
+            if !advance_base(&self.session.drive, &mut etag, &refusal, self.options.timeout).await {
+                return self.rename_to_backup_paths(items, &edited_paths);
+            }
         }
         Ok(())
     }
@@ -180,7 +181,7 @@ impl Downloader<'_> {
         for (remote_path, path, backup_path) in renames.iter().filter(|(_, path, _)| exists(path)) {
             rename_no_replace(path, backup_path).with_context(|| format!("cannot rename {}", path.display()))?;
             self.bases.remove_base(remote_path, path)?;
-            self.print_backup_notice(path, backup_path);
+            self.print_backup_notice(path, backup_path, EDITED_REASON);
         }
         Ok(())
     }

@@ -232,7 +232,10 @@ impl Tree {
     }
 
     /// Declares that changes on the drive may have been missed, so that every directory is listed again.
+    ///
+    /// A restore may also have undone the versions and deletions that were observed, so they outdate no listing.
     pub fn invalidate_listings(&mut self) {
+        self.marks.clear();
         let directories = self.nodes.iter().filter(|(_, node)| node.match_kind(Kind::Directory)[2]);
         self.unlisted_keys.extend(directories.map(|(key, _)| key.clone()).chain([Key::new()]));
     }
@@ -265,6 +268,14 @@ impl Tree {
         for mut entry in entries {
             let key = join_key(directory, &entry.name);
             missing_keys.remove(&key);
+            // One peer's answers never go backward, unless it was restored.
+            let is_undone = |remote: &RemoteEntry| remote.file_id == entry.file_id && remote.version > entry.version;
+            if entry.kind != Kind::Blocked
+                && !self.marks.contains_key(&key)
+                && self.get_node(&key).remote.as_ref().is_some_and(is_undone)
+            {
+                self.set_remote(&key, None);
+            }
             if self.is_outdated(&key, &entry) {
                 let node = self.get_node(&key);
                 let is_known = node.remote.as_ref().is_some_and(|remote| remote.file_id == entry.file_id);

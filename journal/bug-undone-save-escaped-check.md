@@ -1,0 +1,27 @@
+# `sync` and `get` replaced the copy of an undone save without a check
+
+**Found by** model-run independent testing (`sync`), and by reading (`get`).
+
+**Symptom.** After a restore of all servers, the last copy of an undone save was overwritten: by `sync` below a renamed directory, and by `get` after one failed lookup,
+on a rotated backup disk, or if an earlier release had fetched it.
+
+**Cause.** The check ran only where a listing or a record happened to name the version, and a copy that it missed counted as saved.
+
+**Fix.** The check runs where a copy is replaced, and a copy counts as saved only if the drive confirms its version (`src/version_checker.rs`). `get` records the version of each
+content that it has written at a path. Without a file ID, it looks for the etag in the path's history. If the lookup fails, `get` keeps the copy and `sync` waits.
+A record that no acceptor has counts as missing, so that `sync` does not wait for ever.
+
+One exception remains: a laptop that cannot ask the servers replaces a copy by a later version. It disconnects from restored servers, so it has such a version only after its
+`state/` was replaced, and the documented first step is to copy its files.
+
+| Option | Why not |
+| --- | --- |
+| No exception | Each offline `get -r` of a pinned tree would leave a `NAME.local-1` of every updated file, and `put -r` would save them. |
+| Keep unconfirmed copies in a hidden directory | It needs a quota and a cleanup, and nobody would look there. |
+
+**Cost.** One lookup for each file that `sync` replaces. Through a server that is cut off, `get` can leave needless copies, and `sync` waits. Once after the upgrade, `get` leaves a needless copy
+of each changed file on a rotated backup disk, or in a replaced directory if no file ID was recorded. `get -r` hashes a changed file's copy twice.
+
+**Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
+
+**Tests.** `tests/membership/restored_copies.rs`.
