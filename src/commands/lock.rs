@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use meshdrive_client::Lease;
 use meshdrive_client::wire::EmptyReply;
-use meshdrive_core::interface::{Administration, Drive, DriveError, DriveResult};
+use meshdrive_core::interface::{Administration, Drive, DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{ProcessTree, ShutdownSignals, get_exit_signal};
 
@@ -44,7 +44,8 @@ pub struct UnlockArguments {
 }
 
 pub async fn break_lease(session: &Session, UnlockArguments { path }: UnlockArguments) -> Result<()> {
-    session.drive.break_lease(&path, session.timeout).await.context(path.clone())?;
+    let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+    session.drive.break_lease(&path, options).await.context(path.clone())?;
     Ok(session.format.print_result(&EmptyReply {}, format!("{path} has no lease now"))?)
 }
 

@@ -119,6 +119,23 @@ async fn the_keyed_retry_of_a_release_gets_the_first_result() -> Result<()> {
 }
 
 #[tokio::test]
+async fn the_keyed_retry_of_a_forced_release_ends_no_later_lease() -> Result<()> {
+    let (fleet, holder, rival) = launch_small_fleet().await?;
+    let admin = &fleet.peers[0].client;
+    let epoch = holder.acquire_lease("job/leased", LONG_TIMEOUT).await?.lease_epoch;
+    for path in ["job/leased", "job/free", "missing/file"] {
+        admin.break_lease(path).with_idempotency_key("key").await?;
+        let later_epoch = rival.acquire_lease(path, LONG_TIMEOUT).await?.lease_epoch;
+        admin.break_lease(path).with_idempotency_key("key").await?;
+        rival.renew_lease(path, later_epoch).await?;
+        admin.break_lease(path).with_idempotency_key("other").await?;
+        assert_problem(rival.renew_lease(path, later_epoch).await, 409, "stale_lease");
+    }
+    assert_problem(holder.renew_lease("job/leased", epoch).await, 409, "stale_lease");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_live_lease_is_not_reported_as_stale() -> Result<()> {
     let (_fleet, holder, rival) = launch_small_fleet().await?;
     let etag = holder.create("job/draft", "a").await?.etag;

@@ -141,8 +141,8 @@ impl Administration for HttpDrive {
         call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
     }
 
-    async fn break_lease(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+    async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()> {
         let call = Call::for_path(self, Method::DELETE, "leases", path).with_query(&[("force", true)]);
-        call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
+        call.with_write_options(options)?.receive_json::<EmptyReply>().await.map(drop)
     }
 }

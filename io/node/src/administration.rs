@@ -172,7 +172,7 @@ impl Administration for Node {
         self.explain_result(self.membership.set_draining(peer, draining, timeout).await, REQUEST_OUTCOME)
     }
 
-    async fn break_lease(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
-        self.explain_result(self.namespace.break_lease(path, timeout).await, REQUEST_OUTCOME)
+    async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()> {
+        self.explain_result(self.namespace.break_lease(path, options).await, REQUEST_OUTCOME)
     }
 }

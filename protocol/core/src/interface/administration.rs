@@ -87,8 +87,8 @@ pub trait Administration: Send + Sync {
     }
     /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
     async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()>;
-    /// Ends the lease of `path`, whoever holds it.
-    async fn break_lease(&self, path: &DrivePath, timeout: Duration) -> DriveResult<()>;
+    /// Ends the lease of `path`, whoever holds it. `options` gives the idempotency key and the timeout.
+    async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()>;
 }
 
 /// One peer's view of itself and of the drive.

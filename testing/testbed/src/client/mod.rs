@@ -132,6 +132,11 @@ impl Client {
         self.build_path_call(Method::DELETE, "leases", path).with_lease(lease_epoch)
     }
 
+    /// Ends a lease, whoever holds it.
+    pub fn break_lease(&self, path: &str) -> Call<Value> {
+        self.build_path_call(Method::DELETE, "leases", path).with_query("force", true)
+    }
+
     /// Pins a file or a directory tree.
     pub fn add_pin(&self, path: &str) -> Call<Value> {
         self.build_path_call(Method::PUT, "pins", path)

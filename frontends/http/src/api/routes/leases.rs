@@ -86,7 +86,7 @@ pub async fn release_lease(
     if query.force != Some(true) {
         backend.drive.release_lease_once(&path, require_lease_epoch(&options)?, options).await?;
     } else if options.lease_epoch.is_none() {
-        backend.administration.break_lease(&path, options.timeout).await?;
+        backend.administration.break_lease(&path, options).await?;
     } else {
         return Err(DriveError::InvalidRequest("force=true takes no Meshdrive-Lease-Epoch".to_owned()).into());
     }

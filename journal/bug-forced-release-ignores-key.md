@@ -1,0 +1,13 @@
+# The keyed retry of a forced release ended the next holder's lease
+
+Found by model-run independent testing of 9eac810.
+
+**Symptom.** An admin's client repeated `DELETE /v1/leases/…?force=true` with its `Idempotency-Key`. A colleague who had acquired the lease in between lost it.
+
+**Cause.** The route dropped the key.
+
+**Fix.** The first call notes the file's epoch in the internal log of its key, and each call ends only the lease with that epoch. A request ID on the release would not cover a first call that found no lease.
+
+**Cost.** A keyed forced release adds one record and three round trips.
+
+**Test.** `the_keyed_retry_of_a_forced_release_ends_no_later_lease`.
