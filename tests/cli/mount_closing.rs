@@ -8,7 +8,7 @@ use anyhow::Result;
 use meshdrive_testbed::{Fleet, FleetSpec, LaunchOptions};
 
 use crate::mounted_user::{MountedUser, launch_mounted_drive};
-use crate::user::{BINARY, User, assert_contains};
+use crate::user::{BINARY, User, assert_contains, launch_drive};
 
 const READ_LOG: &str = "meshdrive cat --consistency latest log";
 
@@ -367,5 +367,48 @@ os.kill(os.getpid(), int(sys.argv[2]))";
     ana.retry_script(&format!("{{ meshdrive unsaved; {READ_LOG}; }} | grep -e log -e partlete")).await?;
     assert_eq!(ben.run_script(READ_LOG).await?, "nextlete");
     assert_contains(&ana.run_failing_script("meshdrive unsaved retry", 1).await?, &["may be incomplete"]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn command_that_opens_its_output_twice_saves_no_empty_version() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo old > drive/log").await?;
+    std::fs::write(ana.get_path("script"), "perl -e 'kill 15, $$' > drive/log 3> drive/log\ntrue\n")?;
+    for shell in ["bash", "dash"] {
+        ana.run_script(&format!("{shell} script 2> /dev/null")).await?;
+        ben.run_script("meshdrive lock --wait log -- true").await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, "old\n", "{shell}");
+    }
+    for shell in ["bash", "dash"] {
+        ana.retry_script(&format!("{shell} -c '/bin/echo {shell} > drive/log 2> drive/log; true'")).await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, format!("{shell}\n"));
+    }
+    assert_eq!(ben.collect_field("meshdrive log --json --consistency latest log", "size").await?, [4, 5, 5]);
+    ana.run_script("bash -c '/bin/true > drive/log 2> drive/log; true'").await?;
+    assert_eq!(ben.run_script(READ_LOG).await?, "");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and root, to drop a capability"]
+async fn overwrite_by_a_killed_program_that_the_mount_may_not_inspect_is_kept() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let ana = MountedUser::mount_without_ptrace(ana).await?;
+    // The second thread ends the process, and so sets the flag of a fatal signal in the first.
+    let program = "import ctypes, os, sys, threading, time
+ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)
+os.write(os.open('drive/log', os.O_WRONLY | os.O_TRUNC), sys.argv[1].encode())
+os.kill(os.getpid(), int(sys.argv[1]))
+threading.Thread(target=os._exit, args=[0]).start()
+time.sleep(60)";
+    std::fs::write(ana.get_path("program"), program)?;
+    ana.run_script("printf old > drive/log").await?;
+    for signal in [0, 15, 9] {
+        ana.run_script(&format!("/usr/bin/python3 program {signal} || :")).await?;
+        ben.run_script("meshdrive lock --wait log -- true").await?;
+        assert_eq!(ben.run_script(READ_LOG).await?, "0", "{signal}");
+    }
     Ok(())
 }

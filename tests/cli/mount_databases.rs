@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::io::AsyncWriteExt;
 
-use crate::mounted_user::launch_mounted_drive;
-use crate::user::{BackgroundCommand, User, assert_contains};
+use crate::mounted_user::{MountedUser, launch_mounted_drive};
+use crate::user::{BackgroundCommand, User, assert_contains, launch_drive};
 
 /// Each ends a commit with another system call.
 const MODES: [(&str, &str); 8] = [
@@ -354,5 +354,158 @@ async fn stored_log_is_applied_after_a_change_of_the_databases_attributes() -> R
     ben.run_script("meshdrive ls --consistency latest; touch -d tomorrow drive/wal.db; chmod 600 drive/wal.db").await?;
     let count = ben.run_script("sqlite3 drive/wal.db 'SELECT count(*) FROM points'").await?;
     assert_eq!(count, "1\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn connections_follow_versions_that_repeat_the_change_counter() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mode = ("delete", "full");
+    let make_visible = "meshdrive cat --consistency latest delete-full.db | wc -c; sleep 0.1";
+    let (mut first, mut idle) = (Connection::open(&ana, mode).await?, Connection::open(&ana, mode).await?);
+    assert_eq!(first.run_sql(LARGE_CHANGE).await?, "");
+    ben.run_script(&format!("meshdrive lock --wait delete-full.db -- true; {make_visible}")).await?;
+    // In this mode only the first commit raises the counter.
+    let mut second = Connection::open(&ben, mode).await?;
+    assert_eq!(second.run_sql("PRAGMA locking_mode = exclusive;").await?, "exclusive\n");
+    for author in ["a", "b", "c"] {
+        assert_eq!(second.run_sql(&format!("UPDATE points SET author = '{author}';")).await?, "");
+        ana.run_script(make_visible).await?;
+        assert_eq!(first.run_sql(CHECK).await?, format!("ok\n{author}\n"));
+        if author == "a" {
+            assert_eq!(idle.run_sql(CHECK).await?, "ok\na\n");
+        }
+    }
+    // A rollback of pages that were written already saves a version too.
+    assert_eq!(second.run_sql(&format!("BEGIN; {LARGE_CHANGE} ROLLBACK;")).await?, "");
+    drop(second);
+    ana.run_script(&format!("meshdrive lock --wait delete-full.db -- true; {make_visible}")).await?;
+    assert_eq!(idle.insert_row("d").await?, "");
+    assert_eq!(first.insert_row("e").await?, "");
+    assert_eq!(check_saved_version(&ben, "delete-full.db").await?, "ok\nc,d,e\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn commit_on_the_newest_version_that_rewrites_every_page_leaves_no_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let rows = "CREATE TABLE sites(data); INSERT INTO sites SELECT randomblob(100) FROM generate_series(1, 500)";
+    let (deletion, note) = ("DELETE FROM sites WHERE rowid % 2 = 0", "CREATE TABLE notes AS SELECT 1 AS text");
+    for (name, setting, colleagues_change, own_change) in [
+        ("vacuum", "journal_mode = delete", deletion, "VACUUM"),
+        ("logged", "journal_mode = wal", deletion, "VACUUM"),
+        ("shrunk", "auto_vacuum = full", note, "DROP TABLE sites"),
+        ("stale-deletion", "journal_mode = delete", deletion, ".restore copy"),
+        ("stale-setting", "journal_mode = delete", "PRAGMA user_version = 2", ".restore copy"),
+        ("stale-index", "journal_mode = delete", "CREATE INDEX by_data ON sites(data)", ".restore copy"),
+    ] {
+        let prefix = format!("meshdrive ls --consistency latest; sqlite3 drive/{name}");
+        ben.run_script(&format!("{prefix} 'PRAGMA {setting}; {rows}'")).await?;
+        ana.run_script(&format!("{prefix} '.backup copy'")).await?;
+        ben.run_script(&format!("{prefix} '{colleagues_change}'")).await?;
+        ana.run_script(&format!("{prefix} '{own_change}'")).await?;
+    }
+    let copies = ben.run_script("meshdrive ls --consistency latest | grep version | cut -d ' ' -f 1").await?;
+    assert_eq!(copies, "stale-deletion\nstale-index\nstale-setting\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn commit_fails_after_another_program_has_replaced_the_database() -> Result<()> {
+    let (_fleet, ana, _ben) = launch_mounted_drive().await?;
+    for mode in MODES {
+        let (name, mut connection) = (create_name(mode), Connection::open(&ana, mode).await?);
+        assert_eq!(connection.insert_row("old").await?, "");
+        ana.run_script(&format!("meshdrive cat {name} > drive/new; mv drive/new drive/{name}")).await?;
+        assert_ne!(connection.insert_row("lost").await?, "", "{name}");
+        drop(connection);
+        ana.retry_script(&format!("sqlite3 drive/{name} \"INSERT INTO points VALUES ('new', '')\"")).await?;
+        assert_eq!(check_saved_version(&ana, &name).await?, "ok\nold,new\n", "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn query_saves_no_part_of_a_database_that_is_being_copied() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for mode in ["delete", "wal"] {
+        let create_table = format!("PRAGMA journal_mode = {mode}; CREATE TABLE points(author, data);");
+        ana.run_script(&format!("sqlite3 drive/{mode} '{create_table}'")).await?;
+        ana.run_script(&format!("sqlite3 {mode} \"{create_table} {LARGE_CHANGE}\"")).await?;
+        let list_versions = format!("meshdrive log --json --consistency latest {mode}");
+        let old_versions = ben.collect_field(&list_versions, "version").await?;
+        let mut copier = ana.spawn_command(&format!(
+            r#"perl -e '$| = 1; open I, "{mode}"; open F, ">", "drive/{mode}" or die; read I, $_, 65536; syswrite F, $_;
+                print "paused\n"; <STDIN>; print F <I>; close F or die $!'"#
+        ))?;
+        copier.read_until("paused").await?;
+        let output = ana.run_script(&format!("sqlite3 drive/{mode} '{CHECK}' 2>&1 || :")).await?;
+        assert_eq!(ben.collect_field(&list_versions, "version").await?, old_versions, "{mode}");
+        assert_contains(&output, &["database is locked"]);
+        assert_eq!(copier.wait_for_exit_code().await?, Some(0));
+        assert_eq!(check_saved_version(&ben, mode).await?, "ok\nlarge\n");
+        assert_eq!(ana.run_script(&format!("sqlite3 drive/{mode} '{CHECK}'")).await?, "ok\nlarge\n");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn running_mount_leaves_the_versions_that_a_restore_has_undone() -> Result<()> {
+    let (fleet, _, _) = launch_drive().await?;
+    let (servers, laptops) = fleet.peers.split_at(4);
+    laptops.iter().try_for_each(|laptop| laptop.kill())?;
+    let ana = MountedUser::mount(User::create(Some(servers[0].data_directory.clone()))?).await?;
+    let restart_servers = async |script: &str| -> Result<()> {
+        servers.iter().try_for_each(|server| server.kill())?;
+        for (index, server) in servers.iter().enumerate() {
+            ana.run_script(&format!("data='{}'; backup=backup-{index}; {script}", server.data_directory.display()))
+                .await?;
+        }
+        servers.iter().try_for_each(|server| server.start())?;
+        futures::future::try_join_all(servers.iter().map(|server| server.wait_until_ready())).await.map(drop)
+    };
+    ana.retry_script("printf old | tee drive/plan").await?;
+    let mut connection = Connection::open(&ana, ("delete", "full")).await?;
+    assert_eq!(connection.insert_row("old").await?, "");
+    let wait_for_release = "meshdrive lock --wait delete-full.db -- true";
+    ana.run_script(wait_for_release).await?;
+    restart_servers("cp -a $data $backup").await?;
+    ana.retry_script("printf undone | tee drive/plan").await?;
+    for _ in 0..3 {
+        assert_eq!(connection.insert_row("undone").await?, "");
+    }
+    // A descriptor keeps the kernel from forgetting the inode.
+    let _reader = std::fs::File::open(ana.get_path("drive/plan"))?;
+    ana.run_script(wait_for_release).await?;
+    restart_servers("rm -r $data; mv $backup $data").await?;
+    ana.retry_script("printf restored | meshdrive put --force - plan").await?;
+    assert_eq!(ana.run_script("stat -c %s drive/plan").await?, "8\n");
+    ana.retry_script(wait_for_release).await?;
+    assert_eq!(connection.run_sql(CHECK).await?, "ok\nold\n");
+    assert_eq!(connection.insert_row("new").await?, "");
+    assert_eq!(check_saved_version(&ana, "delete-full.db").await?, "ok\nold,new\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn commit_to_a_log_fails_if_its_save_fails_under_a_live_lease() -> Result<()> {
+    let (fleet, ana, _ben) = launch_mounted_drive().await?;
+    let mut connections = Vec::new();
+    for synchronous in ["full", "normal", "off"] {
+        let mut connection = Connection::open(&ana, ("wal", synchronous)).await?;
+        assert_eq!(connection.run_sql("BEGIN; INSERT INTO points VALUES ('lost', '');").await?, "");
+        connections.push(connection);
+    }
+    fleet.peers[4].kill()?;
+    let commits = connections.iter_mut().map(|connection| connection.run_sql("COMMIT;"));
+    for output in futures::future::try_join_all(commits).await? {
+        assert_contains(&output, &["disk I/O error"]);
+    }
     Ok(())
 }

@@ -162,3 +162,21 @@ async fn rotation_of_a_log_to_which_a_colleague_appends_keeps_no_edit() -> Resul
     assert_eq!(ana.run_script("meshdrive unsaved --json").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and root, to remount"]
+async fn unchanged_file_keeps_its_inode_number_after_the_kernel_has_forgotten_it() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let get_number = "stat -c %i drive/plan";
+    let first_number = ana.run_script(&format!("echo old > drive/plan; {get_number}")).await?;
+    // A remount evicts the unused entries of this file system alone.
+    let evict_inodes = "mount -i -o remount drive; sleep 0.2";
+    for _ in 0..3 {
+        assert_eq!(ana.run_script(&format!("{evict_inodes}; {get_number}")).await?, first_number);
+    }
+    ana.run_script(evict_inodes).await?;
+    ben.run_script("echo new | meshdrive put --force - plan").await?;
+    ana.retry_script("grep new drive/plan").await?;
+    assert_ne!(ana.run_script(get_number).await?, first_number);
+    Ok(())
+}

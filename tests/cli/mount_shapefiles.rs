@@ -344,3 +344,31 @@ async fn stale_geometry_is_refused_at_the_old_path_of_an_archived_directory() ->
     ana.retry_script("meshdrive ls --consistency latest job; test -e drive/job/sites.dbf").await?;
     ana.run_failing_script("printf 3 > sites.shp; cp sites.shp drive/job", 1).await.map(drop)
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn part_that_a_shell_has_opened_for_a_killed_program_is_not_saved() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("for part in shp shx dbf; do printf old > drive/sites.$part; done").await?;
+    for (code, expected_content) in
+        [("syswrite STDOUT, 1; kill 15, $$", "old"), ("kill 15, $$", "old"), ("syswrite STDOUT, 1", "1")]
+    {
+        ana.run_script(&format!("perl -e '{code}' > drive/sites.dbf || :")).await?;
+        ben.run_script("meshdrive lock --wait sites.shp -- true").await?;
+        assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.dbf").await?, expected_content, "{code}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and vim"]
+async fn vim_saves_a_part_in_place() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("for part in shp shx dbf prj; do echo 0 > drive/sites.$part; done").await?;
+    for mode in ["yes", "auto"] {
+        let settings = format!("set backupcopy={mode} backupskip=");
+        ana.run_script(&format!("vim -Nu NONE -es -c '{settings}' -c 's/$/ {mode}/' -c wq drive/sites.prj")).await?;
+    }
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.prj").await?, "0 yes auto\n");
+    Ok(())
+}

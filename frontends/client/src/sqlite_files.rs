@@ -3,6 +3,8 @@
 mod mismatches;
 mod origins;
 
+use std::ops::Range;
+
 use meshdrive_core::path::DrivePath;
 
 pub use self::mismatches::{DATABASE_HEADER_BYTES, is_mismatched_sidecar, is_other_lineage};
@@ -10,6 +12,8 @@ pub use self::origins::{SidecarOrigin, find_sidecar_origin};
 
 /// The first bytes of a database.
 pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
+/// The counter in the header of a database that each change of the schema increments.
+pub const SCHEMA_COOKIE_RANGE: Range<u64> = 40..44;
 /// The first bytes of a synced journal.
 pub const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 /// With the lowest bit set, the checksums read big-endian words.

@@ -33,6 +33,7 @@ use crate::unsaved::provisional::ProvisionalEdit;
 
 /// An entry is needed only between two consecutive lookups.
 const MAX_FORGOTTEN_VERSIONS: usize = 256;
+const MAX_FORGOTTEN_NUMBERS: usize = 65_536;
 
 /// Shared by all writable handles of an inode.
 pub struct Writer {
@@ -209,6 +210,10 @@ pub struct Inode {
 }
 
 impl Inode {
+    fn new(number: INodeNo, serial_number: INodeNo, state: InodeState) -> Self {
+        Self { number, serial_number, state: Mutex::new(state), writer: RwLock::default(), opening_count: 0.into() }
+    }
+
     pub fn get_state(&self) -> InodeState {
         self.state.lock().clone()
     }
@@ -273,6 +278,9 @@ pub struct InodeTable {
     by_directory_id: HashMap<String, Arc<Inode>>,
     /// The kernel forgets the inode of a new version at once and looks it up again, when the peer may have died.
     forgotten_versions: LruCache<DrivePath, Arc<VersionInfo>>,
+    /// The number and the serial number that each version had when the kernel forgot its file, by file ID and etag. Programs
+    /// take another serial number for another file.
+    forgotten_numbers: LruCache<(String, String), (INodeNo, INodeNo)>,
     next_number: u64,
     /// The entry of an inode expires when its path no longer leads to it.
     kernel_entries: Arc<KernelEntries>,
@@ -285,6 +293,7 @@ impl InodeTable {
             by_path: BTreeMap::new(),
             by_directory_id: HashMap::new(),
             forgotten_versions: LruCache::new(MAX_FORGOTTEN_VERSIONS),
+            forgotten_numbers: LruCache::new(MAX_FORGOTTEN_NUMBERS),
             next_number: INodeNo::ROOT.0,
             kernel_entries,
         };
@@ -391,7 +400,7 @@ impl InodeTable {
     }
 
     /// Returns the serial number that another spelling of the path of the file `version` has.
-    fn find_serial_number(&self, path: &DrivePath, version: &VersionInfo) -> Option<INodeNo> {
+    pub fn find_serial_number(&self, path: &DrivePath, version: &VersionInfo) -> Option<INodeNo> {
         let mut inodes = self.list_spellings(path).into_iter();
         let inode = inodes.find(|inode| inode.get_saved_version().is_some_and(|saved| saved.etag == version.etag))?;
         (version.kind == FileKind::File).then_some(inode.serial_number)
@@ -407,15 +416,7 @@ impl InodeTable {
     pub fn create_inode(&mut self, path: DrivePath, metadata: Metadata, serial_number: Option<INodeNo>) -> Arc<Inode> {
         let number = INodeNo(self.next_number);
         self.next_number += 1;
-        let state = InodeState::new(path, metadata);
-        let serial_number = serial_number.unwrap_or(number);
-        Arc::new(Inode {
-            number,
-            serial_number,
-            state: Mutex::new(state),
-            writer: RwLock::default(),
-            opening_count: 0.into(),
-        })
+        Arc::new(Inode::new(number, serial_number.unwrap_or(number), InodeState::new(path, metadata)))
     }
 
     fn link_new_inode(&mut self, inode: Arc<Inode>) -> Arc<Inode> {
@@ -428,7 +429,14 @@ impl InodeTable {
     pub fn resolve_version(&mut self, path: DrivePath, version: VersionInfo) -> Arc<Inode> {
         let Some(inode) = self.find_inode(&path).filter(|inode| is_still_valid(inode, &version)) else {
             let serial_number = self.find_serial_number(&path, &version);
-            let inode = self.create_inode(path, Metadata::from(&version), serial_number);
+            let metadata = Metadata::from(&version);
+            let inode = match self.forgotten_numbers.remove(&(version.file_id.clone(), version.etag.clone())) {
+                Some((number, earlier_serial_number)) => {
+                    let state = InodeState::new(path, metadata);
+                    Arc::new(Inode::new(number, serial_number.unwrap_or(earlier_serial_number), state))
+                }
+                None => self.create_inode(path, metadata, serial_number),
+            };
             if let Some(directory_id) =
                 version.directory_id.clone().filter(|id| self.find_directory_by_id(id).is_none())
             {
@@ -491,6 +499,13 @@ impl InodeTable {
                 self.forgotten_versions.insert(inode.get_path(), version);
             }
             self.detach_inode(&inode);
+            // Inodes are told apart by their numbers, so one that is still in use keeps its own.
+            if let Some(inode) = Arc::into_inner(inode)
+                && let Some(version) = inode.get_saved_version().filter(|version| version.kind == FileKind::File)
+            {
+                let key = (version.file_id.clone(), version.etag.clone());
+                self.forgotten_numbers.insert(key, (inode.number, inode.serial_number));
+            }
         }
     }
 

@@ -179,6 +179,18 @@ impl PeerView {
         Some(info)
     }
 
+    /// Returns whether a recovery or a restore of the drive has undone `saved`, as the peer's `answer` suggests. An older
+    /// answer can also have raced with the save, so a quorum decides.
+    pub async fn is_undone(&self, saved: &VersionInfo, answer: &VersionInfo) -> bool {
+        let is_behind = answer.file_id == saved.file_id && answer.version <= saved.version && answer.etag != saved.etag;
+        let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
+        is_behind
+            && self
+                .run_online(self.drive.get_info(&answer.path, options))
+                .await
+                .is_ok_and(|info| info.etag == answer.etag)
+    }
+
     /// As [`Self::get_info`], with `None` for a path that does not exist.
     pub async fn find_info(&self, path: &DrivePath) -> DriveResult<Option<VersionInfo>> {
         match self.get_info(path, false).await {

@@ -64,11 +64,15 @@ async fn query_proc<T: Default + Send + 'static>(query: impl FnOnce() -> ProcRes
 
 /// Unlike `stat`, `status` does not block during `execve`. `procfs` rejects it if the kernel has truncated the program's
 /// name inside a character.
-fn read_status_field(thread_id: u32, prefix: &str) -> ProcResult<Option<i32>> {
+fn read_status_text(thread_id: u32, prefix: &str) -> ProcResult<Option<String>> {
     let status = std::fs::read(format!("/proc/{thread_id}/status"))?;
     Ok(String::from_utf8_lossy(&status)
         .lines()
-        .find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok()))
+        .find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next().map(str::to_owned)))
+}
+
+fn read_status_field(thread_id: u32, prefix: &str) -> ProcResult<Option<i32>> {
+    Ok(read_status_text(thread_id, prefix)?.and_then(|text| text.parse().ok()))
 }
 
 fn read_process_id(thread_id: u32) -> ProcResult<i32> {
@@ -187,8 +191,20 @@ pub async fn has_ended(process: ProcessKey) -> bool {
 pub async fn find_fatal_signal(thread_id: u32) -> Option<i32> {
     query_proc(move || {
         let stat = Process::new(thread_id.cast_signed())?.stat()?;
-        let signal = stat.exit_code.map_or(Some(Signal::KILL.as_raw()), |status| ExitStatus::from_raw(status).signal());
-        Ok(signal.filter(|_| stat.flags & StatFlags::PF_SIGNALED.bits() != 0))
+        if stat.flags & StatFlags::PF_SIGNALED.bits() == 0 {
+            return Ok(None);
+        }
+        if stat.exit_code != Some(0) {
+            return Ok(stat
+                .exit_code
+                .map_or(Some(Signal::KILL.as_raw()), |status| ExitStatus::from_raw(status).signal()));
+        }
+        // The exit code of a process that the mount may not trace reads as 0. A signal that ends it without a handler
+        // and without a core dump remains pending.
+        let pending_mask = read_status_text(thread_id, "ShdPnd:")?.and_then(|text| u64::from_str_radix(&text, 16).ok());
+        let fatal_mask = pending_mask.unwrap_or(0) & !(stat.blocked | stat.sigignore | stat.sigcatch);
+        let signals = [Signal::KILL, Signal::INT, Signal::TERM, Signal::HUP].map(Signal::as_raw);
+        Ok(signals.into_iter().find(|signal| fatal_mask & 1 << (signal - 1) != 0))
     })
     .await
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meshdrive_client::sqlite_files::{DATABASE_HEADER_BYTES, JOURNAL_MAGIC, LOG_FORMAT_VERSION, LOG_MAGIC};
-pub use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar, has_sidecar_prefix};
+pub use meshdrive_client::sqlite_files::{DATABASE_MAGIC, SCHEMA_COOKIE_RANGE, Sidecar, has_sidecar_prefix};
 use meshdrive_core::interface::DriveResult;
 
 use crate::draft::Draft;
@@ -23,8 +23,8 @@ pub const LOG_READ_LOCK_RANGE: Range<u64> = 123..128;
 /// The two copies of the header of the `-shm` file. SQLite rebuilds the file from the log if they are invalid.
 pub const LOG_INDEX_HEADER_BYTES: usize = 96;
 
-/// The counter in the header of a database that each change of the schema increments.
-pub const SCHEMA_COOKIE_RANGE: Range<u64> = 40..44;
+/// The change counter in the header of a database, and its copy that shows whether the stated size is valid.
+pub const CHANGE_COUNTER_RANGES: [Range<u64>; 2] = [24..28, 92..96];
 
 pub const MIN_PAGE_BYTES: u64 = 512;
 const INTERIOR_TABLE_PAGE_TYPE: u8 = 5;
@@ -161,11 +161,17 @@ pub async fn read_page_size(database: &impl ReadDatabase) -> DriveResult<u64> {
     Ok(if field == 1 { 1 << 16 } else { field })
 }
 
-/// Returns whether connections that have cached parts of `old` will notice every difference from `new`.
+/// Returns the values at [`CHANGE_COUNTER_RANGES`].
+pub async fn read_change_counters(database: &impl ReadDatabase) -> DriveResult<[u32; 2]> {
+    let header = database.read_range(0..DATABASE_HEADER_BYTES).await?;
+    Ok(CHANGE_COUNTER_RANGES.map(|range| read_number(&header, range.start as usize..range.end as usize) as u32))
+}
+
+/// Returns whether connections that have cached parts of `old` can be made to notice every difference from `new`.
 ///
-/// Without a log, SQLite drops its cached pages if the change counter differs. It reads the schema again if the schema
-/// cookie differs. Commits raise both, but a database that was replaced as a whole may repeat their values.
-pub async fn check_succession<R: ReadDatabase>(old: &R, new: &R, has_log: bool) -> DriveResult<bool> {
+/// Without a log, SQLite drops its cached pages if the change counter differs, so the caller must raise an equal one. It
+/// reads the schema again if the schema cookie differs, but a database that was replaced as a whole may repeat that.
+pub async fn check_succession<R: ReadDatabase>(old: &R, new: &R, is_counter_ignored: bool) -> DriveResult<bool> {
     let header_range = 0..DATABASE_HEADER_BYTES;
     let (old_header, new_header) = (old.read_range(header_range.clone()).await?, new.read_range(header_range).await?);
     let compare_field =
@@ -173,7 +179,7 @@ pub async fn check_succession<R: ReadDatabase>(old: &R, new: &R, has_log: bool) 
     let (change_counter_order, schema_cookie_order) = (compare_field(24..28), compare_field(40..44));
     Ok(new_header.starts_with(DATABASE_MAGIC)
         && old_header.get(..18) == new_header.get(..18)
-        && (has_log || change_counter_order.is_gt())
+        && (is_counter_ignored || change_counter_order.is_ge())
         && (schema_cookie_order.is_gt() || schema_cookie_order.is_eq() && has_same_schema(old, new).await?))
 }
 

@@ -11,6 +11,7 @@
 
 mod comparison;
 mod conflict_copy;
+mod database_rows;
 mod records;
 mod stored_logs;
 mod tokens;

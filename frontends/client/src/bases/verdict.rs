@@ -9,6 +9,7 @@ use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, VersionInf
 use meshdrive_core::path::DrivePath;
 
 use super::comparison::{Ancestry, infer_ancestry};
+use super::database_rows::has_all_row_changes;
 use super::versions::VersionSource;
 use super::{ConflictCopy, FileBases, parse_etag_version};
 use crate::lock_files::is_lock_file;
@@ -294,6 +295,9 @@ async fn compare_with_version(
     let (newest, edited) = contents?;
     let older = read_content(source, older_etag).await?;
     let compare_contents = move || {
+        if has_all_row_changes(&older, &newest, &edited) {
+            return Some(Ancestry::Newest);
+        }
         let is_older_database = || is_other_lineage(&older, &newest, &edited).then_some(Ancestry::Older);
         infer_ancestry(&older, &newest, &edited).or_else(is_older_database)
     };

@@ -55,6 +55,9 @@ pub struct DatabaseState {
     pub has_unindexed_commit: bool,
     /// Whether the local files hold a state that the drive lacks, or the reverse. Nothing is saved until a refresh.
     pub is_diverged: bool,
+    /// What a refresh adds to the change counter that the connections read. It rises with each version that repeats the
+    /// counter, as a rollback, a commit to a log and a second commit under an exclusive lock do.
+    pub change_counter_offset: u32,
     pub last_change_time: Option<Instant>,
     pub last_refresh_time: Option<Instant>,
     /// The owner of the last transaction that was refused its write lock and has not ended, with the error and its time.

@@ -38,7 +38,7 @@ impl OpenFile {
     }
 
     /// Returns whether this handle may have overwritten or removed saved bytes.
-    fn may_have_overwritten(&self) -> bool {
+    pub(super) fn may_have_overwritten(&self) -> bool {
         self.has_overwritten.load(Ordering::Relaxed)
     }
 }
@@ -68,7 +68,7 @@ impl Volume {
                 return Ok(());
             }
             if !file.is_closed_by_opener.load(Ordering::SeqCst) || self.is_open_in_parent(thread_id, file).await {
-                record_idle_exit(thread_id, file).await;
+                self.record_idle_exit(thread_id, file).await;
                 return Ok(());
             }
         }
@@ -84,8 +84,9 @@ impl Volume {
         let mut writer_slot = file.inode.writer.write().await;
         let writer = writer_slot.as_mut().ok_or(Errno::EBADF)?;
         let is_only_handle = writer.handle_count - writer.layer_handle_count <= usize::from(!file.is_layer);
-        // Another layer of the same file does not delay the save of a commit.
-        if is_only_handle && is_open_in_closer && !file.is_layer {
+        // The descriptor may belong to another handle, which delays the save of no write. Another layer of the same file does
+        // not delay the save of a commit.
+        if is_open_in_closer && (is_only_handle || !file.has_been_written.load(Ordering::Relaxed)) && !file.is_layer {
             return Ok(());
         }
         if !is_only_handle && self.is_other_overwrite(file, writer) {
@@ -110,6 +111,23 @@ impl Volume {
             self.save_and_release(file.opener, &file.inode, writer).await
         } else {
             self.save_or_keep(file.opener, &file.inode, writer).await
+        }
+    }
+
+    /// Handles the exit of a child process that has inherited `file` and not written to it.
+    async fn record_idle_exit(&self, thread_id: u32, file: &OpenFile) {
+        // A shell opens the file twice for `> file 2> file`.
+        let is_of_same_command = |other: &&Arc<OpenFile>| {
+            (other.inode.number, other.opener.process) == (file.inode.number, file.opener.process)
+                && other.may_have_overwritten()
+                && !other.has_opener_written()
+        };
+        if is_interrupting_exit(thread_id, file).await
+            && let Some(writer) = file.inode.writer.write().await.as_mut()
+            && writer.handle_count == self.open_files.lock().values().filter(is_of_same_command).count()
+            && is_pending_overwrite(file, writer)
+        {
+            writer.interrupted_key.clone_from(&writer.change_key);
         }
     }
 
@@ -232,25 +250,31 @@ fn is_pending_overwrite(file: &OpenFile, writer: &Writer) -> bool {
     writer.has_changes() && !writer.is_kept() && writer.draft.is_overwriting(saved_size)
 }
 
-/// Handles the exit of a child process that has inherited `file` and not written to it.
+/// Returns whether the exit of a child process that has inherited `file` and not written to it interrupts an overwrite.
 ///
 /// A command's death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
 /// signals also end the helpers of a program that succeeds.
-async fn record_idle_exit(thread_id: u32, file: &OpenFile) {
+async fn is_interrupting_exit(thread_id: u32, file: &OpenFile) -> bool {
     let is_interruption = |signal, role: ChildRole| {
         // A copy of the opener is a subshell. A copy of another program is its worker, which it may end with `SIGINT`.
         let is_part_of_command = role.is_command || role.parent_id == file.opener.process.process_id;
         signal == Signal::INT.as_raw() && role.is_in_foreground && is_part_of_command
             || signal != Signal::PIPE.as_raw() && role.is_command && !file.has_been_written.load(Ordering::Relaxed)
     };
-    if file.may_have_overwritten()
-        && !file.has_opener_written()
-        && let Some(signal) = find_fatal_signal(thread_id).await
-        && is_interruption(signal, find_child_role(thread_id).await)
-        && let Some(writer) = file.inode.writer.write().await.as_mut()
-        && writer.handle_count == 1
-        && is_pending_overwrite(file, writer)
-    {
-        writer.interrupted_key.clone_from(&writer.change_key);
+    if !file.may_have_overwritten() || file.has_opener_written() {
+        return false;
+    }
+    let Some(signal) = find_fatal_signal(thread_id).await else { return false };
+    is_interruption(signal, find_child_role(thread_id).await)
+}
+
+/// Returns whether the thread closes `file` because a signal interrupts a command for which its parent has opened it.
+pub(super) async fn is_interrupted_child(thread_id: u32, file: &OpenFile) -> bool {
+    let closer_id = find_process_id(thread_id).await;
+    let Some(closer_id) = closer_id.filter(|id| *id != file.opener.process.process_id) else { return false };
+    if file.writing_processes.lock().contains(&closer_id) {
+        !file.has_opener_written() && is_killed(thread_id).await
+    } else {
+        is_interrupting_exit(thread_id, file).await
     }
 }

@@ -351,12 +351,14 @@ impl Volume {
         if let Some(version) = listed_version.filter(|version| prefer_pinned && self.peer_view.record_version(version))
         {
             self.refresh_linked_database(path, &version).await;
+            self.unlink_if_undone(path, &version).await;
             self.follow_revealed_moves(path, Ok(&version)).await;
             return Ok(self.inodes.lock().resolve_version(path.clone(), version));
         }
         let result = self.peer_view.get_info(path, prefer_pinned).await;
         if let Ok(version) = &result {
             self.refresh_linked_database(path, version).await;
+            self.unlink_if_undone(path, version).await;
         }
         if matches!(result, Err(DriveError::NotFound { .. })) && self.inodes.lock().find_directory(path).is_some() {
             self.directory_move_times.lock().insert(path.fold(), Instant::now());
@@ -367,6 +369,18 @@ impl Volume {
             inodes.record_absence(path, *version);
         }
         Ok(inodes.resolve_version(path.clone(), result?))
+    }
+
+    /// A lookup keeps an inode that is ahead of the peer's `answer`, but not one whose version no longer exists.
+    async fn unlink_if_undone(&self, path: &DrivePath, answer: &VersionInfo) {
+        let Some(inode) = self.inodes.lock().find_inode(path) else { return };
+        if let Some(saved) = inode.get_saved_version().filter(|saved| saved.kind == FileKind::File)
+            && self.peer_view.is_undone(&saved, answer).await
+            && inode.get_saved_version() == Some(saved)
+            && !inode.is_being_changed()
+        {
+            self.inodes.lock().unlink_path(&inode);
+        }
     }
 
     /// A writer that has lost its lease must not hide a colleague's save behind its pending changes.

@@ -112,7 +112,7 @@ impl Volume {
         self.record_document_load(&file).await;
         let handle = self.register_open_file(file);
         drop(rename_guard);
-        if is_database {
+        if is_database && !self.is_being_copied(&inode, opener).await {
             let attachment = self.attach_database(&inode, opener).await;
             let database = attachment.inspect_err(|_| drop(self.open_files.lock().remove(&handle)))?;
             self.record_database_thread(thread_id, &database);

@@ -159,6 +159,10 @@ impl Volume {
         self.edit_sidecar(log, change).await?;
         let draft = log.writer.read().await.as_ref().ok_or(Errno::EBADF)?.draft.clone();
         let is_write = matches!(change, ContentChange::Write { .. });
+        // The kernel splits a write, and reports the failure of its last part as a short write. SQLite repeats that part.
+        if is_write && database.state.lock().is_diverged {
+            return Err(Errno::ESTALE.into());
+        }
         if !is_write || !database.state.lock().log_cursor.is_commit_end(&draft, change.get_end_offset())? {
             return Ok(());
         }
@@ -245,9 +249,12 @@ impl Volume {
         main: &Arc<Inode>,
         writer: &mut Writer,
     ) -> MountResult<()> {
+        let is_detached = main.state.lock().is_detached;
         let (caller, has_active_journal, is_diverged) = {
             let state = database.state.lock();
-            (state.caller, state.has_active_journal, state.is_diverged)
+            // A deleted or replaced file is not saved. SQLite itself refuses to write one only if it creates a journal.
+            let is_lost_commit = is_detached && !state.connected_processes.is_empty();
+            (state.caller, state.has_active_journal, state.is_diverged || is_lost_commit)
         };
         if has_active_journal || !writer.has_changes() {
             return Ok(());

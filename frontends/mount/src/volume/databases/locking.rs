@@ -37,6 +37,12 @@ impl Volume {
     pub async fn try_set_lock(&self, thread_id: u32, request: &FileLock) -> MountResult<()> {
         let opener = self.get_open_file(request.handle)?.opener;
         if request.is_database_lock() && !request.inode.is_sidecar() {
+            if self.is_being_copied(&request.inode, opener).await {
+                return match request.lock_type {
+                    LockType::Unlock => Ok(self.locks.try_set_lock(request)?),
+                    _ => Err(Errno::EAGAIN.into()),
+                };
+            }
             let database = self.attach_database(&request.inode, opener).await?;
             let mut state = database.state.lock();
             state.connected_processes.insert(opener.process);

@@ -20,7 +20,7 @@ use crate::error::MountResult;
 use crate::inodes::database::{Database, DatabaseRole, DatabaseState};
 use crate::inodes::{Inode, Writer};
 use crate::processes::Caller;
-use crate::sqlite::{DATABASE_MAGIC, MIN_PAGE_BYTES, Sidecar};
+use crate::sqlite::{DATABASE_MAGIC, MIN_PAGE_BYTES, Sidecar, read_stated_size};
 
 impl Database {
     fn get_main(&self) -> Result<Arc<Inode>, Errno> {
@@ -82,6 +82,26 @@ impl Volume {
                     .read_content(&file.inode, 0..DATABASE_MAGIC.len() as u64)
                     .await
                     .is_ok_and(|bytes| bytes == DATABASE_MAGIC)
+    }
+
+    /// Returns whether another process than that of `caller` is writing `inode` as an ordinary file, and has not completed
+    /// it. The calls of a connection would save that content.
+    pub(super) async fn is_being_copied(&self, inode: &Inode, caller: Caller) -> bool {
+        let is_copier = |file: &&Arc<OpenFile>| {
+            file.inode.number == inode.number && file.opener.process != caller.process && file.may_have_overwritten()
+        };
+        let copier_flags = Vec::from_iter(self.open_files.lock().values().filter(is_copier).map(|file| file.flags));
+        if copier_flags.is_empty() || inode.get_database().is_some() {
+            return false;
+        }
+        let writer_slot = inode.writer.read().await;
+        let Some(writer) = writer_slot.as_ref().filter(|writer| writer.has_changes()) else { return false };
+        let size = writer.draft.get_size();
+        // Only the size of a file that is written from its start shows when it is complete.
+        let is_in_place = copier_flags.iter().any(|flags| *flags & (OFlags::WRONLY | OFlags::TRUNC) == OFlags::WRONLY);
+        read_stated_size(&writer.draft).is_ok_and(|stated_size| size < stated_size)
+            || (size < MIN_PAGE_BYTES || is_in_place)
+                && inode.get_saved_version().is_some_and(|saved| writer.draft.is_overwriting(saved.size))
     }
 
     /// Returns the database of `inode`, which is created if needed. The inode must have a registered handle.
@@ -156,6 +176,7 @@ impl Volume {
             let state = database.state.lock();
             !state.has_active_journal
                 && !state.is_diverged
+                && state.change_counter_offset == 0
                 && !writer.has_changes()
                 && writer.checkpointed_file.is_none()
         };

@@ -15,11 +15,13 @@ use meshdrive_core::path::DrivePath;
 
 use super::locking::is_overlapping;
 use crate::block_cache::BlockCache;
+use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::database::{CheckpointedFile, Database};
 use crate::inodes::{Inode, Writer};
 use crate::sqlite::{
-    LOG_INDEX_HEADER_BYTES, LOG_LOCK_RANGE, ReadDatabase, Sidecar, check_succession, create_empty_log, read_page_size,
+    CHANGE_COUNTER_RANGES, LOG_INDEX_HEADER_BYTES, LOG_LOCK_RANGE, ReadDatabase, Sidecar, check_succession,
+    create_empty_log, read_change_counters, read_page_size,
 };
 use crate::volume::Volume;
 
@@ -28,11 +30,15 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A transaction that waits longer for the peer starts on the version that it has.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
-struct VersionReader<'a>(&'a BlockCache, &'a VersionInfo);
+/// Reads a version. The draft, if any, has parts of it that the drive may have lost.
+struct VersionReader<'a>(&'a BlockCache, &'a VersionInfo, Option<Draft>);
 
 impl ReadDatabase for VersionReader<'_> {
     async fn read_range(&self, range: Range<u64>) -> DriveResult<Bytes> {
-        self.0.read_range(self.1, range).await
+        match self.2.as_ref().map(|draft| draft.read_range(range.clone())) {
+            Some(Ok((bytes, missing_ranges))) if missing_ranges.is_empty() => Ok(bytes.into()),
+            _ => self.0.read_range(self.1, range).await,
+        }
     }
 }
 
@@ -100,22 +106,41 @@ impl Volume {
         let mut writer_slot = main.writer.write().await;
         let (Some(writer), Some(saved)) = (writer_slot.as_mut(), main.get_saved_version()) else { return Ok(()) };
         let is_diverged = database.state.lock().is_diverged;
-        let is_needed =
-            is_diverged && newest.version >= saved.version || newest.version > saved.version && !writer.is_active();
+        let is_undone = !writer.is_active() && self.peer_view.is_undone(&saved, &newest).await;
+        let is_needed = is_undone
+            || is_diverged && newest.version >= saved.version
+            || newest.version > saved.version && !writer.is_active();
         let (log, log_index) = (database.get_sidecar(Sidecar::Log), database.get_sidecar(Sidecar::LogIndex));
-        let [old_reader, new_reader] = [&*saved, &newest].map(|version| VersionReader(&self.blocks, version));
+        let old_reader = VersionReader(&self.blocks, &saved, (is_undone && !is_diverged).then(|| writer.draft.clone()));
+        let new_reader = VersionReader(&self.blocks, &newest, None);
         let is_same_content =
             saved.etag == newest.etag || saved.content_id.is_some() && saved.content_id == newest.content_id;
         if !is_needed
             || newest.file_id != saved.file_id
-            || !is_same_content && !check_succession(&old_reader, &new_reader, log.is_some()).await?
+            || !is_same_content && !check_succession(&old_reader, &new_reader, log.is_some() || is_undone).await?
         {
             return Ok(());
         }
         let empty_log = create_empty_log(read_page_size(&new_reader).await?);
-        // A failure from here on leaves the files in no common state.
-        database.state.lock().is_diverged = true;
-        **writer = Writer { handle_count: writer.handle_count, ..Writer::new(self.create_draft(newest.size)?) };
+        let counters = read_change_counters(&new_reader).await?;
+        let [old_counter, _] = read_change_counters(&old_reader).await?;
+        let is_raised = counters[0] > old_counter || is_same_content || log.is_some();
+        let added_offset = if is_raised { 0 } else { (old_counter - counters[0]).wrapping_add(1) };
+        let counter_offset = {
+            let mut state = database.state.lock();
+            // A failure from here on leaves the files in no common state.
+            state.is_diverged = true;
+            state.change_counter_offset = state.change_counter_offset.wrapping_add(added_offset);
+            state.change_counter_offset
+        };
+        let create_draft = || {
+            let mut draft = self.create_draft(newest.size)?;
+            for (range, counter) in CHANGE_COUNTER_RANGES.into_iter().zip(counters).filter(|_| counter_offset > 0) {
+                draft.write_at(&counter.wrapping_add(counter_offset).to_be_bytes(), range.start)?;
+            }
+            io::Result::Ok(draft)
+        };
+        **writer = Writer { handle_count: writer.handle_count, ..Writer::new(create_draft()?) };
         self.recent_drafts.remove_draft(main.number);
         main.set_saved_version(newest.clone());
         // The next read of each connection counts as one of the new version.
@@ -124,8 +149,7 @@ impl Volume {
         }
         main.state.lock().checkpointed_size = log.is_some().then_some(newest.size);
         if let Some(log) = &log {
-            writer.checkpointed_file =
-                Some(CheckpointedFile { draft: self.create_draft(newest.size)?, base: newest.into() });
+            writer.checkpointed_file = Some(CheckpointedFile { draft: create_draft()?, base: newest.into() });
             self.replace_sidecar_content(log, &empty_log).await?;
         }
         let journal = database.get_sidecar(Sidecar::Journal);

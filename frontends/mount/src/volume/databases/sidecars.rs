@@ -17,7 +17,7 @@ use crate::error::{MountError, MountResult};
 use crate::inodes::database::{CheckpointedFile, Database, DatabaseRole};
 use crate::inodes::{Inode, Writer};
 use crate::processes::{Caller, identify_caller};
-use crate::sqlite::{LogCursor, Sidecar};
+use crate::sqlite::{CHANGE_COUNTER_RANGES, LogCursor, Sidecar};
 use crate::volume::saving::NewContent;
 use crate::volume::{OpenFile, Volume, create_metadata};
 
@@ -139,7 +139,13 @@ impl Volume {
             self.commit_database(database, &main, writer).await?;
             let base = main.get_saved_version().ok_or(Errno::ESTALE)?;
             // A rollback on a diverged database has restored the saved content.
-            writer.checkpointed_file = Some(CheckpointedFile { draft: self.create_draft(base.size)?, base });
+            let mut draft = self.create_draft(base.size)?;
+            if database.state.lock().change_counter_offset > 0 {
+                for range in CHANGE_COUNTER_RANGES {
+                    draft.write_at(&writer.draft.read_range(range.clone())?.0, range.start)?;
+                }
+            }
+            writer.checkpointed_file = Some(CheckpointedFile { draft, base });
             main.state.lock().checkpointed_size = Some(writer.draft.get_size());
             database.state.lock().log_cursor = LogCursor::default();
         }

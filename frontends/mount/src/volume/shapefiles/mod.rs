@@ -23,6 +23,7 @@ use tokio::sync::OwnedMutexGuard;
 
 pub use self::bases::RemovedShapefile;
 pub use self::snapshots::Snapshot;
+use super::closing::is_interrupted_child;
 use super::leases::is_lease_on_version;
 use super::saving::NewContent;
 use super::{OpenFile, Volume, create_metadata};
@@ -239,9 +240,11 @@ impl Volume {
         metadata: Metadata,
         saved: Option<VersionInfo>,
     ) -> MountResult<Arc<Inode>> {
+        // vim refuses to write if `open` finds another serial number than `stat` did.
+        let serial_number = saved.as_ref().and_then(|saved| self.inodes.lock().find_serial_number(&path, saved));
         let writer =
             Writer { handle_count: 1, ..Writer::new(self.create_draft(saved.as_ref().map_or(0, |saved| saved.size))?) };
-        let inode = self.inodes.lock().create_inode(path, metadata, None);
+        let inode = self.inodes.lock().create_inode(path, metadata, serial_number);
         if let Some(saved) = saved {
             inode.set_saved_version(saved);
         }
@@ -464,15 +467,20 @@ impl Volume {
 
     /// Handles the `close` of a writable descriptor of a part.
     pub(super) async fn flush_part(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
-        if self.is_still_open(file).await {
+        let is_still_open = self.is_still_open(file).await;
+        let is_interrupted =
+            if is_still_open { is_interrupted_child(thread_id, file).await } else { is_killed(thread_id).await };
+        if is_still_open && !is_interrupted {
             return Ok(());
         }
-        let is_interrupted = is_killed(thread_id).await;
         let Some(mut guard) = self.lock_edit_of(&file.inode).await else { return Ok(()) };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
         if is_interrupted {
             edit.failure
                 .get_or_insert(DriveError::Unavailable("a signal ended the program during the edit".to_owned()));
+        }
+        if is_still_open {
+            return Ok(());
         }
         let is_closed =
             |index: &usize| edit.parts[index].as_ref().is_some_and(|inode| inode.number == file.inode.number);
