@@ -11,4 +11,4 @@ Model-run independent testing found both cases. Each replaced a colleague's save
 
 **Cost.** In both cases a deliberate rewrite of the colleague's words can leave a copy, as it does for any user who has read both versions.
 
-**Tests.** `save_under_the_old_name_of_a_renamed_file_keeps_its_base` and `stale_copy_of_an_unread_save_leaves_a_conflict_copy_after_the_users_own_edit`.
+**Tests.** `save_under_the_old_name_of_a_renamed_file_keeps_its_base` and `stale_copy_of_an_unread_save_leaves_a_conflict_copy_after_the_users_own_edit`. `mount_stale_copy_after_own_edit_and_read.py` is expected to fail.

@@ -140,3 +140,18 @@ async fn loaded_layer_blocks_no_colleague_and_its_stale_commit_leaves_a_conflict
     assert_eq!(take_conflict_copies(&ana).await? + &ana.run_script("meshdrive unsaved --json").await?, "");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and Python"]
+async fn stale_commit_of_a_kml_layer_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let (mut stale, mut current) = (Session::start(&ana)?, Session::start(&ben)?);
+    stale.run_statement(r"name = 'sites.kml'; write_file(name, 'base\n'); features = read_file(name)").await?;
+    for expected_content in ["base\nana\n", "base\nana\nana\n"] {
+        current.run_statement(r"write_file('sites.kml', read_file('sites.kml') + 'ben\n')").await?;
+        stale.run_statement(r"features += 'ana\n'; write_file(name, features)").await?;
+        assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.kml").await?, expected_content);
+        assert!(take_conflict_copies(&ana).await?.ends_with("ben\n"));
+    }
+    Ok(())
+}

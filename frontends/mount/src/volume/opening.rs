@@ -224,6 +224,7 @@ impl Volume {
         }
         self.reopening_threads.lock().remove(&thread_id);
         if file.flags.contains(OFlags::TRUNC) {
+            self.allow_layer_rewrite(file.opener, &file.inode).await;
             self.begin_replacement(file.opener, &file.inode, writer).await?;
             self.edit_content(&file.inode, writer, 0, |draft| draft.set_size(0))?;
         }

@@ -18,12 +18,14 @@ use rustix::fs::OFlags;
 use super::creating::LEASE_POLL_INTERVAL;
 use super::saving::{NewContent, convert_metadata};
 use super::{OpenFile, Volume};
-use crate::inodes::{InodeState, Writer};
+use crate::inodes::{Inode, InodeState, Writer};
 use crate::processes::{Caller, has_loaded_library};
 
 const PROJECT_EXTENSIONS: [&str; 2] = ["qgs", "qgz"];
 /// QGIS keeps some other formats open too, but does not close them at a commit, so their lease guards unsaved changes.
 const LAYER_EXTENSIONS: [&str; 2] = ["geojson", "json"];
+/// A commit truncates such a layer and writes it from memory. It reports success also if that `open` fails.
+const REWRITTEN_LAYER_EXTENSIONS: [&str; 2] = ["kml", "kmz"];
 
 async fn is_qgis_file(caller: Caller, path: &DrivePath, extensions: &[&str]) -> bool {
     path.fold().rsplit_once('.').is_some_and(|(_, extension)| extensions.contains(&extension))
@@ -61,6 +63,19 @@ impl Volume {
             && let Some(version) = file.inode.get_saved_version()
         {
             self.loaded_documents.lock().insert((process, version.file_id.clone()), version.etag.clone());
+        }
+    }
+
+    /// Makes the stale rewrite of a layer by QGIS leave a conflict copy instead of being refused.
+    pub(super) async fn allow_layer_rewrite(&self, caller: Caller, inode: &Inode) {
+        if let Some(current) = inode.get_saved_version()
+            && is_qgis_file(caller, &current.path, &REWRITTEN_LAYER_EXTENSIONS).await
+            && self.check_opened_version(caller, inode).await.is_err()
+        {
+            self.update_file_bases(caller, &current, |bases| {
+                bases.record_refusal();
+                bases.record_read(&current.etag);
+            });
         }
     }
 
