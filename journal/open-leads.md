@@ -81,4 +81,3 @@ Model-run independent testers noted these at the named builds. Later commits may
 - `restore a/b/f` below a deleted `a` still makes `restore -r a` fail with "is not deleted".
 - Mount: an `rsync` that is terminated during the `.shp` leaves the new `.dbf` beside the old geometry, if the record counts agree.
 - The rule that each peer makes progress counts a 404 as a success. The rule for pinned reads in swapped directories accepts 503.
-- Mount: Ctrl-C in `{ a; x=$(sleep 9 | cat); } > file` saves the partial output.
