@@ -8,3 +8,5 @@ reproduce that in over 40 runs. Pausing 4 servers for 60 ms did: 10 of 18 saves 
 
 **Replacement.** The first version may go to each of the 6 servers once. All 12 patches, counted from the return of that save, must together be smaller than one copy, however few copies the first version had. That is the old limit
 for 5 copies, and stricter for fewer.
+
+The first limit of 1,800,000 bytes applies too. One copy is exempt from it only if the first version had six, and `meshdrive_late_receipts_total` shows that the writer hedged during that save.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use meshdrive_testbed::client::sum_metric;
 use meshdrive_testbed::{Fleet, FleetSpec, Peer, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, count_object_bytes};
@@ -70,11 +71,16 @@ async fn patched_version_survives_the_loss_of_its_writer_and_two_holders() -> Re
     // The first version goes to its 5 voters, and to the sixth server if one of them answers a ping late.
     let initial_bytes = count_object_bytes(writer, "sent").await?;
     ensure!(initial_bytes < 6.0 * (300_000.0 + MAX_RECEIVED_BYTES));
+    let late_count = sum_metric(&writer.client.get_metrics().await?, "meshdrive_late_receipts_total");
+    let has_hedged_copy = late_count.context("no metric")? > 0.0 && initial_bytes >= 6.0 * 300_000.0;
     for round in 0..12 {
         content.splice(round * 20_000..round * 20_000, *b"inserted");
         saved = writer.client.overwrite("plan.dwg", &saved.etag, content.clone()).await?;
     }
-    ensure!(count_object_bytes(writer, "sent").await? - initial_bytes < 300_000.0);
+    let sent_bytes = count_object_bytes(writer, "sent").await?;
+    ensure!(sent_bytes - initial_bytes < 300_000.0);
+    let hedged_bytes = if has_hedged_copy { 300_000.0 } else { 0.0 };
+    ensure!(sent_bytes - hedged_bytes < 6.0 * 300_000.0, "{sent_bytes} bytes, {late_count:?} late receipts");
     writer.kill()?;
     for holder in fleet.peers.iter().filter(|peer| saved.replicas[..2].contains(&peer.spec.name)) {
         holder.kill()?;

@@ -32,6 +32,7 @@ use meshdrive_core::topology::{Health, Topology};
 use meshdrive_roster::RosterStore;
 use meshdrive_store::{ChunkStore, Protection};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
 use self::availability::ConfirmationCache;
@@ -72,6 +73,8 @@ pub struct BlockService {
     roster: Arc<RosterStore>,
     sent_bytes: TrafficCounter,
     received_bytes: TrafficCounter,
+    /// See [`Self::register_metrics`].
+    pub(crate) late_receipts: Counter,
 }
 
 impl BlockService {
@@ -100,11 +103,13 @@ impl BlockService {
             recent_receipts: RecentReceipts::default(),
             sent_bytes: TrafficCounter::default(),
             received_bytes: TrafficCounter::default(),
+            late_receipts: Counter::default(),
         });
         environment.serve(&block_service, |block_service, _, PingRequest| async move {
             PingReply { has_impaired_disk: block_service.store.is_impaired() }
         });
         environment.serve(&block_service, Self::handle_store);
+        environment.serve(&block_service, Self::handle_top_up);
         environment.serve(&block_service, Self::handle_receipt);
         environment.serve(&block_service, Self::handle_fragment);
         environment.serve(&block_service, Self::handle_store_delta);
@@ -121,7 +126,7 @@ impl BlockService {
         block_service
     }
 
-    /// Exports the counters of object bytes sent and received.
+    /// Exports the counters of object bytes sent and received, and of late receipts.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.sent_bytes.register_metric(registry, "chunk_sent_bytes", "Bytes of chunks and index pages sent");
         self.received_bytes.register_metric(
@@ -129,6 +134,8 @@ impl BlockService {
             "chunk_received_bytes",
             "Bytes of chunks and index pages received",
         );
+        let help = "Requests for receipts that were repeated or hedged because their server answered late";
+        registry.register("late_receipts", help, self.late_receipts.clone());
     }
 
     /// Returns the environment on which this service runs.

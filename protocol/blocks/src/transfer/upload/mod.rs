@@ -10,6 +10,7 @@ mod delta;
 mod export;
 mod receipts;
 mod stream;
+mod top_up;
 mod verification;
 
 use std::collections::BTreeMap;
@@ -176,6 +177,11 @@ impl Upload {
     pub fn get_voters(&self, size: u64) -> Option<&[PeerId]> {
         let is_small = size <= MAX_VOTER_TREE_BYTES && matches!(*self.mode.lock(), Mode::Inline { .. });
         Some(&self.options.voters[..]).filter(|voters| is_small && !voters.is_empty())
+    }
+
+    /// Returns whether the memory budget covers the objects that this upload holds.
+    pub fn is_within_budget(&self) -> bool {
+        self.get_stream().is_some() || self.inline_reservation.lock().is_some()
     }
 
     /// Makes this upload one `attempt` of a resumable save.

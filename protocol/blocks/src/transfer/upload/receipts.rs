@@ -250,6 +250,12 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     fn handle_event(&mut self, event: Event<'a>) {
+        if let Event::Unresponsive(..)
+        | Event::Overdue(..)
+        | Event::Replied(_, Ok(ReceiptReply::InProgress | ReceiptReply::RelayUnresponsive(_))) = event
+        {
+            self.block_service.late_receipts.inc();
+        }
         match event {
             Event::Replied(assignment, Ok(reply)) => self.handle_reply(assignment, reply),
             Event::Replied(assignment, Err(error)) => self.handle_failure(assignment.peer, error.to_string()),
