@@ -12,8 +12,9 @@ pub struct MemoryBudget {
     pub short_bodies: MemoryShare,
     /// Objects on their way to their holders. Only the network frees them, never a client.
     pub(crate) uploads: MemoryShare,
-    /// Inline uploads of more than 1 MiB. Nobody waits for this share: without it an upload is streamed.
-    pub(crate) inline_uploads: MemoryShare,
+    /// Inline uploads of more than 1 MiB, and the first chunks of saves that wait for a quorum. Nobody waits for this share:
+    /// without it an upload is streamed.
+    pub inline_uploads: MemoryShare,
     /// Chunks that long reads decrypt ahead of their clients. A read gives them up when its client stalls.
     pub long_reads: MemoryShare,
     /// The same for reads of at most 1 MiB, which so never queue behind long ones.

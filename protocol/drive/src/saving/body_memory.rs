@@ -1,12 +1,13 @@
 //! Keeps the chunks that clients' saves buffer within the memory budget.
 //!
 //! A save reads its body only while it has a reservation. Long bodies take turns, and a slow client loses its exclusive
-//! period.
+//! period. So does a save that waits for a quorum while others need the memory.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use meshdrive_blocks::transfer::{MemoryBudget, MemoryReservation, MemoryShare};
 use meshdrive_core::environment::Environment;
 
@@ -15,12 +16,18 @@ const RESERVED_CHUNK_COUNT: u64 = 4;
 const CHUNKS_PER_EXCLUSIVE_PERIOD: u32 = 8;
 /// An exclusive period ends once it has waited this long for the client in all.
 const MAX_CLIENT_WAIT: Duration = Duration::from_millis(500);
+/// How often a save that waits for a quorum checks whether its share is exhausted.
+const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct BodyMemory {
     budget: Arc<MemoryBudget>,
     byte_count: u64,
     is_short: bool,
     exclusive_period: Option<BallotGuard>,
+    /// What the save keeps in memory while it waits for a quorum.
+    buffered_bytes: u64,
+    /// Covers `buffered_bytes` until the next exclusive period.
+    buffer_reservation: Option<MemoryReservation>,
 }
 
 struct BallotGuard {
@@ -34,7 +41,14 @@ impl BodyMemory {
     pub fn new(budget: Arc<MemoryBudget>, length: Option<u64>, chunk_size: u64) -> Self {
         let length = length.unwrap_or(u64::MAX);
         let byte_count = length.min(RESERVED_CHUNK_COUNT * chunk_size);
-        Self { budget, byte_count, is_short: length <= chunk_size, exclusive_period: None }
+        Self {
+            budget,
+            byte_count,
+            is_short: length <= chunk_size,
+            exclusive_period: None,
+            buffered_bytes: length.min(chunk_size),
+            buffer_reservation: None,
+        }
     }
 
     fn get_share(&self) -> &MemoryShare {
@@ -47,6 +61,7 @@ impl BodyMemory {
             let reservation = self.get_share().reserve_bytes(self.byte_count).await;
             self.exclusive_period =
                 Some(BallotGuard { _reservation: reservation, chunk_count: 0, remaining_wait: MAX_CLIENT_WAIT });
+            self.buffer_reservation = None;
         }
     }
 
@@ -55,6 +70,30 @@ impl BodyMemory {
         self.exclusive_period.take_if(|exclusive_period| exclusive_period.chunk_count == CHUNKS_PER_EXCLUSIVE_PERIOD);
         self.wait_for_exclusive_period().await;
         self.exclusive_period.iter_mut().for_each(|exclusive_period| exclusive_period.chunk_count += 1);
+    }
+
+    /// Records that another share of the budget covers all of the body that is still in memory.
+    pub fn clear_buffered_bytes(&mut self) {
+        (self.buffered_bytes, self.buffer_reservation) = (0, None);
+    }
+
+    /// Waits for `reply` from other peers. If the share is exhausted meanwhile, it exchanges the exclusive period for a
+    /// reservation that blocks no other save.
+    pub async fn wait_for_quorum<T>(&mut self, environment: &Environment, reply: impl Future<Output = T> + Unpin) -> T {
+        let exchange = pin!(async {
+            while self.exclusive_period.is_some() {
+                environment.sleep(QUORUM_POLL_INTERVAL).await;
+                if self.get_share().is_exhausted()
+                    && let Some(reservation) = self.budget.inline_uploads.try_reserve_bytes(self.buffered_bytes)
+                {
+                    (self.exclusive_period, self.buffer_reservation) = (None, Some(reservation));
+                }
+            }
+        });
+        match select(reply, exchange).await {
+            Either::Left((output, _)) => output,
+            Either::Right(((), reply)) => reply.await,
+        }
     }
 
     /// Waits for `input` from the client, and ends the exclusive period if that takes too long.

@@ -105,6 +105,22 @@ impl Chunker {
         self.first_chunk.as_deref().unwrap_or_default()
     }
 
+    /// Waits for `reply` from other peers, without keeping other saves from reading their bodies.
+    pub fn wait_for_quorum<T>(&mut self, reply: impl Future<Output = T>) -> impl Future<Output = T> {
+        let reply = Box::pin(reply);
+        async move {
+            match &mut self.memory {
+                Some(memory) => memory.wait_for_quorum(&self.environment, reply).await,
+                None => reply.await,
+            }
+        }
+    }
+
+    /// Records that the whole body is with an upload that has its own share of the memory budget.
+    pub fn clear_buffered_bytes(&mut self) {
+        self.memory.iter_mut().for_each(BodyMemory::clear_buffered_bytes);
+    }
+
     /// Hashes the body as it is read. Call it before the first [`Self::read_chunk`].
     pub fn start_digest(&mut self) {
         self.hasher.insert(Box::default()).update(self.first_chunk.as_deref().unwrap_or_default());

@@ -63,9 +63,9 @@ impl FileSaver {
         let is_plain_append = mode == WriteMode::Append
             && (&options.base_etag, options.lease_epoch, options.attributes) == (&None, None, Attributes::default());
         let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
-        let mut write = self.namespace.begin_early_write(path, base_rule, options).await?;
+        let mut write = chunker.wait_for_quorum(self.namespace.begin_early_write(path, base_rule, options)).await?;
         if is_large {
-            write.wait_for_directories().await?;
+            chunker.wait_for_quorum(write.wait_for_directories()).await?;
         }
         if write.is_saved() {
             declare_body(&mut write, &mode, &mut chunker).await?;
@@ -79,7 +79,8 @@ impl FileSaver {
             && !write.has_proposed_parent()
         {
             write.set_body(&mode, BodyDigest::compute(body));
-            return self.append_across_moves(write, Bytes::copy_from_slice(body)).await;
+            let append = self.append_across_moves(write, Bytes::copy_from_slice(body));
+            return chunker.wait_for_quorum(append).await;
         }
         // A large save is paced by its upload, and would hold a permit for too long.
         let (needs_permit, file_key) = (chunker.peek_whole_body().is_some(), write.get_file_key());
@@ -100,10 +101,10 @@ impl FileSaver {
         let needs_lookup = assumed_head.is_some();
         let mut head = match assumed_head {
             Some(head) => head,
-            None => write.predict_head().await,
+            None => chunker.wait_for_quorum(write.predict_head()).await,
         };
         if is_large && self.needs_early_check(&write, &head, &mode, &mut chunker).await {
-            if let Some(earlier_commit) = write.check_early().await? {
+            if let Some(earlier_commit) = chunker.wait_for_quorum(write.check_early()).await? {
                 declare_body(&mut write, &mode, &mut chunker).await?;
                 return write.acknowledge_commit(&earlier_commit).await;
             }
@@ -112,9 +113,13 @@ impl FileSaver {
         let lookup = OptionFuture::from(needs_lookup.then(|| write.predict_head()));
         let mut content = join(lookup, self.stage_content(&write, head, mode.clone(), &mut chunker, true)).await.1?;
         declare_body(&mut write, &mode, &mut chunker).await?;
+        if content.is_within_budget() {
+            chunker.clear_buffered_bytes();
+        }
         loop {
             let file_key = write.get_file_key();
-            match self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing).await {
+            let commit = self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing);
+            match chunker.wait_for_quorum(commit).await {
                 Ok(saved) => return Ok(saved),
                 // It fails unless another write may have taken the name of a missing directory.
                 Err(error) => write.relocate_after(error).await?,

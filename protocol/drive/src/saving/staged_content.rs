@@ -135,6 +135,11 @@ impl StagedContent {
         self.has_voters
     }
 
+    /// Returns whether the upload has its own share of the memory budget.
+    pub(super) fn is_within_budget(&self) -> bool {
+        self.state.lock().body.upload.is_within_budget()
+    }
+
     /// Returns the last slot for which a commit has asked for the content, or 0.
     pub(super) fn get_proposed_slot(&self) -> Slot {
         self.state.lock().proposed_slot

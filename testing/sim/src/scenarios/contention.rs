@@ -81,15 +81,29 @@ fn appends_go_to_another_batcher_if_a_live_one_never_answers() {
 
 #[test]
 fn saves_that_wait_for_a_shard_without_a_quorum_block_no_other_shard() {
+    save_beside_stalled_saves(CHUNK_SIZE, 100, 1);
+}
+
+#[test]
+fn large_saves_that_wait_for_a_shard_without_a_quorum_do_not_exhaust_the_memory_budget() {
+    // These bodies are one chunk, sent whole, and streamed.
+    for (save_count, length) in [(50, 1 << 20), (20, 3 << 20), (14, 5 << 20)] {
+        save_beside_stalled_saves(1 << 20, save_count, length);
+    }
+}
+
+/// Saves `length` bytes while `save_count` saves of that length wait for a shard without a quorum.
+fn save_beside_stalled_saves(chunk_size: u32, save_count: usize, length: usize) {
     let simulation = Simulation::new(1);
-    let cluster = start_sized_cluster(&simulation, 8, 16);
+    let cluster = start_topology(&simulation, Topology { chunk_size, ..build_topology(8, 16) });
+    let body = Bytes::from_iter((0..length).map(|_| simulation.generate_range(0..=u8::MAX)));
     let (writer, roster) = (cluster.get_services(PeerId(8)).unwrap(), cluster.find_newest_roster());
-    let save_file = async |path: String, timeout| {
+    let save_file = async |path: String, length, timeout| {
         let options = WriteOptions { timeout, ..WriteOptions::default() };
-        writer.saver.save_file(&parse_path(&path), WriteMode::Replace, Bytes::from("x").into(), options).await
+        writer.saver.save_file(&parse_path(&path), WriteMode::Replace, body.slice(..length).into(), options).await
     };
     let list_acceptors = |path: String| {
-        simulation.block_on(save_file(path.clone(), DEFAULT_TIMEOUT)).unwrap();
+        simulation.block_on(save_file(path.clone(), 1, DEFAULT_TIMEOUT)).unwrap();
         let path = parse_path(&path);
         let write =
             simulation.block_on(writer.namespace.begin_write(&path, BaseRule::Optional, WriteOptions::default()));
@@ -107,10 +121,14 @@ fn saves_that_wait_for_a_shard_without_a_quorum_block_no_other_shard() {
         })
         .unwrap();
     victims.into_iter().for_each(|victim| cluster.stop_peer(victim, World::crash_peer));
-    let stalled_saves = join_all((0..100).map(|index| save_file(format!("{directory}/{index}"), DEFAULT_TIMEOUT * 6)));
+    let stalled_saves =
+        join_all((0..save_count).map(|index| save_file(format!("{directory}/{index}"), length, DEFAULT_TIMEOUT * 6)));
     let other_save = async {
         simulation.sleep(DEFAULT_TIMEOUT).await;
-        save_file("second".to_owned(), DEFAULT_TIMEOUT).await
+        let start_time = simulation.get_time();
+        save_file("second".to_owned(), length, DEFAULT_TIMEOUT).await.unwrap();
+        simulation.get_time() - start_time
     };
-    simulation.block_on(futures::future::join(stalled_saves, other_save)).1.unwrap();
+    let duration = simulation.block_on(futures::future::join(stalled_saves, other_save)).1;
+    assert!(duration < DEFAULT_TIMEOUT, "a save of {length} bytes took {duration:?}");
 }

@@ -1,0 +1,20 @@
+# Twelve waiting saves blocked every large save of their peer
+
+**Found by** model-run independent testing.
+
+**Symptom.** While 12 saves of 5 MB waited for a shard without a quorum, a save of 2 MB to another shard took 56 s, with a `timeout_ms` of 3,000. Offline, 96 such saves failed in groups of 12, the last after 24 s.
+
+**Cause.** A save kept the reservation for its body through the resolution of its path, its early check and its commit.
+
+**Fix.** In those waits it checks every 0.5 s whether that share is exhausted. It then reserves only the chunk that it still buffers, in the share of inline uploads, for which nobody waits. The two cases take 0.2 s and 6.5 s.
+
+| Other option | Why not |
+| --- | --- |
+| Dropping the reservation | 1,024 waiting saves would keep 1 GiB outside the budget. |
+| A deadline for the reservation | It would fail saves that wait behind others which make progress. |
+
+**Cost.** While such saves fill that share, saves of 1 to 4 MiB are streamed. The budget is unchanged.
+
+**Test.** `large_saves_that_wait_for_a_shard_without_a_quorum_do_not_exhaust_the_memory_budget`.
+
+**Open.** About 100 waiting saves of 1 MiB or more fill both shares. `many_offline_saves_exceed_timeout.py` shows that.
