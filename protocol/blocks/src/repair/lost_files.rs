@@ -20,8 +20,8 @@ use crate::repair::{PAGE_LENGTH, Repair};
 /// One row: the [`KnownDisks`].
 const KNOWN_DISKS: Table = Table(63);
 /// A search that has found lost files is repeated after this pause, and this many times its duration.
-const MIN_SEARCH_PAUSE: Duration = Duration::from_secs(5);
-const SEARCH_PAUSE_FACTOR: u32 = 20;
+pub(crate) const MIN_SEARCH_PAUSE: Duration = Duration::from_secs(5);
+pub(crate) const SEARCH_PAUSE_FACTOR: u32 = 20;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct KnownDisks {
@@ -138,15 +138,19 @@ impl Repair {
                     head.resolve_holders(&mut content, &self.roster.get_roster());
                     Some((head.get_file_key()?, content))
                 });
-                file_count += self.count_lost_contents(contents.collect(), view).await?;
+                file_count += self.list_lost_contents(contents.collect(), view).await?.len() as u64;
                 self.yield_to_clients().await;
             }
         }
         Some(file_count)
     }
 
-    /// Returns how many of `contents` have a stripe that no live server retains.
-    async fn count_lost_contents(&self, contents: Vec<(FileKey, Content)>, view: &ServerView) -> Option<u64> {
+    /// Returns the files of those `contents` with a stripe that no live server retains.
+    pub(crate) async fn list_lost_contents(
+        &self,
+        contents: Vec<(FileKey, Content)>,
+        view: &ServerView,
+    ) -> Option<Vec<FileKey>> {
         let find_stripes = |(file_key, content): (FileKey, Content)| {
             ((file_key, content.root), view.find_source_stripes(&content.list_tree_holders()))
         };
@@ -157,6 +161,12 @@ impl Repair {
             let holders = self.block_service.confirm_references(server, &trees).await?;
             queries.iter_mut().zip(holders).for_each(|((_, stripes), holder)| stripes.0 |= holder.stripes.0);
         }
-        Some(queries.iter().filter(|(_, stripes)| *stripes != StripeSet::ALL).count() as u64)
+        Some(
+            queries
+                .iter()
+                .filter(|(_, stripes)| *stripes != StripeSet::ALL)
+                .map(|((file_key, _), _)| *file_key)
+                .collect(),
+        )
     }
 }

@@ -17,6 +17,7 @@ mod disk_problems;
 mod history_search;
 mod laptop_reports;
 mod lost_files;
+mod missing_shares;
 mod passes;
 mod problems;
 mod replica_reports;
@@ -65,6 +66,7 @@ pub struct Repair {
     laptops: DiskMutex<laptop_reports::LaptopTable>,
     copy_queue: copy_queue::CopyQueue,
     lost_files: Mutex<lost_files::LostFiles>,
+    missing_shares: Mutex<missing_shares::MissingShares>,
     /// Serializes the changes to the archive's index.
     archive_lock: tokio::sync::Mutex<()>,
     checkpoint_lock: DiskMutex<()>,
@@ -103,6 +105,7 @@ impl Repair {
             laptops: DiskMutex::default(),
             copy_queue,
             lost_files: Mutex::default(),
+            missing_shares: Mutex::default(),
             archive_lock: Default::default(),
             checkpoint_lock: DiskMutex::default(),
             adoption_token: Arc::default(),
@@ -129,6 +132,7 @@ impl Repair {
             repair.environment.spawn(repair.clone().observe_servers());
             repair.environment.spawn(repair.clone().run_scrubs());
             repair.environment.spawn(repair.clone().watch_lost_files());
+            repair.environment.spawn(repair.clone().watch_missing_shares());
         } else {
             repair.environment.spawn(repair.clone().send_laptop_reports());
         }

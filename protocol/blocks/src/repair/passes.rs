@@ -90,6 +90,7 @@ impl Repair {
         if let Some(content) = head.entry.iter().flat_map(|entry| &entry.content).find(|content| content.has_delta()) {
             self.complete_own_share(file_key, content);
         }
+        self.record_missing_share(head);
         if let Some(adoption) = self.adopt_named_trees(head) {
             self.environment.spawn(adoption);
         }

@@ -152,6 +152,7 @@ impl Repair {
         };
         let lost_files = self.lost_files.lock();
         let lost_count = last_pass.as_ref().map_or(0, |pass| pass.report.lost_count).max(lost_files.file_count);
+        let lost_count = lost_count.max(self.missing_shares.lock().lost_files.len() as u64);
         let lost_file_count = (lost_files.view.as_ref() == Some(&view)).then_some(lost_count);
         drop(lost_files);
         ServerReport {

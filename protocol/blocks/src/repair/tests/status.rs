@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshdrive_consensus::membership::ReplicaReporter;
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::environment::Method;
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::ids::{DirectoryId, PeerId};
 use meshdrive_simenv::Verdict;
 
 use super::cluster::{Cluster, WRITER, list_other_servers};
@@ -190,4 +190,28 @@ fn file_whose_holders_were_all_restored_from_snapshots_of_their_last_boot_is_rep
     cluster.simulation.clear_message_filter();
     cluster.simulation.run_for(Duration::from_secs(120));
     assert_eq!(cluster.list_problem_codes(WRITER), ["content_unavailable"]);
+}
+
+#[test]
+fn lost_file_whose_head_returns_after_the_restore_of_its_holders_is_reported() {
+    let mut cluster = Cluster::start();
+    cluster.wait_for_clean_status();
+    cluster.simulation.run_for(Duration::from_secs(30));
+    let snapshots = Vec::from_iter((0..WRITER.0).map(|id| cluster.simulation.snapshot_disk(PeerId(id))));
+    let roster = cluster.get_repair(WRITER).roster.get_roster();
+    let shard = roster.get_shard(roster.get_directory_shard(DirectoryId::ROOT)).unwrap();
+    let acceptors = shard.get_acceptor_set().acceptors.clone();
+    let unrestored = (0..WRITER.0).map(PeerId).find(|server| !acceptors.contains(server)).unwrap();
+    let mut contents = (0..20).map(|index| cluster.save_file(&index.to_string()).1);
+    contents.find(|content| list_other_servers(content).contains(&unrestored)).unwrap();
+    cluster.simulation.run_for(Duration::from_secs(30));
+    (0..=WRITER.0).for_each(|id| cluster.simulation.stop_peer(PeerId(id)));
+    for &server in &acceptors {
+        cluster.simulation.restore_disk(server, snapshots[server.0 as usize].clone());
+        cluster.peers[server.0 as usize] = cluster.start_peer(server);
+    }
+    cluster.simulation.run_for(Duration::from_secs(60));
+    cluster.peers[unrestored.0 as usize] = cluster.start_peer(unrestored);
+    cluster.simulation.run_for(Duration::from_secs(120));
+    assert_eq!(cluster.list_problem_codes(acceptors[0]), ["content_unavailable"]);
 }
