@@ -1,15 +1,18 @@
 //! Explicit leases by path.
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use meshdrive_consensus::paxos::{Draft, LatestState, LiveLease};
 use meshdrive_core::environment::Senders;
 use meshdrive_core::ids::LeaseEpoch;
-use meshdrive_core::interface::{DriveError, DriveResult, LeaseGrant, LeaseHolder, WriteOptions};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, LeaseGrant, LeaseHolder, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::{LogId, Record, RecordKind};
 
+use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite};
 
 /// The upper bound limits how long a crashed holder can block a file. A live holder renews for as long as it needs.
@@ -19,6 +22,8 @@ const MIN_INITIAL_EPOCH: LeaseEpoch = 1 << 40;
 /// Longer than the last acceptor of a shard takes to release an expired lease.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest time by which the lookup of the newest version delays the reply to a renewal.
+const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(100);
 
 impl Namespace {
     /// Acquires the lease of `path` for `ttl`.
@@ -116,10 +121,13 @@ impl Namespace {
             let latest = self.consensus.reader.read_latest(LogId::File(location.file_key), timeout).await;
             let LatestState { head, lease } = latest.map_err(|error| self.convert_consensus_error(error))?;
             // Until the acceptors have recorded an expiry, their restart would revive the lease.
-            let revivable_lease = (head.and_then(|head| head.lease))
-                .filter(|lease| Senders::Writers.contains(&self.roster.get_roster(), lease.holder))
+            let (recorded_lease, roster) = (head.and_then(|head| head.lease), self.roster.get_roster());
+            let revivable_lease = recorded_lease
+                .filter(|lease| Senders::Writers.contains(&roster, lease.holder))
                 .map(|lease| LiveLease { holder: lease.holder, remaining: RELEASE_POLL_INTERVAL });
-            if lease.is_some() || revivable_lease.is_none() || self.environment.get_time() >= deadline {
+            // So would the promotion of a holder that has become a reader.
+            let is_released = recorded_lease.is_none_or(|lease| !Senders::Members.contains(&roster, lease.holder));
+            if lease.is_some() || is_released || self.environment.get_time() >= deadline {
                 return Ok(lease.or(revivable_lease).map(|lease| self.describe_lease(&lease)));
             }
             self.environment.sleep(RELEASE_POLL_INTERVAL).await;
@@ -145,8 +153,21 @@ impl Namespace {
 
 impl PendingWrite<'_> {
     async fn renew_lease(&self, lease_epoch: LeaseEpoch) -> DriveResult<LeaseGrant> {
-        let head = self.namespace.consensus.proposer.renew_lease(self.get_file_key(), lease_epoch, self.get_timeout());
-        self.describe_grant(&head.await.map_err(|error| self.namespace.convert_consensus_error(error))?.signed).await
+        let (namespace, file_key, timeout) = (self.namespace, self.get_file_key(), self.get_timeout());
+        let renewal = pin!(namespace.consensus.proposer.renew_lease(file_key, lease_epoch, timeout));
+        // Another peer of the member may have saved under the lease, which a laptop learns only of files that it reads.
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, timeout) };
+        let result = match select(renewal, Box::pin(namespace.read_version(file_key, policy))).await {
+            Either::Left((result, lookup)) => {
+                _ = namespace.environment.run_with_timeout(MAX_LOOKUP_DELAY, lookup).await;
+                result
+            }
+            Either::Right((_, renewal)) => renewal.await,
+        };
+        let renewed_head = result.map_err(|error| namespace.convert_consensus_error(error))?;
+        let newer_head = (namespace.heads.get_head(LogId::File(file_key)))
+            .filter(|head| head.slot > renewed_head.slot && head.lease_epoch == lease_epoch && head.lease.is_some());
+        self.describe_grant(&newer_head.unwrap_or(renewed_head).signed).await
     }
 
     /// Describes the lease in `record`. The holder's next local read then includes the version that it builds on.

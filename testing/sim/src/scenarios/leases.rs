@@ -186,3 +186,20 @@ fn acquisition_under_an_ended_lease_is_refused() -> DriveResult<()> {
         acquire_lease("to", None).await.map(drop)
     })
 }
+
+#[test]
+fn renewal_on_a_laptop_names_the_version_that_another_peer_has_saved_under_the_lease() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let (namespace, sibling) =
+        (&cluster.get_services(LAPTOP).unwrap().namespace, cluster.plan.topology.get_sibling(LAPTOP));
+    simulation.block_on(async {
+        append_body(&cluster, sibling, "job/f", WriteOptions::default()).await?;
+        let lease_epoch = acquire_lease(&cluster, LAPTOP, "job/f", None).await?;
+        let saved = append_body(&cluster, sibling, "job/f", build_leased_options(lease_epoch)).await?;
+        simulation.sleep(DEFAULT_TIMEOUT).await;
+        let grant = namespace.renew_lease(&parse_path("job/f"), lease_epoch, DEFAULT_TIMEOUT).await?;
+        assert_eq!((grant.version, grant.etag), (saved.version, Some(saved.etag)));
+        Ok(())
+    })
+}

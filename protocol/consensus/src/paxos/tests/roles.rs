@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_core::entry::{Entry, compute_delegation_digest};
-use meshdrive_core::ids::{Ballot, PeerId, RequestId};
+use meshdrive_core::ids::{Ballot, MemberId, PeerId, RequestId};
 use meshdrive_core::record::{LogId, Record, RecordKind};
+use meshdrive_core::roster::Role;
 use meshdrive_core::signing::Signer;
+use meshdrive_roster::RosterChange;
 use meshdrive_simenv::FakeSigner;
 
 use super::cluster::{ADMIN, Cluster, ROUND_TRIP, SHARD, TIMEOUT};
@@ -135,6 +137,19 @@ fn removal_or_demotion_ends_the_members_lease() {
         assert_eq!(cluster.read_latest(cluster.laptops[0]).lease, None);
         assert_eq!(cluster.append_version(cluster.laptops[0], 2), 1);
     }
+}
+
+#[test]
+fn promotion_does_not_revive_the_lease_that_a_demotion_has_ended() {
+    let cluster = Cluster::launch(5, 2);
+    let holder = cluster.laptops[1];
+    let epoch = cluster.commit_draft(holder, create_request(1), LONG_LEASE).unwrap().record.lease_epoch;
+    cluster.demote_to_reader(holder);
+    cluster.change_roster(&RosterChange::SetRole(MemberId(holder.0), Role::Writer, None));
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.read_latest(cluster.laptops[0]).lease, None);
+    let refusal = cluster.run_append(holder, create_leased_request(2, epoch)).unwrap_err();
+    assert_eq!(refusal, ConsensusError::StaleLease(epoch).into());
 }
 
 #[test]
