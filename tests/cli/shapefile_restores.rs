@@ -102,3 +102,19 @@ async fn version_never_selects_the_projection_or_index_of_the_next_state() -> Re
     assert_eq!(ana.run_script(PRINT_PARTS).await?, expected);
     Ok(())
 }
+
+#[tokio::test]
+async fn version_never_selects_a_half_deleted_state() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    // The mount adds a version of the `.shp` to the deletion of each other part.
+    ana.run_script(
+        "save() { text=$1; shift; for name; do echo $text > $name; done; meshdrive put --force --atomic \"$@\" job/; }
+        save first a.shp a.shx a.dbf; save second a.shp a.shx a.dbf
+        meshdrive rm job/a.dbf; save third a.shp a.shx; meshdrive rm job/a.shp job/a.shx",
+    )
+    .await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore job/a.shp 3", 2).await?, &["job/a.dbf was deleted"]);
+    ana.run_script("meshdrive restore job/a.shp 1").await?;
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, "a.dbf first\na.shp first\na.shx first\n");
+    Ok(())
+}

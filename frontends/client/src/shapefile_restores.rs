@@ -53,12 +53,18 @@ impl ShapefileRestore {
         }
         let paths = Vec::from_iter((0..PART_COUNT).map(|index| name.create_path(index)));
         let current_parts = try_join_all(paths.iter().map(|path| find_file(drive, path, options))).await?;
-        let lacks_part = |index: &usize| sources[*index].is_none() && current_parts[*index].is_some();
-        if let Some(index) = (0..RECORD_PART_COUNT).find(lacks_part).filter(|_| time_ns.is_none()) {
-            return Err(DriveError::InvalidRequest(format!(
-                "version {} of {} was replaced before {} existed; restore a later version, or to a time",
-                source.version, source.path, paths[index]
-            )));
+        for index in (0..RECORD_PART_COUNT).filter(|index| time_ns.is_none() && sources[*index].is_none()) {
+            let part_path = &paths[index];
+            let reason = match drive.get_info(part_path, options).await {
+                Ok(info) if is_file(&info) => format!("was replaced before {part_path} existed; restore a later"),
+                Err(DriveError::NotFound { version: Some(_), .. }) => {
+                    format!("is incomplete, and {part_path} was deleted; restore another")
+                }
+                Ok(_) | Err(DriveError::NotFound { .. }) => continue,
+                Err(error) => return Err(error),
+            };
+            let detail = format!("version {} of {} {reason} version, or to a time", source.version, source.path);
+            return Err(DriveError::InvalidRequest(detail));
         }
         let get_content = |info: &Option<VersionInfo>| info.as_ref().map(|info| info.content_id.clone());
         let mut parts = Vec::new();

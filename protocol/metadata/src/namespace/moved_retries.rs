@@ -117,8 +117,10 @@ impl Namespace {
         if is_incomplete {
             let registered =
                 self.register_directory(&path.location.path, options, path.location.file_key.directory).await?;
+            // The links below a file are predictions, whose logs were not read.
+            let links = if path.find_file().is_some() { &path.links[..path.components.len()] } else { &path.links };
             // A later call may have registered first, and then has not seen this one.
-            if !registered.is_empty() && !self.are_links_current(&path.links, options.timeout).await? {
+            if !registered.is_empty() && !self.are_links_current(links, options.timeout).await? {
                 return Err(build_moved_error(&path.location.path));
             }
             for directory in registered {

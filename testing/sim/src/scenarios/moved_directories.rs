@@ -461,6 +461,28 @@ fn creation_applies_once_although_its_proposal_is_delayed_for_many_rotations() -
 }
 
 #[test]
+fn retry_finds_its_result_after_a_file_has_replaced_a_directory_above_it() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        let mut first_etag = String::new();
+        for index in 0..5 {
+            let options = if index == 4 { build_keyed_options(None) } else { WriteOptions::default() };
+            first_etag = append_body(&cluster, LAPTOP, "x/y/f", options).await?.etag;
+            move_directory(&cluster, SERVER, "x/y", &format!("old-{index}")).await?;
+        }
+        let namespace = &cluster.get_services(SERVER).unwrap().namespace;
+        namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
+        append_body(&cluster, SERVER, "x", WriteOptions::default()).await?;
+        assert_eq!(append_body(&cluster, LAPTOP, "x/y/f", build_keyed_options(None)).await?.etag, first_etag);
+        let other_options = WriteOptions { idempotency_key: Some("other".to_owned()), ..WriteOptions::default() };
+        let result = append_body(&cluster, LAPTOP, "x/y/f", other_options).await;
+        assert!(matches!(result, Err(DriveError::PathConflict(_))), "{result:?}");
+        Ok(())
+    })
+}
+
+#[test]
 fn retry_finds_its_result_in_any_of_many_former_directories() -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
