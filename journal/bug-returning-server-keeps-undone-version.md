@@ -17,7 +17,6 @@ and each lookup by a laptop checks its own heads first. A slot that is empty at 
 **Cost.** After 3 acceptors of a shard have restarted, each other server and one acceptor read that shard's heads once. Meanwhile that server's calls take one more round trip.
 A `local` read on it can get the undone version until the check reaches that head, as it can while the server is cut off.
 
-**Open.** A server that was only paused shows the old boot IDs for about a second after it resumes, and its `latest` reads trust the undone head until then. A fix needs
-the acceptors' answers to name their boots or their heads' hashes, and was not attempted. `paused_server_serves_undone_version.py` is an expected failure.
+A server that was only paused had [one more gap](bug-paused-server-served-undone-version.md).
 
 **Tests.** `server_that_missed_the_restore_detects_another_record_in_the_slot_of_its_head`, `server_that_missed_the_restore_hands_back_a_save_whose_slot_is_still_empty`.

@@ -17,6 +17,9 @@ pub trait HeadGuard: Send + Sync {
     /// Returns whether the acceptors of `log` are known to have this peer's head of it.
     fn is_head_trusted(&self, log: LogId) -> bool;
 
+    /// Returns whether [`Self::is_head_trusted`] may rest on outdated boot IDs, as it does just after a pause.
+    fn may_have_missed_restart(&self) -> bool;
+
     /// Looks up this peer's head of `log` at its acceptors, and fails unless they confirm it within `timeout`.
     async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError>;
 

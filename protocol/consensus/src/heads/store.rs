@@ -157,6 +157,11 @@ impl HeadStore {
         self.get_guard().is_none_or(|guard| guard.is_head_trusted(log))
     }
 
+    /// See [`HeadGuard::may_have_missed_restart`].
+    pub(crate) fn may_have_missed_restart(&self) -> bool {
+        self.get_guard().is_some_and(|guard| guard.may_have_missed_restart())
+    }
+
     /// See [`HeadGuard::confirm_head`].
     pub(crate) async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {
         let Some(guard) = self.get_guard() else { return Ok(()) };

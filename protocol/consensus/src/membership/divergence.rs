@@ -10,6 +10,7 @@
 //! the acceptors then pull, so only another record in the same slot or a refusal shows that a head is lost.
 
 mod lookups;
+mod pauses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex as AsyncMutex;
 
 use self::lookups::{EmptySlot, HASHED_PAGE_LENGTH, PAGE_LENGTH, RecordId, Verdict};
+use self::pauses::PauseDetector;
 use crate::heads::{HeadError, HeadGuard, HeadStore, list_active_acceptors};
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership};
 
@@ -80,6 +82,7 @@ pub struct DivergenceDetector {
     check_lock: AsyncMutex<()>,
     /// The end of the last [`CONFIRMATION_PAUSE`].
     pause_end: Mutex<Option<MonotonicTime>>,
+    pause_detector: Arc<PauseDetector>,
 }
 
 impl DivergenceDetector {
@@ -99,6 +102,7 @@ impl DivergenceDetector {
             checked_generations: Mutex::new(
                 roster.iterate_file_shards().map(|(shard, row)| (shard, row.get_generation())).collect(),
             ),
+            pause_detector: PauseDetector::start(membership.environment.clone()),
             membership,
             lossy_recovery_count,
             is_diverged: state.is_diverged.into(),
@@ -330,6 +334,10 @@ impl HeadGuard for DivergenceDetector {
         !self.is_diverged()
             && (self.is_server && !self.is_comparable(&roster)
                 || roster.get_shard(shard).is_some_and(|row| !self.needs_check(shard, row)))
+    }
+
+    fn may_have_missed_restart(&self) -> bool {
+        self.pause_detector.has_recent_pause()
     }
 
     async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {

@@ -233,6 +233,34 @@ fn server_that_missed_the_restore_detects_another_record_in_the_slot_of_its_head
 }
 
 #[test]
+fn paused_server_reads_no_undone_head_while_liveness_shows_the_old_boot_ids() {
+    for is_restored in [false, true] {
+        let (mut drive, spare, _) = start_with_spare_server();
+        let detector = DivergenceDetector::start(drive.get_membership(spare).clone(), 0);
+        drive.simulation.block_on(detector.check_now());
+        let others = Vec::from_iter((0..8).filter(|&id| id != spare));
+        let boot_ids = Vec::from_iter(others.iter().map(|&id| drive.get_boot_id(id)));
+        let backups = Vec::from_iter(others.iter().map(|&id| drive.simulation.snapshot_disk(PeerId(id))));
+        assert!(save_file(&drive, spare, 1, 50));
+        drive.simulation.run_for(TIMEOUT);
+        drive.simulation.pause_peer(PeerId(spare));
+        drive.isolate_peer(spare);
+        if is_restored {
+            others.iter().zip(backups).for_each(|(&id, backup)| drive.simulation.restore_disk(PeerId(id), backup));
+            others.iter().for_each(|&id| drive.start_peer(id));
+            drive.simulation.run_for(TIMEOUT);
+            assert!(save_file(&drive, ADMIN, 1, 100));
+        }
+        drive.simulation.run_for(TIMEOUT);
+        others.iter().zip(boot_ids).for_each(|(&id, boot_id)| drive.misreport_boot_id(id, boot_id));
+        drive.heal_network();
+        drive.simulation.resume_peer(PeerId(spare));
+        assert_eq!(read_latest(&drive, spare, 1).is_none(), is_restored);
+        assert_eq!(detector.is_diverged(), is_restored);
+    }
+}
+
+#[test]
 fn server_that_missed_the_restore_hands_back_a_save_whose_slot_is_still_empty() {
     let (mut drive, spare, acceptor) = start_with_spare_server();
     let detector = DivergenceDetector::start(drive.get_membership(spare).clone(), 0);

@@ -129,6 +129,10 @@ impl Drive {
         self.simulation.crash_peer(PeerId(id));
     }
 
+    pub fn get_boot_id(&self, id: u32) -> BootId {
+        self.connectivity.lock().boot_ids[&PeerId(id)]
+    }
+
     /// Makes liveness show `boot_id` for the running peer `id`.
     pub fn misreport_boot_id(&self, id: u32, boot_id: BootId) {
         self.connectivity.lock().boot_ids.insert(PeerId(id), boot_id);

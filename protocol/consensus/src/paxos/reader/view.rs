@@ -143,7 +143,7 @@ impl LogReader {
         let highest = answers.iter().max_by_key(|answer| answer.value.head_slot);
         // Every quorum has a voter of this peer's head, unless the servers have lost it.
         let is_contradicted = !answers.iter().any(|answer| has_reached_slot(&answer.value, known_slot));
-        if is_contradicted || !self.logs.heads.is_head_trusted(log) {
+        if is_contradicted || !self.logs.heads.is_head_trusted(log) || self.logs.heads.may_have_missed_restart() {
             self.logs.heads.confirm_head(log, timeout).await.map_err(Rejection::from_transient)?;
         }
         let Some(highest) = highest.filter(|answer| answer.value.head_slot > known_slot) else {
