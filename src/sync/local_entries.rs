@@ -96,6 +96,15 @@ pub fn list_sidecar_paths(database_path: &Path) -> [PathBuf; 3] {
 
 /// Returns `None` if nothing is at `path`, or only a sidecar of SQLite that holds no data.
 pub fn inspect_path(path: &Path) -> io::Result<Option<(Kind, Stamp)>> {
+    inspect_entry(path, is_database)
+}
+
+/// As [`inspect_path`] beside a database. It does not open that file, whose opens this process may be blocking.
+pub fn inspect_sidecar(path: &Path) -> io::Result<Option<(Kind, Stamp)>> {
+    inspect_entry(path, |_| true)
+}
+
+fn inspect_entry(path: &Path, is_database: fn(&Path) -> bool) -> io::Result<Option<(Kind, Stamp)>> {
     if HAS_DEFERRED_DELETION && is_sidecar_in_use(path) {
         // A handle would keep a journal that SQLite deletes to commit, so the file is presumed to have content.
         return Ok(Some((Kind::Sidecar, Stamp::default())));
@@ -105,7 +114,7 @@ pub fn inspect_path(path: &Path) -> io::Result<Option<(Kind, Stamp)>> {
         let kind = match status.kind {
             LocalKind::Directory => Some(Kind::Directory),
             LocalKind::Symlink => Some(Kind::File),
-            LocalKind::File => classify_file(path)?,
+            LocalKind::File => classify_file(path, is_database)?,
             LocalKind::Other => return Err(io::Error::other("it is not a file, directory or symbolic link")),
         };
         Ok(kind.zip(Some(create_stamp(path, &status)?)))
@@ -122,7 +131,7 @@ fn is_sidecar_in_use(path: &Path) -> bool {
 }
 
 /// A name such as `field-journal` is a sidecar's only with a sidecar's content.
-fn classify_file(path: &Path) -> io::Result<Option<Kind>> {
+fn classify_file(path: &Path, is_database: fn(&Path) -> bool) -> io::Result<Option<Kind>> {
     let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     let Some(database_name) = strip_sidecar_suffix(name) else { return Ok(Some(Kind::File)) };
     let prefix = read_prefix(path, SIDECAR_PREFIX_BYTES)?;

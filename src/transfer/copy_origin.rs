@@ -9,6 +9,8 @@ use std::{fs, io};
 use meshdrive_platform::{FileStatus, get_path_status};
 use serde::{Deserialize, Serialize};
 
+use crate::base_versions::BaseVersion;
+
 const SECOND_NS: i64 = 1_000_000_000;
 /// FAT rounds modification times to this.
 const COARSE_TIME_NS: i64 = 2 * SECOND_NS;
@@ -92,18 +94,23 @@ impl CopyOrigin {
         }
     }
 
-    /// Records what has become of the copy of `base_etag` at `path`, before the download takes that path.
-    pub fn with_earlier_copy(mut self, path: &Path, base_etag: Option<&String>, earlier: Option<&Self>) -> Self {
-        if let Some(earlier) = earlier.filter(|earlier| Some(&earlier.etag) == base_etag) {
+    /// Records what has become of the copy of `base` at `path`, before the download takes that path.
+    pub fn with_earlier_copy(mut self, path: &Path, base: Option<&BaseVersion>, earlier: Option<&Self>) -> Self {
+        if let Some(earlier) = earlier.filter(|earlier| base.is_some_and(|base| earlier.has_content_of(base))) {
             (self.earlier_etags, self.has_earlier_copy) = (earlier.earlier_etags.clone(), earlier.has_earlier_copy);
         }
-        if let Some(base_etag) = base_etag.filter(|etag| **etag != self.etag) {
+        if let Some(base_etag) = base.map(|base| &base.etag).filter(|etag| **etag != self.etag) {
             self.earlier_etags.insert(0, base_etag.clone());
             self.earlier_etags.truncate(MAX_EARLIER_ETAGS);
             self.has_earlier_copy |=
                 path.symlink_metadata().is_err() && earlier.is_some_and(|earlier| earlier.is_renamed_from(path));
         }
         self
+    }
+
+    /// Returns whether `base` is the fetched version, or a later one with its content, as after a `chmod`.
+    pub fn has_content_of(&self, base: &BaseVersion) -> bool {
+        self.etag == base.etag || self.list_content_hashes().next() == Some(base.content_hash)
     }
 
     /// Returns whether `path` is the very file that was fetched.

@@ -122,7 +122,7 @@ impl Downloader<'_> {
         let origin =
             CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?
                 .with_contents(content_hash, &info.file_id, old_origin.as_ref())
-                .with_earlier_copy(target_path, base.as_ref().map(|base| &base.etag), old_origin.as_ref());
+                .with_earlier_copy(target_path, base.as_ref(), old_origin.as_ref());
         self.remove_outdated_indexes(remote_path, target_path, content_hash).await?;
         // The content of an unrelated path rests on no version that was transferred to or from `local_path`.
         if !old_origin.as_ref().map_or(base.is_some(), |old| old.is_copy_of(origin.source_hash)) {

@@ -192,6 +192,20 @@ async fn edit_of_older_content_in_the_fetched_file_leaves_a_conflict_copy() -> R
 }
 
 #[tokio::test]
+async fn edit_of_older_content_after_a_saved_chmod_leaves_a_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let fetch = "meshdrive get -r --consistency latest job";
+    ana.run_script(&format!("mkdir job; seq 3 | tee job/stale job/fresh > away; meshdrive put -r job; {fetch}"))
+        .await?;
+    ben.run_script("for name in stale fresh; do echo 4 | meshdrive append job/$name; done").await?;
+    ana.run_script(&format!("{fetch}; chmod +x job/*; meshdrive put -r job")).await?;
+    ana.run_script("cat away > job/stale; echo edit | tee -a job/*; meshdrive put -r job").await?;
+    let copies = ana.run_script(&format!("{fetch} >&2; ls job | wc -l; cat job/stale?*")).await?;
+    assert_eq!(copies, "3\n1\n2\n3\n4\n");
+    Ok(())
+}
+
+#[tokio::test]
 #[should_panic(expected = "the colleague's version is only in the history")]
 async fn edit_of_older_content_in_an_unknown_encoding_leaves_a_conflict_copy() {
     let (_fleet, ana, ben) = launch_drive().await.unwrap();

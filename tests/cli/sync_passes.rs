@@ -46,6 +46,34 @@ async fn changes_travel_in_both_directions_and_renames_stay_renames() -> Result<
 }
 
 #[tokio::test]
+async fn execute_permission_that_changes_after_a_rename_is_fetched() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, "for name in set cleared both own; do echo $name > $name; done; chmod +x cleared").await?;
+    ben.run_script(SYNC).await?;
+    let script = "for name in *; do mv $name $name.sh; done; chmod +x set.sh both.sh; chmod -x cleared.sh";
+    edit_and_sync(&ana, script).await?;
+    edit_and_sync(&ben, "mv both both.sh; chmod +x own").await?;
+    for user in [&ana, &ben] {
+        let names = user.run_script(&format!("{SYNC} >&2; cd work; find * -perm -u+x | xargs")).await?;
+        assert_eq!(names, "both.sh own.sh set.sh\n");
+    }
+    assert_eq!(ben.run_script(SYNC).await?, "4 files saved, 0 pending, 0 in conflict\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn unit_is_fetched_beside_empty_sidecars() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    edit_and_sync(&ana, ": > field").await?;
+    ben.run_script(&format!("{SYNC}; touch work/field-journal work/field-wal")).await?;
+    edit_and_sync(&ana, "echo new | tee field field-journal").await?;
+    // The process would wait 45 s for each open of a file whose opens it blocks.
+    ben.run_script(&format!("timeout --signal KILL 40 {SYNC}")).await?;
+    assert_eq!(ben.run_script("cat work/field work/field-journal").await?, "new\nnew\n");
+    Ok(())
+}
+
+#[tokio::test]
 async fn stale_changes_are_refused_and_kept() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     edit_and_sync(&ana, "for name in plan.dwg edited deleted same; do echo base > $name; done").await?;

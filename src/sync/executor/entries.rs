@@ -49,6 +49,7 @@ impl Executor {
             return Ok(effects);
         }
         let (record, remote) = from.node.record.clone().zip(to.node.remote.clone()).context("the entry is unknown")?;
+        let remote = record.follow_rename(remote);
         Ok(Effects { updates: move_records(&from.key, &to.key, Record { remote, ..record }), ..Effects::default() })
     }
 
@@ -99,7 +100,7 @@ impl Executor {
             if let Some(effects) = self.refute_rename(from, to).await? {
                 return Ok(effects);
             }
-            base = moved.map_or(base, RemoteEntry::from);
+            base = moved.map_or(base, |moved| record.follow_rename(moved.into()));
         }
         let new_path = to.local_path.with_file_name(escape_name(&remote.name));
         let created_paths = vec![new_path.clone()];

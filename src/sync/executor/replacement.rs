@@ -21,7 +21,7 @@ use tempfile::TempPath;
 use super::Interruption;
 use super::units::{Sharing, check_local_parts, check_sidecars};
 use crate::sync::Part;
-use crate::sync::local_entries::{inspect_path, read_accessed_ns, read_stamp, reset_access_time};
+use crate::sync::local_entries::{inspect_sidecar, read_accessed_ns, read_stamp, reset_access_time};
 use crate::transfer::partial_files::PARTIAL_PREFIX;
 
 /// The new state of the part at `index`: a file, or none.
@@ -79,7 +79,8 @@ impl Exchange<'_> {
     fn apply_exchange(&self, label: &str) -> io::Result<()> {
         let path = &self.part.local_path;
         // A sidecar without data counts as absent.
-        if strip_sidecar_suffix(&self.part.key).is_some() && path.exists() && inspect_path(path)?.is_none() {
+        let is_absent_sidecar = strip_sidecar_suffix(&self.part.key).is_some() && self.get_old_stamp().is_none();
+        if is_absent_sidecar && path.exists() && inspect_sidecar(path)?.is_none() {
             remove_file(path)?;
         }
         let result = exchange_files(self.new_file.as_ref().map(|(path, _)| &**path), path, self.get_backup_path());

@@ -9,7 +9,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::{Effects, Interruption};
 use crate::sync::Part;
-use crate::sync::local_entries::{inspect_path, list_sidecar_paths};
+use crate::sync::local_entries::{inspect_path, inspect_sidecar, list_sidecar_paths};
 use crate::transfer::local_content::LocalContent;
 
 /// Which programs may have the files of a unit open during an action.
@@ -60,7 +60,7 @@ pub fn check_sidecars(parts: &[Part]) -> Result<()> {
     for path in list_sidecar_paths(&parts[0].local_path) {
         // A part is not inspected, because this process may be blocking its opens.
         let is_part = parts.iter().any(|part| part.local_path == path);
-        ensure!(is_part || !matches!(inspect_path(&path), Ok(Some((Kind::Sidecar, _)))), Interruption::LocalChange);
+        ensure!(is_part || !matches!(inspect_sidecar(&path), Ok(Some((Kind::Sidecar, _)))), Interruption::LocalChange);
     }
     Ok(())
 }

@@ -40,7 +40,8 @@ impl Uploader<'_> {
         base: &BaseVersion,
     ) -> Result<EditOrigin> {
         let origin = self.records.get_origin(local_path)?;
-        let Some(origin) = origin.filter(|origin| origin.etag == base.etag && !origin.earlier_etags.is_empty()) else {
+        let Some(origin) = origin.filter(|origin| origin.has_content_of(base) && !origin.earlier_etags.is_empty())
+        else {
             return Ok(EditOrigin::Base);
         };
         let Some(newest) = self.find_file(remote_path, None).await? else { return Ok(EditOrigin::Base) };

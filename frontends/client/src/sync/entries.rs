@@ -205,6 +205,13 @@ pub struct Record {
     pub destination: Destination,
 }
 
+impl Record {
+    /// Returns the base after a rename to `remote`. A file keeps its recorded mode, so that a pull applies a new one.
+    pub fn follow_rename(&self, remote: RemoteEntry) -> RemoteEntry {
+        RemoteEntry { mode: if remote.kind == Kind::File { self.remote.mode } else { remote.mode }, ..remote }
+    }
+}
+
 /// What the drive's history says about a recorded file that has left its path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Destination {
@@ -274,6 +281,14 @@ impl Node {
     pub fn has_remote_change(&self) -> bool {
         self.remote.as_ref().map(|remote| &remote.etag) != self.record.as_ref().map(|record| &record.remote.etag)
             || self.record.as_ref().is_some_and(|record| !record.replaceable_contents.is_empty())
+            || self.has_unapplied_mode()
+    }
+
+    /// Returns whether the drive's file has another mode than the record, as after [`Record::follow_rename`].
+    fn has_unapplied_mode(&self) -> bool {
+        self.record.as_ref().zip(self.remote.as_ref()).is_some_and(|(Record { remote: base, .. }, remote)| {
+            (base.kind, remote.kind) == (Kind::File, Kind::File) && base.mode != remote.mode
+        })
     }
 
     /// Returns whether the drive's entry is in the same directory as the recorded one, and not merely at its path.
