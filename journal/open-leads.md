@@ -68,7 +68,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 - Operator: after a lossy recovery, a few lost files answer "the outcome of a move or file set is unknown" until they are removed. By reading, `directory_moves.rs` fails if a recovery has lost the slot before a pending move.
 - A shapefile's conflict copy in WebDAV or on the web page is no whole shapefile. A stale upload on the page recreated a file that a colleague had edited and deleted.
 - Mount: `cp -b` of a stale shapefile leaves three copies, two of them mixtures. The mount and `get` share no bases.
-- After `get`, `chmod` and `put`, an edit of older content leaves no copy with `put`.
+- By reading: when `sync` reverts the exchange of a unit, its own block makes the fetched file seem open, so that stays as a needless conflict copy.
 
 ## 9133ec1 and ea4ee39
 
