@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::HttpDrive;
-use meshdrive_client::trees::{StartTime, plan_restore};
+use meshdrive_client::trees::{StartTime, TreePlan, plan_restore};
 use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, WriteMode,
     WriteOptions,
@@ -123,5 +123,17 @@ async fn restore_refuses_a_file_that_is_saved_before_its_directory_is_listed() -
         let result = step.apply_to(&drive, WriteOptions::default(), &|_| None).await;
         assert!(matches!(result, Err(DriveError::PreconditionRequired(_) | DriveError::PathConflict(_))), "{result:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn plan_fails_if_another_directory_replaces_its_root_before_the_listing() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    ana.run_script("echo 1 | meshdrive put - current/plan; echo 2 | meshdrive put - next/plan").await?;
+    let drive = HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?;
+    let root = drive.get_info(&"current".parse()?, ReadOptions::default()).await?;
+    ana.run_script("meshdrive mv current previous; meshdrive mv next current").await?;
+    let result = TreePlan::for_copy(&drive, None, &root, StartTime::read_clock(), WAIT_TIMEOUT).await;
+    assert!(matches!(result, Err(DriveError::PathConflict(_))), "the plan deletes the files of another directory");
     Ok(())
 }

@@ -24,6 +24,8 @@ struct EntryPair {
     /// Where the entries of `past` are listed. It differs from `path` in a copy, and is `None` if they are left out.
     past_path: Option<DrivePath>,
     current: Option<DirectoryEntry>,
+    /// The ID of `current`, if that is a directory other than the root directory.
+    directory_id: Option<String>,
 }
 
 enum Finding {
@@ -58,13 +60,14 @@ pub async fn plan_restore(
         })?;
     let current = match drive.get_info(root, options).await {
         Err(DriveError::NotFound { .. }) => None,
-        result => Some(convert_version(result?)),
+        result => Some(result?),
     };
     let root = EntryPair {
         path: past.path.clone(),
         past_path: Some(past.path.clone()),
         past: Some(convert_version(past)),
-        current,
+        directory_id: current.as_ref().and_then(|current| current.directory_id.clone()),
+        current: current.map(convert_version),
     };
     compare_trees(drive, root, Some(time_ns), &baseline.into(), options).await
 }
@@ -78,8 +81,8 @@ pub async fn plan_deletion(
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
     let current = drive.get_info(root, options).await?;
-    let root =
-        EntryPair { path: current.path.clone(), current: Some(convert_version(current)), ..EntryPair::default() };
+    let (path, directory_id) = (current.path.clone(), current.directory_id.clone());
+    let root = EntryPair { path, directory_id, current: Some(convert_version(current)), ..EntryPair::default() };
     compare_trees(drive, root, None, &baseline.into(), options).await
 }
 
@@ -93,8 +96,13 @@ impl TreePlan {
         timeout: Duration,
     ) -> DriveResult<Self> {
         let current = Some(convert_version(destination.clone()));
-        let root =
-            EntryPair { path: destination.path.clone(), past: current.clone(), past_path: source.cloned(), current };
+        let root = EntryPair {
+            path: destination.path.clone(),
+            past: current.clone(),
+            past_path: source.cloned(),
+            current,
+            directory_id: destination.directory_id.clone(),
+        };
         compare_trees(drive, root, None, &baseline.into(), build_quorum_options(timeout)).await
     }
 }
@@ -202,8 +210,12 @@ async fn list_children(
     .await?;
     let mut pairs = BTreeMap::new();
     for item in current_items {
-        let key = fold_name(&item.entry.name);
-        pairs.insert(key, EntryPair { path: item.path, current: Some(item.entry), ..EntryPair::default() });
+        parent.directory_id.iter().try_for_each(|parent_id| item.check_parent(parent_id))?;
+        let (key, directory_id) = (fold_name(&item.entry.name), item.entry.directory_id.clone());
+        pairs.insert(
+            key,
+            EntryPair { path: item.path, directory_id, current: Some(item.entry), ..EntryPair::default() },
+        );
     }
     for item in past_items {
         let pair: &mut EntryPair = pairs.entry(fold_name(&item.entry.name)).or_default();

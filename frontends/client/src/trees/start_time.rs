@@ -4,7 +4,7 @@ use meshdrive_core::interface::{DirectoryEntry, FileKind};
 use serde::{Deserialize, Serialize};
 
 /// The local wall clock at the start of an operation.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StartTime(i64);
 
 impl StartTime {

@@ -10,6 +10,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
+use crate::trees::baseline::hash_identity;
 use crate::trees::plans::{Phase, Stage, UnrestoredPaths};
 use crate::trees::{TreeAction, TreeChange};
 
@@ -34,6 +35,18 @@ impl TreeStep {
     /// Returns the changes, of which there is at least one.
     pub fn get_changes(&self) -> &[TreeChange] {
         &self.changes
+    }
+
+    /// Returns an ID that is equal in each plan with this step, if it creates a path. No etag guards such a write, so
+    /// concurrent runs of one request need an idempotency key in common.
+    pub fn compute_creation_id(&self) -> Option<String> {
+        let describe_change = |change: &TreeChange| {
+            let source = change.past.as_ref().map(|past| (past.file_id.as_str(), past.version.unwrap_or(0)));
+            let (file_id, version) = source.unwrap_or_default();
+            format!("{}\0{file_id} {version} {}\0", change.path.fold(), change.base_etag.as_deref().unwrap_or_default())
+        };
+        let creates_path = self.changes.iter().any(|change| change.is_creation);
+        creates_path.then(|| hash_identity(&String::from_iter(self.changes.iter().map(describe_change))))
     }
 
     /// Commits all changes or none, and returns the version that each has saved.
@@ -114,7 +127,10 @@ impl TreeChange {
             (Some(past), FileKind::File) => {
                 drive.copy_version(path, parse_file_id(&past.file_id)?, get_version(past)?, options).await
             }
-            (Some(past), FileKind::Directory) => restore_directory(drive, path, past, options).await,
+            (Some(past), FileKind::Directory) => {
+                let idempotency_key = options.idempotency_key.filter(|_| self.is_creation);
+                restore_directory(drive, path, past, WriteOptions { idempotency_key, ..options }).await
+            }
         }
     }
 }
@@ -123,7 +139,7 @@ pub(super) fn get_version(past: &DirectoryEntry) -> DriveResult<u64> {
     past.version.ok_or_else(|| DriveError::Unavailable("the version to restore cannot be fetched".to_owned()))
 }
 
-/// Each write checks the result of the one before, so a retry needs no idempotency key.
+/// Each write checks the result of the one before, so only the creation takes the idempotency key.
 async fn restore_directory(
     drive: &dyn Drive,
     path: &DrivePath,
@@ -131,8 +147,9 @@ async fn restore_directory(
     options: WriteOptions,
 ) -> DriveResult<VersionInfo> {
     let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), symlink: None };
-    let options = WriteOptions { attributes, timeout: options.timeout, ..WriteOptions::default() };
-    let mut info = drive.create_directory(path, options.clone()).await?;
+    let WriteOptions { idempotency_key, timeout, .. } = options;
+    let options = WriteOptions { attributes, timeout, ..WriteOptions::default() };
+    let mut info = drive.create_directory(path, WriteOptions { idempotency_key, ..options.clone() }).await?;
     if info.mode != past.mode {
         info = drive.set_attributes(path, options.clone()).await?;
     }

@@ -2,7 +2,7 @@
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, FileKind, PageRequest, ReadOptions};
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, FileKind, PageRequest, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -18,6 +18,18 @@ pub struct TreeEntry {
     /// The entry.
     #[serde(flatten)]
     pub entry: DirectoryEntry,
+}
+
+impl TreeEntry {
+    /// Fails unless this is an entry of the directory `parent_id`. A listing by path returns those of another directory
+    /// if a move has replaced it.
+    pub fn check_parent(&self, parent_id: &str) -> DriveResult<()> {
+        if self.entry.file_id.starts_with(parent_id) {
+            return Ok(());
+        }
+        let (parent, _) = self.path.split_last().unwrap_or_default();
+        Err(DriveError::PathConflict(format!("another directory replaced /{parent} while its tree was listed")))
+    }
 }
 
 /// Why a directory, or one of its entries, cannot be listed.

@@ -4,9 +4,10 @@
 //! returns that report. Without one it does the rest, and leaves alone every other entry.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::trees::{Baseline, StartTime, TreePlan, stream_history};
+use meshdrive_client::trees::{Baseline, StartTime, TreePlan, TreeStep, stream_history};
 use meshdrive_core::interface::{
     Consistency, DriveError, DriveResult, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -92,8 +93,7 @@ impl<'a> TreeRequest<'a> {
     pub async fn read_baseline(&self) -> DriveResult<Baseline> {
         let Some(plan) = &self.note.plan else { return Ok(self.note.start_time.into()) };
         let read_page = |index| async move {
-            let page =
-                self.backend.administration.read_request_note(self.path, &self.build_page_options(index)).await?;
+            let page = self.backend.administration.read_request_note(self.path, &self.derive_options(index)).await?;
             page.ok_or_else(|| DriveError::Unavailable(format!("page {index} of the first call's plan is missing")))
         };
         let pages = stream::iter(1..plan.page_count).map(read_page).buffer_unordered(MAX_CONCURRENT_NOTES);
@@ -102,10 +102,18 @@ impl<'a> TreeRequest<'a> {
         Ok(Baseline::Plan(BTreeSet::from_iter(fingerprints.map(str::to_owned))))
     }
 
-    /// No header has a line break, so no client has the key of a page. The time separates concurrent first calls.
-    fn build_page_options(&self, index: usize) -> WriteOptions {
+    /// Returns the options of `step`. A call that was paused cannot repeat a creation that its retry has saved.
+    pub fn build_step_options(&self, step: &TreeStep) -> WriteOptions {
+        match step.compute_creation_id() {
+            Some(id) => self.derive_options(format_args!("step {id}")),
+            None => WriteOptions { timeout: self.options.timeout, ..WriteOptions::default() },
+        }
+    }
+
+    /// No header has a line break, so no client has the key of a page or step. The time separates concurrent first calls.
+    fn derive_options(&self, suffix: impl Display) -> WriteOptions {
         let start_time = serde_json::to_value(self.note.start_time).expect("a time is a number");
-        let idempotency_key = self.options.idempotency_key.as_ref().map(|key| format!("{key}\n{start_time}\n{index}"));
+        let idempotency_key = self.options.idempotency_key.as_ref().map(|key| format!("{key}\n{start_time}\n{suffix}"));
         WriteOptions { idempotency_key, timeout: self.options.timeout, ..WriteOptions::default() }
     }
 
@@ -167,10 +175,11 @@ impl<'a> TreeRequest<'a> {
         plan.refuse_unplanned_restores(&*self.backend.drive, baseline, self.options.timeout).await
     }
 
-    /// Precedes the first write of `plan`.
-    pub async fn record_start(&mut self, plan: &TreePlan) -> DriveResult<()> {
+    /// Precedes the first write of `plan`. Returns `false` if another call has begun meanwhile: this one must then be
+    /// opened again, as its retry.
+    pub async fn record_start(&mut self, plan: &TreePlan) -> DriveResult<bool> {
         if self.is_retry || self.options.idempotency_key.is_none() {
-            return Ok(());
+            return Ok(true);
         }
         let absences = plan.read_absence_fingerprints(&*self.backend.drive, self.options.timeout).await?;
         let mut fingerprints = plan.get_fingerprints();
@@ -178,13 +187,17 @@ impl<'a> TreeRequest<'a> {
         let pages = Vec::from_iter(fingerprints.chunks(FINGERPRINTS_PER_NOTE).map(|page| page.join(" ")));
         let (request, pages) = (&*self, &pages);
         let add_page = |index: usize| async move {
-            let options = request.build_page_options(index);
+            let options = request.derive_options(index);
             request.backend.administration.add_request_note(request.path, &options, START_NOTE, &pages[index]).await
         };
         stream::iter(1..pages.len()).map(add_page).buffer_unordered(MAX_CONCURRENT_NOTES).try_collect::<()>().await?;
         let first_page = pages.first().cloned().unwrap_or_default();
         self.note.plan = Some(StoredPlan { first_page, page_count: pages.len(), has_absences: true });
-        self.add_note(START_NOTE).await
+        self.add_note(START_NOTE).await?;
+        let text = self.backend.administration.read_request_note(self.path, self.options).await?;
+        let stored = text.map(|text| serde_json::from_str::<Note>(&text));
+        Ok(stored
+            .is_none_or(|note| note.is_ok_and(|note| note.start_time == self.note.start_time && note.report.is_none())))
     }
 
     /// Stores the `report` of a call that has succeeded whole.

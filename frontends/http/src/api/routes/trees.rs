@@ -10,7 +10,7 @@ use meshdrive_client::trees::{
     plan_undeletion,
 };
 use meshdrive_client::wire::{ProblemDetails, ReadQuery};
-use meshdrive_core::interface::{Drive, DriveError, PageRequest, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -180,11 +180,33 @@ async fn change_tree(
 ) -> ApiResult<Json<Value>> {
     reject_preconditions(&options)?;
     options.idempotency_key.take_if(|_| query.dry_run == Some(true));
-    let mut request = TreeRequest::open(backend, path, &options, operation).await?;
-    if let Some(report) = request.take_report() {
-        return Ok(Json(report));
+    let (request, plan) = loop {
+        let mut request = TreeRequest::open(backend, path, &options, operation).await?;
+        if let Some(report) = request.take_report() {
+            return Ok(Json(report));
+        }
+        let plan = plan_call(&*backend.drive, &request, path, operation, options.timeout).await?;
+        if request.record_start(&plan).await? {
+            break (request, plan);
+        }
+    };
+    let report = run_plan(&*backend.drive, &request, &plan, query).await;
+    let (is_complete, report) =
+        (report.failed_count == 0, serde_json::to_value(report).expect("a report has only text keys"));
+    if is_complete {
+        request.record_report(report.clone()).await?;
     }
-    let (drive, baseline, timeout) = (&*backend.drive, request.read_baseline().await?, options.timeout);
+    Ok(Json(report))
+}
+
+async fn plan_call(
+    drive: &dyn Drive,
+    request: &TreeRequest<'_>,
+    path: &DrivePath,
+    operation: TreeOperation,
+    timeout: Duration,
+) -> DriveResult<TreePlan> {
+    let baseline = request.read_baseline().await?;
     let plan = match operation {
         TreeOperation::Restore { at: Some(time_ns) } => {
             plan_restore(drive, path, time_ns, baseline.clone(), timeout).await
@@ -204,14 +226,7 @@ async fn change_tree(
     };
     request.check_root().await?;
     request.restrict_plan(&mut plan, &baseline).await?;
-    request.record_start(&plan).await?;
-    let report = run_plan(drive, &plan, query, timeout).await;
-    let (is_complete, report) =
-        (report.failed_count == 0, serde_json::to_value(report).expect("a report has only text keys"));
-    if is_complete {
-        request.record_report(report.clone()).await?;
-    }
-    Ok(Json(report))
+    Ok(plan)
 }
 
 /// No etag or lease covers a tree, and ignoring the header would change what the client has not seen.
@@ -223,10 +238,10 @@ fn reject_preconditions(options: &WriteOptions) -> ApiResult<()> {
     Ok(())
 }
 
-async fn run_plan(drive: &dyn Drive, plan: &TreePlan, query: DryRunQuery, timeout: Duration) -> TreeReport {
+async fn run_plan(drive: &dyn Drive, request: &TreeRequest<'_>, plan: &TreePlan, query: DryRunQuery) -> TreeReport {
     let is_dry_run = query.dry_run == Some(true);
     let results = plan.run_steps(JOB_COUNT, move |step| async move {
-        let options = WriteOptions { timeout, ..WriteOptions::default() };
+        let options = request.build_step_options(step);
         let error = if is_dry_run { None } else { step.apply_to(drive, options, &|_| None).await.err() };
         futures::stream::iter(step.get_changes().to_vec().into_iter().map(move |change| (change, error.clone())))
     });
