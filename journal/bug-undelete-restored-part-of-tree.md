@@ -15,3 +15,4 @@ refusal, and now expects the right tree.
 
 **A part first.** After `rm -r e; restore -r e/x`, `restore -r e` said "is not deleted", because the first restore had created `e` as a new directory, with the default mode.
 It now restores the deleted directories above its root too (`rest_of_a_deletion_is_undone_after_one_of_its_directories`).
+The restore of a single deleted file by the command line does so too (`rest_of_a_deletion_is_undone_after_one_of_its_files`).

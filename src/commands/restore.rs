@@ -7,7 +7,9 @@ use indicatif::ProgressBar;
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::PartName;
 use meshdrive_client::shapefile_restores::{PartRestore, ShapefileRestore};
-use meshdrive_client::trees::{StartTime, TreeStep, plan_restore, plan_undeletion, stream_history};
+use meshdrive_client::trees::{
+    StartTime, TreeStep, plan_ancestor_undeletion, plan_restore, plan_undeletion, stream_history,
+};
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions, parse_file_id,
 };
@@ -129,10 +131,22 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
         return Ok(session.format.print_result(&source, format!("would restore {description}"))?);
     }
     let (base, file_key) = (allow_missing(newest).context(path.clone())?, parse_file_id(&source.file_id)?);
+    if base.is_none() {
+        restore_ancestors(session, path).await.context(path.clone())?;
+    }
     let restore = |options| session.drive.copy_version(path, file_key, source.version, options);
     let saved = retry_write(session.create_write_options(path, base.map(|base| base.etag)), restore).await;
     let saved = saved.context(path.clone())?;
     Ok(session.format.print_result(&saved, format!("restored {description} as version {}", saved.version))?)
+}
+
+/// Undoes the deletion of the directories above `path`. A write would create them as new ones, with the default mode.
+async fn restore_ancestors(session: &Session, path: &DrivePath) -> DriveResult<()> {
+    for step in plan_ancestor_undeletion(&session.drive, path, session.timeout).await?.get_steps() {
+        let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
+        retry_write(options, |options| step.apply_to(&session.drive, options, &|_| None)).await?;
+    }
+    Ok(())
 }
 
 async fn restore_shapefile(session: &Session, restore: &ShapefileRestore, is_dry_run: bool) -> Result<()> {

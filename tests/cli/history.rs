@@ -148,6 +148,16 @@ async fn rest_of_a_deletion_is_undone_after_one_of_its_directories() -> Result<(
 }
 
 #[tokio::test]
+async fn rest_of_a_deletion_is_undone_after_one_of_its_files() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script("mkdir -p job/raw; echo 1 | tee job/plan job/raw/points; chmod 700 job/raw").await?;
+    ana.run_script("meshdrive put -r job; meshdrive rm -r job; meshdrive restore job/raw/points").await?;
+    assert_eq!(ana.collect_field("meshdrive ls --json job", "mode").await?, [0o700]);
+    ana.run_script("meshdrive restore -r job; meshdrive check job job").await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn deletion_is_undone_after_another_directory_took_the_path() -> Result<()> {
     let (_fleet, ana, _) = launch_drive().await?;
     ana.run_script(

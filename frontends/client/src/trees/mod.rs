@@ -24,5 +24,5 @@ pub use self::search::{NamePattern, search_tree};
 pub use self::snapshots::list_snapshot;
 pub use self::start_time::StartTime;
 pub use self::steps::TreeStep;
-pub use self::undeletions::{plan_rest_of_undeletion, plan_undeletion};
+pub use self::undeletions::{plan_ancestor_undeletion, plan_rest_of_undeletion, plan_undeletion};
 pub use self::walk::{ListingError, TreeEntry, list_tree};

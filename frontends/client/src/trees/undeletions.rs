@@ -77,12 +77,25 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
             versions.extend(successor.is_none().then_some(removed));
         }
     }
-    let build_restore = |info: VersionInfo| TreeChange::build_restore(info.path.clone(), convert_version(info), None);
     if versions.is_empty() {
         return Err(build_error());
     }
     versions.extend(list_removed_ancestors(drive, root, options).await?);
-    Ok(TreePlan::new(versions.into_iter().map(build_restore).collect(), Vec::new(), 0))
+    Ok(plan_creations(versions))
+}
+
+/// Plans the writes that undo the deletion of the directories above `path`, without their other entries.
+pub async fn plan_ancestor_undeletion(drive: &dyn Drive, path: &DrivePath, timeout: Duration) -> DriveResult<TreePlan> {
+    match list_removed_ancestors(drive, path, ReadOptions { deleted: true, ..build_quorum_options(timeout) }).await {
+        // A directory above `path` has been moved away.
+        Err(DriveError::NotFound { .. }) => Ok(TreePlan::default()),
+        result => result.map(plan_creations),
+    }
+}
+
+fn plan_creations(versions: Vec<VersionInfo>) -> TreePlan {
+    let build_restore = |info: VersionInfo| TreeChange::build_restore(info.path.clone(), convert_version(info), None);
+    TreePlan::new(versions.into_iter().map(build_restore).collect(), Vec::new(), 0)
 }
 
 /// Plans the rest of an undeletion that began when `root` had `version` in the log `file_id`.
