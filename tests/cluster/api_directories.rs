@@ -313,3 +313,20 @@ async fn a_retry_of_a_tree_restore_completes_the_directories_that_its_first_call
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn attribute_headers_of_a_file_set_are_the_defaults_of_its_parts() -> Result<()> {
+    let (_fleet, client, _) = launch_small_fleet().await?;
+    let body = concat!(
+        r#"{"path": "a", "size": 0}"#,
+        "\n",
+        r#"{"path": "b", "size": 0, "attributes": {"mode": 448}}"#,
+        "\n",
+        r#"{"path": "c", "size": 0}"#,
+        "\n"
+    );
+    let call = client.build_call::<serde_json::Value>(Method::POST, "/v1/file-sets");
+    let reply = call.with_header("meshdrive-mode", "600").with_body(body).await?;
+    assert_eq!([0, 1, 2].map(|index| reply["versions"][index]["mode"].clone()), [0o600, 0o700, 0o600]);
+    Ok(())
+}

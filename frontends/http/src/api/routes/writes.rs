@@ -5,9 +5,10 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
 use meshdrive_core::interface::{
-    Attributes, DriveError, DriveResult, MoveRequest, VersionInfo, WriteMode, WriteOptions, parse_file_id,
+    Attributes, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteMode, WriteOptions, parse_file_id,
 };
 use utoipa::IntoResponses;
 
@@ -163,7 +164,16 @@ pub async fn write_file_set(
     Parsed(options): Parsed<WriteOptions>,
     Upload(body): Upload,
 ) -> ApiResult<Json<VersionList>> {
-    Ok(Json(VersionList { versions: backend.drive.write_file_set(decode_file_set(body), options).await? }))
+    let defaults = options.attributes;
+    let parts = decode_file_set(body).map_ok(move |part| {
+        let attributes = Attributes {
+            modified_ns: part.attributes.modified_ns.or(defaults.modified_ns),
+            mode: part.attributes.mode.or(defaults.mode),
+            symlink: part.attributes.symlink.or(defaults.symlink),
+        };
+        FileSetPart { attributes, ..part }
+    });
+    Ok(Json(VersionList { versions: backend.drive.write_file_set(parts.boxed(), options).await? }))
 }
 
 /// Set the modification time or mode of a file or directory
