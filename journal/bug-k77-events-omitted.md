@@ -21,8 +21,12 @@ in a row ended unrelated streams, so the chain is traced back.
 **Rejected.** Delivering under the old path would leave a file in a consumer's mirror after the event of its directory's move. Ending at every move of a directory would make `sync`
 list its tree each time. A quorum sync after each move orders the two without clocks only in one direction.
 
-**Open.** A version does not record where its directory was. So a save just before a move and one just after it, by a writer with another clock offset, give a lagging peer the same two records,
+**Wrong clocks, on entering a prefix.** If the version and the move have different writers, a timestamp counts only if its record is handled within 2 s of it. A late version counts as saved when it was handled,
+and a late move ends the streams of its new path whenever a version was handled at an earlier one. So a mover whose clock is over 2 s off ends those streams once for each such move.
+
+**Open, on leaving a prefix.** A version does not record where its directory was. So a save just before a move and one just after it, by a writer with another clock offset, give a lagging peer the same two records,
 and only one of them belongs to the stream. Ending the stream whenever either record is late would end it at each later save in a directory that has left the prefix, for as long as any clock is 2 s off.
+A laptop would also need its server to forward each such save.
 An exact rule needs the versions of all ancestors in each manifest.
 
 **Cost.** A server with watching laptops, and a peer with a stream, decrypt the manifests on the path of each change, and remember up to 32,768 directories. A version without a path ends

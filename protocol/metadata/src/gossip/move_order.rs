@@ -100,21 +100,51 @@ impl<T: Clone> RecentMoves<T> {
     }
 }
 
-/// The newest version that was handled below each directory at each of its locations, with a description `T` of that.
-pub(crate) struct RecentVersions<T>(Mutex<LocationMap<(SaveTime, T)>>);
+/// The versions that were handled below one directory at one location.
+struct HandledVersions<T> {
+    newest: SaveTime,
+    /// The latest time by this peer's clock at which one of them may have been saved.
+    latest_ns: i64,
+    has_several_authors: bool,
+    location: T,
+}
+
+impl<T> HandledVersions<T> {
+    /// Returns whether one of them may follow the move of `move_time`, whatever the difference of the writers' clocks.
+    fn may_follow_on_other_clock(&self, move_time: SaveTime, now_ns: i64) -> bool {
+        // The timestamp of a move that is not prompt gives no lower bound for its time by this peer's clock.
+        (self.has_several_authors || self.newest.author != move_time.author)
+            && (!move_time.is_prompt(now_ns) || move_time.saved_ns < self.latest_ns)
+    }
+}
+
+/// The versions that were handled below each directory at each of its locations, with a description `T` of that.
+pub(crate) struct RecentVersions<T>(Mutex<LocationMap<HandledVersions<T>>>);
 
 impl<T: Clone> RecentVersions<T> {
     pub fn new() -> Self {
         Self(Mutex::default())
     }
 
-    /// Records a version of `time` below `directory`, whose own entry is of `location_time`.
-    pub fn record_version(&self, directory: DirectoryId, location_time: SaveTime, time: SaveTime, location: &T) {
+    /// Records a version of `time` that is handled at `now_ns` below `directory`, whose own entry is of `location_time`.
+    pub fn record_version(
+        &self,
+        directory: DirectoryId,
+        location_time: SaveTime,
+        time: SaveTime,
+        now_ns: i64,
+        location: &T,
+    ) {
         let mut versions = self.0.lock();
-        limit_length(&mut versions, |(time, _)| time.saved_ns);
-        let newest = versions.entry((directory, location_time.saved_ns)).or_insert_with(|| (time, location.clone()));
-        if newest.0.saved_ns < time.saved_ns {
-            *newest = (time, location.clone());
+        limit_length(&mut versions, |handled| handled.newest.saved_ns);
+        let latest_ns = if time.is_prompt(now_ns) { time.saved_ns } else { now_ns };
+        let build_first =
+            || HandledVersions { newest: time, latest_ns, has_several_authors: false, location: location.clone() };
+        let handled = versions.entry((directory, location_time.saved_ns)).or_insert_with(build_first);
+        handled.latest_ns = handled.latest_ns.max(latest_ns);
+        handled.has_several_authors |= handled.newest.author != time.author;
+        if handled.newest.saved_ns < time.saved_ns {
+            (handled.newest, handled.location) = (time, location.clone());
         }
     }
 
@@ -123,16 +153,20 @@ impl<T: Clone> RecentVersions<T> {
         let versions = self.0.lock();
         versions
             .range((directory, i64::MIN)..=(directory, i64::MAX))
-            .map(|(_, (_, location))| location.clone())
+            .map(|(_, handled)| handled.location.clone())
             .collect()
     }
 
     /// Returns the earlier locations of `directory` at which a version was handled that may follow its move.
     pub fn list_outdated_locations(&self, directory: DirectoryId, move_time: SaveTime, now_ns: i64) -> Vec<T> {
         let versions = self.0.lock();
-        let earlier =
-            versions.range((directory, i64::MIN)..(directory, move_time.saved_ns)).map(|(_, version)| version);
-        earlier.filter(|(time, _)| move_time.may_precede(*time, now_ns)).map(|(_, location)| location.clone()).collect()
+        let is_outdated = |&(&(_, location_ns), handled): &(&(DirectoryId, i64), &HandledVersions<T>)| {
+            // With different clocks, an earlier location may have a later timestamp than the move.
+            location_ns < move_time.saved_ns && move_time.may_precede(handled.newest, now_ns)
+                || location_ns != move_time.saved_ns && handled.may_follow_on_other_clock(move_time, now_ns)
+        };
+        let locations = versions.range((directory, i64::MIN)..=(directory, i64::MAX));
+        locations.filter(is_outdated).map(|(_, handled)| handled.location.clone()).collect()
     }
 }
 

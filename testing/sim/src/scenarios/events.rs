@@ -7,6 +7,7 @@ use meshdrive_core::interface::{DriveStream, parse_file_id};
 use super::*;
 
 const SUBSCRIBING_SERVER: PeerId = PeerId(3);
+const HOUR_NS: i64 = 3_600_000_000_000;
 const SEEDS: std::ops::Range<u64> = 0..4;
 
 struct Subscriber {
@@ -111,20 +112,43 @@ fn stream_does_not_omit_a_version_whose_directory_had_entered_its_prefix() -> Dr
 
 #[test]
 fn stream_does_not_omit_a_version_that_arrives_before_the_move_into_its_prefix() -> DriveResult<()> {
-    check_version_that_overtakes_a_move(SERVER, 0)
+    check_version_that_overtakes_a_move(SERVER, SERVER, 0)
 }
 
-/// A known issue: only the writers' clocks order the two.
+#[test]
+fn stream_does_not_omit_such_a_version_if_the_mover_has_a_wrong_clock() -> DriveResult<()> {
+    check_version_that_overtakes_a_move(PeerId(1), PeerId(1), HOUR_NS)?;
+    check_version_that_overtakes_a_move(PeerId(1), PeerId(1), -HOUR_NS)
+}
+
+#[test]
+fn stream_does_not_omit_such_a_version_if_its_writer_has_a_wrong_clock() -> DriveResult<()> {
+    check_version_that_overtakes_a_move(PeerId(1), SERVER, HOUR_NS)?;
+    check_version_that_overtakes_a_move(PeerId(1), SERVER, -HOUR_NS)
+}
+
+/// A known issue: only the writers' clocks tell that the version precedes the move.
 #[test]
 #[should_panic(expected = "the stream has omitted a version")]
-fn stream_does_not_omit_such_a_version_if_the_mover_has_a_wrong_clock() {
-    check_version_that_overtakes_a_move(PeerId(1), 3_600_000_000_000).unwrap();
+fn stream_does_not_omit_a_version_whose_directory_a_mover_with_a_wrong_clock_took_from_its_prefix() {
+    let (simulation, mover) = (Simulation::new(1), PeerId(1));
+    let cluster = start_cluster(&simulation);
+    simulation.set_wall_clock_offset(mover, -HOUR_NS);
+    simulation.block_on(append_files(&cluster, "inbox/job")).unwrap();
+    let mut subscriber = Subscriber::start(&simulation, &cluster, SUBSCRIBING_SERVER, "inbox/");
+    simulation.isolate_peer(SUBSCRIBING_SERVER);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let versions = simulation.block_on(append_files(&cluster, "inbox/job")).unwrap();
+    simulation.block_on(move_directory(&cluster, mover, "inbox/job", "done")).unwrap();
+    simulation.heal_network();
+    subscriber.receive_events(&simulation, DEFAULT_TIMEOUT * 4);
+    assert!(subscriber.has_ended || subscriber.has_all(&versions), "the stream has omitted a version");
 }
 
-fn check_version_that_overtakes_a_move(mover: PeerId, clock_offset_ns: i64) -> DriveResult<()> {
+fn check_version_that_overtakes_a_move(mover: PeerId, skewed_peer: PeerId, clock_offset_ns: i64) -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
-    simulation.set_wall_clock_offset(mover, clock_offset_ns);
+    simulation.set_wall_clock_offset(skewed_peer, clock_offset_ns);
     for directory in ["inbox", "staging"] {
         simulation.block_on(append_files(&cluster, directory))?;
     }

@@ -78,17 +78,17 @@ impl EventPaths {
             let old_start = format!("{old_path}/");
             feed.end_event_streams(u64::MAX, |prefix| is_concerned(prefix, new_path) && !old_start.starts_with(prefix));
         };
+        let now_ns = context.environment.runtime.get_wall_time_ns();
         for entry in entries {
             let Some(time) = context.read_save_time(file_key, entry) else { continue };
             for Ancestor { id, location, .. } in &path.ancestors {
                 let Some((old_path, location_time)) = location else { continue };
-                self.recent_versions.record_version(*id, *location_time, time, old_path);
+                self.recent_versions.record_version(*id, *location_time, time, now_ns, old_path);
                 for new_path in self.recent_moves.list_destinations(*id, *location_time, time) {
                     end_streams(old_path, &new_path);
                 }
             }
             if let Some((directory, new_path)) = get_moved_directory(entry).zip(path.scope.path.as_ref()) {
-                let now_ns = context.environment.runtime.get_wall_time_ns();
                 self.recent_moves.record_move(directory, time, now_ns, new_path.clone());
                 for old_path in self.recent_versions.list_outdated_locations(directory, time, now_ns) {
                     end_streams(&old_path, new_path);

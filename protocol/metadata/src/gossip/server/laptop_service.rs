@@ -130,7 +130,7 @@ impl LaptopService {
                 let Some(head) = heads.get_head(LogId::File(location_key)) else { continue };
                 let Some(location) = &head.entry else { continue };
                 let Some(location_time) = self.context.read_save_time(location_key, location) else { continue };
-                self.withheld_versions.record_version(directory, location_time, time, ancestors);
+                self.withheld_versions.record_version(directory, location_time, time, now_ns, ancestors);
                 is_overtaken |=
                     location.get_last_part_version() > 0 && (skips_versions || time.may_precede(location_time, now_ns));
             }
