@@ -13,11 +13,17 @@
 **Tests.** `page_with_a_cursor_has_a_renamed_file_once`, `cut_off_server_lists_a_file_once_that_was_moved_to_a_deleted_name_and_changed`,
 `cut_off_server_lists_a_directory_if_it_knows_the_origin_of_a_partly_moved_file`.
 
+## A missed arrival
+
+A cut-off server refused a directory if it had missed the move of a file into it, and had only the tombstone of its move out. If this start has seen the name absent just before the missed move, the listing
+now omits it. That is the state before both moves, whichever name was their source. The name may have become absent by a move, if all parts of that are known.
+The first attempt also omitted the name when the arrival was known, so that the file was in no directory; `cut_off_server_lists_a_directory_if_it_knows_the_origin_of_a_partly_moved_file` caught it.
+(`cut_off_server_lists_a_directory_if_it_has_missed_that_origin`)
+
 ## Open
 
 A version names its log's previous move only by number. A cut-off peer that lacks that move has the same records whether its source is a listed name or lies elsewhere.
-The first history needs a refusal, and the second a listing. The peer refuses if the file was moved on or is unchanged, and otherwise keeps both names, the new one as unavailable.
-(`cut_off_server_lists_a_moved_and_changed_file_once`, `cut_off_server_lists_a_directory_if_it_has_missed_that_origin`)
+If the name was not known to be absent, the peer refuses if the file was moved on or is unchanged, and otherwise keeps both names, the new one as unavailable. (`cut_off_server_lists_a_moved_and_changed_file_once`)
 
-A laptop that has just received a reply and then hears nothing for 2 s may be disconnected, or behind a full queue. The first needs the stored listing, and the second [must not get it](bug-k79-slow-listing.md).
-So it refuses a call whose timeout ends that soon. (`listing_refused_just_after_disconnection.py`)
+Refusing in that case too was tried, and passed that test. It also refused a directory in which a file from another directory had replaced one and was then changed, for the whole partition.
+The listing that it prevents has exactly the names from before the move, so it was undone. An exact rule needs the move's source in every later version.

@@ -126,7 +126,9 @@ impl MetadataReader {
             self.visibility_filter.observe_head(head, previous_head.map(|previous_head| &**previous_head));
         let change = Change::new(head, previous_head, committed_intents);
         let has_part = head.get_intent().is_some() || head.entry.iter().any(|entry| entry.get_last_part_version() > 0);
-        let is_deletion = |entry: &Entry| entry.kind == EntryKind::Tombstone && entry.get_last_part_version() == 0;
+        let is_deletion = |entry: &Entry| {
+            entry.kind == EntryKind::Tombstone && (entry.transaction.is_some() || entry.previous_part_version == 0)
+        };
         let was_absent = previous_head.and_then(|previous_head| previous_head.entry.as_ref()).is_none_or(is_deletion);
         if has_part && was_absent && self.source.get_coverage(file_key) == Coverage::Current {
             let mut new_parts = self.new_parts.lock();

@@ -251,3 +251,23 @@ fn laptop_lists_a_directory_whose_heads_take_longer_than_the_timeout_to_arrive()
     }
     assert_eq!(entry_count, FILE_COUNT);
 }
+
+#[test]
+fn laptop_that_loses_its_servers_just_after_a_reply_lists_its_stored_heads() {
+    for timeout in [SECOND * 2, SECOND * 5 / 2, SECOND * 3, SECOND * 4] {
+        let (cluster, laptop) = (Cluster::start(), get_laptop(2));
+        let directory = cluster.create_directory(create_root_key("directory"));
+        fill_directory(&cluster, directory);
+        // The simulated transport knows the arrival time only of a delayed reply.
+        cluster.set_message_filter(|message| match message.method {
+            Method::QUERY_HEADS if message.is_reply => Verdict::Delay(SECOND / 10),
+            _ => Verdict::Deliver,
+        });
+        let expected = cluster.list_entries(laptop, directory, LOCAL).unwrap();
+        cluster.set_message_filter(|_| Verdict::Drop);
+        // The replies of the other servers arrive.
+        cluster.run_for(SECOND * 3 / 20);
+        let policy = meshdrive_metadata::gossip::ReadPolicy { timeout, ..LOCAL };
+        assert_eq!(cluster.list_entries(laptop, directory, policy), Ok(expected), "timeout {timeout:?}");
+    }
+}

@@ -159,11 +159,10 @@ fn cut_off_server_lists_a_directory_if_it_knows_the_origin_of_a_partly_moved_fil
     assert_eq!(list_after_partial_departure(false).unwrap(), ["notes", "scan"]);
 }
 
-/// A known issue: the reader has the same records if `notes` was the source of the move that it has missed.
+/// The reader shows the state before both moves, which is right whichever file was their source.
 #[test]
-#[should_panic(expected = "has reached this peer only in part")]
 fn cut_off_server_lists_a_directory_if_it_has_missed_that_origin() {
-    list_after_partial_departure(true).unwrap();
+    assert_eq!(list_after_partial_departure(true).unwrap(), ["notes"]);
 }
 
 #[test]

@@ -216,10 +216,14 @@ impl LookupClient {
     /// Returns whether bytes of any reply from a server are still arriving, since about `start_time` if that is given. On a
     /// congested link they do while probes and polls time out.
     pub fn is_receiving(&self, start_time: Option<MonotonicTime>) -> bool {
+        let now = self.context.environment.get_time();
+        let age = start_time.map_or(MAX_REPLY_PAUSE, |start_time| now - start_time + RECENT_REPLY_AGE);
+        self.has_received_within(age.min(MAX_REPLY_PAUSE))
+    }
+
+    /// Returns whether the last byte of a reply from any server is younger than `max_idle_time`.
+    pub fn has_received_within(&self, max_idle_time: Duration) -> bool {
         let Context { environment, roster, .. } = &*self.context;
-        let age =
-            start_time.map_or(MAX_REPLY_PAUSE, |start_time| environment.get_time() - start_time + RECENT_REPLY_AGE);
-        let max_idle_time = age.min(MAX_REPLY_PAUSE);
         let roster = roster.get_roster();
         let mut idle_times =
             roster.iterate_servers().filter_map(|server| environment.transport.get_reply_idle_time(server.id));

@@ -95,7 +95,7 @@ impl LaptopSource {
     async fn query_heads(&self, query: HeadQuery, read: Read, is_reply_pending: &AtomicBool) -> Option<CoveredPage> {
         let environment = &self.context.environment;
         let (start_time, timeout) = (environment.get_time(), environment.get_remaining_time(read.deadline));
-        let is_link_slow = self.page_length.load(Ordering::Relaxed) <= MIN_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
+        let is_link_slow = self.is_link_slow();
         let is_receiving = || self.lookups.is_receiving((!is_link_slow).then_some(start_time));
         let reply =
             self.lookups.query_heads(query, read.is_latest(), is_link_slow.then_some(SLOW_PAGE_DURATION), timeout);
@@ -120,18 +120,29 @@ impl LaptopSource {
         page.filter(|page| page.coverage.satisfies(read))
     }
 
+    fn is_link_slow(&self) -> bool {
+        self.page_length.load(Ordering::Relaxed) <= MIN_PAGE_LENGTH * PAGE_GROWTH_FACTOR
+    }
+
+    /// A laptop that has received no byte from `start_time` to the deadline of `read` counts as disconnected. A slow
+    /// link has longer pauses, so its caller passes `None`.
     async fn request_page(
         &self,
         (directory, after, limit): (DirectoryId, Option<NameHash>, usize),
         read: Read,
         is_reply_pending: &AtomicBool,
+        start_time: Option<MonotonicTime>,
     ) -> Result<CoveredPage, ReadError> {
         let build_query = || self.lookups.build_page_query(directory, after, limit);
         let ask_servers = || self.query_heads(build_query(), read, is_reply_pending);
         let read_mark = || {
             let coverage = self.marks.get_directory_coverage(directory);
             // Only a laptop without servers may show an old listing.
-            let may_be_old = read.is_offline() || !(read.is_latest() || is_reply_pending.load(Ordering::Relaxed));
+            let now = self.context.environment.get_time();
+            let is_silent = now >= read.deadline
+                && start_time.is_some_and(|start_time| !self.lookups.has_received_within(now - start_time));
+            let is_connected = is_reply_pending.load(Ordering::Relaxed) && !is_silent;
+            let may_be_old = read.is_offline() || !(read.is_latest() || is_connected);
             (coverage.satisfies(read) && may_be_old).then_some(CoveredPage { coverage, end: None })
         };
         self.retry_request(read, ask_servers, read_mark).await
@@ -187,7 +198,8 @@ impl HeadSource for LaptopSource {
                 environment.sleep(RETRY_INTERVAL).await;
             }
         };
-        let request = self.request_page((directory, after, length), read, &is_reply_pending);
+        let silence_start_time = (!self.is_link_slow()).then_some(start_time);
+        let request = self.request_page((directory, after, length), read, &is_reply_pending, silence_start_time);
         if let Either::Left((result, _)) = select(pin!(request), pin!(wait_until_slow)).await {
             if result.as_ref().is_ok_and(|page| page.end.is_some())
                 && environment.get_time() - start_time < slow_duration / 4
@@ -200,7 +212,7 @@ impl HeadSource for LaptopSource {
         // A server that answers probes is progress, but a quorum sync may be what delays a `latest` page.
         let read =
             if read.policy.consistency == Consistency::Local { Read::begin(environment, read.policy) } else { read };
-        self.request_page((directory, after, MIN_PAGE_LENGTH), read, &is_reply_pending).await
+        self.request_page((directory, after, MIN_PAGE_LENGTH), read, &is_reply_pending, silence_start_time).await
     }
 
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError> {

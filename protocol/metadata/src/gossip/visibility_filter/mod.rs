@@ -439,13 +439,37 @@ impl VisibilityFilter {
     /// Returns whether, as far as this peer knows, the name did not exist before the transactions of `entry`.
     ///
     /// A missing read watermark may have been lost in a crash or with a disk. So a name without one is new only if this
-    /// start has seen it absent at `absent_version`, just before the last transaction.
+    /// start has seen it absent at `absent_version`, just before the last transaction. If that has moved a file
+    /// away, it may also be just before the transaction that brought the file, if this peer has missed that.
     pub fn is_new_name(&self, file_key: FileKey, entry: &Entry, absent_version: Option<Version>) -> bool {
         let watermark = self.watermarks.get_watermark(file_key);
         let part_version = entry.get_last_part_version();
-        let was_absent = absent_version.is_some_and(|version| version + 1 == part_version);
+        let was_absent = absent_version.is_some_and(|version| {
+            let has_missed_arrival = entry.kind == EntryKind::Tombstone
+                && entry.transaction.is_some()
+                && entry.previous_part_version > version
+                && self.read_part(file_key, entry.previous_part_version).is_none();
+            let first_version = if has_missed_arrival { entry.previous_part_version } else { part_version };
+            version + 1 == first_version
+                && watermark.version < first_version
+                && self.is_absence_complete(file_key, version)
+        });
         watermark.version < part_version
             && watermark.entry.map_or(was_absent, |returned| returned.kind == EntryKind::Tombstone)
+    }
+
+    /// Returns `false` if the tombstone `version` is a move, and this peer lacks a part of it or of an earlier one.
+    fn is_absence_complete(&self, file_key: FileKey, version: Version) -> bool {
+        let has_part = |(part_key, part_version)| self.transactions.read_entry(part_key, part_version).is_some();
+        let Some(mut part) = self.read_part(file_key, version) else { return true };
+        while iterate_other_parts(&part).all(has_part) {
+            match self.read_part(file_key, part.previous_part_version).filter(|earlier| earlier.version < part.version)
+            {
+                Some(earlier) => part = earlier,
+                None => return part.previous_part_version == 0,
+            }
+        }
+        false
     }
 
     /// Makes the heads of `file_keys` as recent as `read` asks for, if that is possible.
