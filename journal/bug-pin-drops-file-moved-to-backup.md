@@ -10,5 +10,4 @@
 
 **Test.** `file_whose_backup_copy_leaves_the_pin_keeps_its_pinned_version_offline`.
 
-**Open.** `pinned_file_is_unreadable_after_move.py` shows three more cases. A directory that replaces another while it is still empty counts as downloaded, since nothing says that more files will follow.
-A pin does not keep a file for another pin that lacks its changed successor. And a read in the first seconds of an outage shows a move whose content then cannot be fetched; later reads must not go back before it.
+Three more cases have [fixes of their own](bug-pinned-file-unreadable-after-change.md).

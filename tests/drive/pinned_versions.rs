@@ -669,3 +669,77 @@ async fn pin_downloads_a_log_that_keeps_growing() -> Result<()> {
         result = wait_for_log => result,
     }
 }
+
+/// Moves `maps/a` to `path` and overwrites it there with a file that downloads for minutes, while the laptop is off.
+async fn move_and_overwrite(fleet: &Fleet, drives: &[HttpDrive], path: &str) -> Result<()> {
+    fleet.peers[4].kill()?;
+    move_path(&drives[0], "maps/a", path).await?;
+    let moved = drives[0].get_info(&parse_path(path), build_read_options(Consistency::Latest)).await?;
+    save_file(&drives[0], path, Some(&moved), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    fleet.peers[4].start()?;
+    wait_for_download(&drives[4]).await
+}
+
+/// Reads `path` without servers, after several rechecks of the pins.
+async fn read_moved_version(fleet: &Fleet, laptop: &HttpDrive, path: &str) -> Result<Vec<u8>> {
+    let options = ReadOptions { prefer_pinned: true, ..build_read_options(Consistency::Offline) };
+    // Polling `path` would show the client its new version, and no status tells when the pin has the moved one.
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    restart_laptop_offline(fleet, laptop).await?;
+    Ok(read_file(laptop, path, options).await?)
+}
+
+#[tokio::test]
+async fn file_that_is_moved_to_another_pin_and_changed_is_readable_offline() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    drives[0].create_directory(&parse_path("plans"), WriteOptions::default()).await?;
+    drives[4].add_pin(&parse_path("plans")).await?;
+    move_and_overwrite(&fleet, &drives, "plans/a").await?;
+    assert_eq!(read_moved_version(&fleet, &drives[4], "plans/a").await?, b"first");
+    Ok(())
+}
+
+#[tokio::test]
+async fn changed_file_whose_old_name_was_not_found_is_readable_offline_under_its_new_name() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    move_and_overwrite(&fleet, &drives, "maps/final").await?;
+    let result = fleet.peers[4].client.read("maps/a").await;
+    assert_eq!(result.err().as_ref().and_then(|error| error.get_code()), Some("not_found"));
+    assert_eq!(read_moved_version(&fleet, &drives[4], "maps/final").await?, b"first");
+    Ok(())
+}
+
+#[tokio::test]
+async fn directory_that_is_filled_after_it_has_replaced_another_keeps_the_previous_tree() -> Result<()> {
+    let (fleet, drives, _) = launch_slow_pin().await?;
+    let (writer, laptop) = (&drives[0], &drives[4]);
+    save_file(writer, "maps/cad/plan", None, b"first").await?;
+    wait_for_pinned_bytes(laptop, 15).await?;
+    move_path(writer, "maps/cad", "backup").await?;
+    writer.create_directory(&parse_path("maps/cad"), WriteOptions::default()).await?;
+    // The pin handles this file after the empty directory.
+    save_file(writer, "maps/marker", None, b"1").await?;
+    retry_until_ok(LONG_TIMEOUT, async || {
+        let pin = laptop.list_pins().await?.remove(0);
+        ensure!((pin.local_bytes, pin.total_bytes) == (11, 11), "{pin:?}");
+        Ok(())
+    })
+    .await?;
+    save_file(writer, "maps/cad/plan", None, &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    wait_for_download(laptop).await?;
+
+    restart_laptop_offline(&fleet, laptop).await?;
+    assert_eq!(read_file(laptop, "maps/cad/plan", build_read_options(Consistency::Offline)).await?, b"first");
+    Ok(())
+}
+
+#[tokio::test]
+async fn offline_read_just_after_a_disconnection_gets_the_pinned_version() -> Result<()> {
+    let (fleet, drives, [first, _]) = launch_slow_pin().await?;
+    save_file(&drives[0], "maps/a", Some(&first), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
+    wait_for_download(&drives[4]).await?;
+    fleet.peers[..4].iter().try_for_each(|server| server.pause())?;
+    let read = fleet.peers[4].client.read("maps/a").with_consistency(meshdrive_testbed::Consistency::Offline);
+    assert_eq!(read.with_timeout(std::time::Duration::from_secs(2)).await?.bytes, "first");
+    Ok(())
+}

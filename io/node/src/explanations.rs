@@ -130,6 +130,10 @@ impl FileReader for ExplainingReader {
     async fn stream_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>> {
         self.explain_stream(self.reader.stream_range(range, timeout).await)
     }
+
+    fn open_fallback(&self) -> Option<Arc<dyn FileReader>> {
+        Some(Arc::new(Self { reader: self.reader.open_fallback()?, explainer: self.explainer.clone() }))
+    }
 }
 
 #[cfg(test)]

@@ -141,4 +141,9 @@ pub trait FileReader: Send + Sync {
     /// Like [`Self::read_range`], but waits only for the start of `range`, and needs no space for all of it. The stream
     /// ends with an error if a later part cannot be fetched.
     async fn stream_range(&self, range: Range<u64>, timeout: Duration) -> DriveResult<DriveStream<Bytes>>;
+
+    /// Returns a reader of the older, pinned version that the same read may get if this one cannot be fetched.
+    fn open_fallback(&self) -> Option<Arc<dyn FileReader>> {
+        None
+    }
 }

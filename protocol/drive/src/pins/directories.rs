@@ -23,6 +23,8 @@ pub(super) struct PinDirectories {
     recorded: BTreeSet<DirectoryId>,
     /// When each link with a row was first found to have no directory.
     departure_times: BTreeMap<FileKey, MonotonicTime>,
+    /// When each new directory that replaces a previous tree was first found to have no file.
+    empty_times: BTreeMap<DirectoryId, MonotonicTime>,
 }
 
 impl PinDirectories {
@@ -76,6 +78,7 @@ impl PinDirectories {
                 next = self.links.get(&directory).map(|link| link.directory);
             }
         }
+        incomplete.extend(self.list_unfilled_directories(pins, pin));
         let is_whole = |link: &FileKey, entry: &mut Entry| {
             let is_replacement =
                 || pins.get_directory((pin, *link)).is_some_and(|row| row.entry.directory_id != entry.directory_id);
@@ -89,6 +92,34 @@ impl PinDirectories {
             pins.record_directory((pin, link), entry);
         }
         has_changes
+    }
+
+    /// Returns the new directories that replace a previous tree, and have had no file for less than [`NAME_REUSE_PERIOD`].
+    ///
+    /// A program that moves a directory away and creates it again is about to fill it.
+    fn list_unfilled_directories(&mut self, pins: &Pins, pin: PathHash) -> Vec<DirectoryId> {
+        let is_preserved =
+            |link| pins.get_directory((pin, link)).is_some_and(|row| matches!(row.state, LinkState::Preserved(_)));
+        pins.preserve_trees();
+        let created =
+            self.unrecorded.iter().filter(|&(&link, entry)| entry.transaction.is_none() && is_preserved(link));
+        let empty = created.map(|(link, _)| self.directories[link]).filter(|&id| !self.has_files(pins, pin, id));
+        let now = pins.environment.get_time();
+        self.empty_times = empty.map(|id| (id, self.empty_times.get(&id).copied().unwrap_or(now))).collect();
+        self.empty_times.iter().filter(|&(_, &time)| now < time + NAME_REUSE_PERIOD).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns whether `pin` has a file at any depth below `top`.
+    fn has_files(&self, pins: &Pins, pin: PathHash, top: DirectoryId) -> bool {
+        let (mut unvisited, mut visited) = (vec![top], BTreeSet::from([top]));
+        while let Some(directory) = unvisited.pop() {
+            if pins.trees.iterate_directory_files(pin, directory).next().is_some() {
+                return true;
+            }
+            let children = self.directories.iter().filter(|(link, _)| link.directory == directory);
+            unvisited.extend(children.map(|(_, &child)| child).filter(|&child| visited.insert(child)));
+        }
+        false
     }
 
     /// Gives up the previous trees whose links have got no new directory in time, and all if the pin needs their space.

@@ -8,7 +8,7 @@ use meshdrive_core::content::TreeRoot;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{FileKey, PathHash, Version};
-use meshdrive_core::interface::DriveError;
+use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_metadata::gossip::ReadPolicy;
 use meshdrive_metadata::namespace::FileVersion;
 
@@ -64,6 +64,19 @@ impl Pins {
         }
     }
 
+    /// Makes `pin` keep `version`, whose content is on this peer, unless it has a later one.
+    pub(super) async fn pin_local_version(&self, pin: PathHash, version: FileVersion) -> DriveResult<()> {
+        let (lost_count, root) =
+            (self.store.get_lost_pin_count(), version.entry.content.as_ref().map(|content| content.root));
+        let guard = self.trees.retain_tree(root, None).await.map_err(convert_content_error)?;
+        let key = (pin, version.file_key);
+        self.record_files(
+            [(key, DownloadedFile { version, guard, known_root: None, byte_count: 0 })].into(),
+            lost_count,
+        );
+        Ok(self.environment.database.sync().await?)
+    }
+
     async fn download_parts(
         &self,
         pin: PathHash,
@@ -110,7 +123,7 @@ impl Pins {
     }
 
     /// Returns the pins that cover `file_key`, and have neither `version` nor a later one.
-    fn list_pins_without_part(&self, file_key: FileKey, version: Version) -> Vec<PathHash> {
+    pub(super) fn list_pins_without_part(&self, file_key: FileKey, version: Version) -> Vec<PathHash> {
         let newest = self.get_newest_entry(file_key);
         if newest.as_ref().is_some_and(|entry| self.metadata_reader.may_be_lost(entry)) {
             return Vec::new();

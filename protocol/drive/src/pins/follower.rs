@@ -20,6 +20,7 @@ use meshdrive_metadata::namespace::{DeepestAncestor, FileVersion};
 
 use crate::pins::directories::PinDirectories;
 use crate::pins::downloads::UpdateError;
+use crate::pins::moved_files::MovedEntries;
 use crate::pins::progress::{PendingFile, PinProgress, RetiredFile};
 use crate::pins::{NAME_REUSE_PERIOD, PEEK, Pins};
 use crate::task::Task;
@@ -54,6 +55,7 @@ pub(super) struct PinFollower {
     directories: PinDirectories,
     /// The pinned files whose entries must be fetched from their histories.
     lost_entries: BTreeSet<FileKey>,
+    moved_entries: MovedEntries,
     /// The files of which a download was abandoned since their last complete one.
     abandoned: BTreeSet<FileKey>,
 }
@@ -74,6 +76,7 @@ impl PinFollower {
             tracked_directories,
             directories: PinDirectories::default(),
             lost_entries: BTreeSet::new(),
+            moved_entries: MovedEntries::new(),
             abandoned,
         }
     }
@@ -120,6 +123,8 @@ impl PinFollower {
                 () = &mut recheck => {
                     self.record_directories().await;
                     self.directories.release_previous_trees(&self.pins, self.pin, &self.progress);
+                    let retired_keys = Vec::from_iter(self.progress.lock().retired.keys().copied());
+                    self.pins.pin_moved_versions(self.pin, retired_keys, &mut self.moved_entries).await;
                     self.lost_entries = self.pins.fetch_lost_entries(self.pin, self.lost_entries.clone()).await;
                     self.queue_retries();
                     self.recheck_unannounced_files().await?;

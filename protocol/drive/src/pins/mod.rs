@@ -6,6 +6,7 @@ mod directories;
 mod downloads;
 mod follower;
 mod lost_entries;
+mod moved_files;
 mod own_saves;
 mod pinned_trees;
 mod previous_reads;

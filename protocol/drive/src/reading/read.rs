@@ -36,7 +36,9 @@ impl Services {
             return Err(DriveError::PathConflict(format!("{:?} is a directory, not a file", path.as_str())));
         }
         self.saver.record_read(path, &version);
-        Ok(self.open_version(version, info, options.version.is_some() || options.at.is_some()))
+        let is_explicit_version = options.version.is_some() || options.at.is_some();
+        let fallback_policy = (!is_explicit_version).then_some(policy);
+        Ok(Arc::new(VersionReader { is_explicit_version, fallback_policy, ..self.build_reader(version, info) }))
     }
 
     /// Returns how recent the metadata for a read of `path` must be, and whether a pinned version is preferred.
@@ -61,8 +63,12 @@ impl Services {
         info: VersionInfo,
         is_explicit_version: bool,
     ) -> Arc<dyn FileReader> {
+        Arc::new(VersionReader { is_explicit_version, ..self.build_reader(version, info) })
+    }
+
+    fn build_reader(&self, version: FileVersion, info: VersionInfo) -> VersionReader {
         let (namespace, block_service) = (self.namespace.clone(), self.block_service.clone());
-        Arc::new(VersionReader { namespace, block_service, version, info, is_explicit_version })
+        VersionReader { namespace, block_service, version, info, is_explicit_version: false, fallback_policy: None }
     }
 }
 
@@ -74,6 +80,8 @@ pub(crate) struct VersionReader {
     pub info: VersionInfo,
     /// Whether the client asked for this version by number. Otherwise `not_found` would say that the file does not exist.
     pub is_explicit_version: bool,
+    /// The policy of the read, if it has asked for the newest version.
+    pub fallback_policy: Option<ReadPolicy>,
 }
 
 #[async_trait]
@@ -116,6 +124,20 @@ impl FileReader for VersionReader {
         Ok(first_window
             .chain(stream_in_windows(self.block_service.clone(), &self.version, first_end..end, timeout))
             .boxed())
+    }
+
+    fn open_fallback(&self) -> Option<Arc<dyn FileReader>> {
+        let (version, info) =
+            self.namespace.find_pinned_predecessor(&self.info.path, &self.version, self.fallback_policy?)?;
+        let (namespace, block_service) = (self.namespace.clone(), self.block_service.clone());
+        Some(Arc::new(Self {
+            namespace,
+            block_service,
+            version,
+            info,
+            is_explicit_version: false,
+            fallback_policy: None,
+        }))
     }
 }
 

@@ -117,6 +117,7 @@ impl FileSaver {
             version,
             info,
             is_explicit_version: true,
+            fallback_policy: None,
         };
         let read_range = if length > MAX_PREFETCHED_BYTES { FileReader::stream_range } else { FileReader::read_range };
         Ok((file_key, Body { stream: read_range(&reader, 0..length, timeout).await?, length: Some(length) }))

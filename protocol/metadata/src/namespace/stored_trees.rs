@@ -7,7 +7,7 @@ use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::{DirectoryEntry, DirectoryPage, DriveResult, PageRequest, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
-use crate::gossip::ListedEntry;
+use crate::gossip::{ListedEntry, ReadPolicy};
 use crate::namespace::damaged_manifests::resolve_name;
 use crate::namespace::errors::build_conflict;
 use crate::namespace::reads::{BoundCursor, parse_page_request};
@@ -27,6 +27,18 @@ impl Namespace {
         timeout: Duration,
     ) -> DriveResult<Option<Entry>> {
         Ok(self.read_past_versions(file_key, version..=version, timeout).await?.pop().map(|version| version.entry))
+    }
+
+    /// Returns the pinned version that a read of `path` with `policy` may get if `newer` cannot be fetched.
+    pub fn find_pinned_predecessor(
+        &self,
+        path: &DrivePath,
+        newer: &FileVersion,
+        policy: ReadPolicy,
+    ) -> Option<(FileVersion, VersionInfo)> {
+        let pinned = self.metadata_reader.find_permitted_pinned_entry(newer.file_key, policy);
+        let pinned = pinned.filter(|pinned| pinned.version < newer.entry.version)?;
+        self.describe_entry(&path.split_last()?.0, newer.file_key, pinned).ok()
     }
 
     /// Opens and describes `entry`, whose directory is at `parent`.

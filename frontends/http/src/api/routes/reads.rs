@@ -79,7 +79,15 @@ pub async fn read_file(
         (None, Some(true)) => Delivery::Streamed,
         (None, _) => Delivery::Complete,
     };
-    Ok(respond_with_content(&reader, &request_headers, delivery, options.timeout).await?)
+    let result = respond_with_content(&reader, &request_headers, delivery, options.timeout).await;
+    // In the first seconds of an outage, a version that a pin has not downloaded yet still counts as available.
+    if matches!(result, Err(DriveError::Unavailable(_)))
+        && !names_file
+        && let Some(fallback) = reader.open_fallback()
+    {
+        return Ok(respond_with_content(&fallback, &request_headers, delivery, options.timeout).await?);
+    }
+    Ok(result?)
 }
 
 /// Answers a `GET` with the content of `reader`, or with the part that the `Range` in `request_headers` selects.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::gossip::messages::PartRange;
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
-use crate::gossip::{MetadataReader, Visibility};
+use crate::gossip::{MetadataReader, ReadPolicy, Visibility};
 
 /// Maps a file key to its [`PinnedVersion`], and the keys of its [`MoveMark`]s to versions of tombstones.
 const PINNED_VERSIONS: Table = Table(79);
@@ -177,6 +177,11 @@ impl VisibilityFilter {
 }
 
 impl MetadataReader {
+    /// Returns the pinned version of `file_key`, if a read with `policy` may get it in place of a newer one.
+    pub fn find_permitted_pinned_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Option<Entry> {
+        self.visibility_filter.find_permitted_pinned_entry(file_key, Read::begin(&self.context.environment, policy))
+    }
+
     /// Returns the entry at the read watermark of `file_key`, if it is known.
     pub fn get_returned_entry(&self, file_key: FileKey) -> Option<Entry> {
         self.visibility_filter.watermarks.get_watermark(file_key).entry
