@@ -21,10 +21,7 @@ def check_case(drive):
     require_true(run_backup().returncode == 0, "the first backup has failed")
     subprocess.run("cp -a backup snapshot", shell=True, check=True, cwd=drive.root)
     time.sleep(2.2)
-    require_true(
-        server.save_file("job/plan", b"tuesday!", {"If-Match": etag}).is_success,
-        "the save has failed",
-    )
+    require_true(server.save_file("job/plan", b"tuesday!", {"If-Match": etag}).is_success, "the save has failed")
     require_true(run_backup().returncode == 0, "the second backup has failed")
     time.sleep(2.2)
     rollback = f"rm -r backup && cp {'-a' if IS_CONTROL else '-r'} snapshot backup"

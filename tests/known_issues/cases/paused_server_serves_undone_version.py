@@ -1,8 +1,8 @@
-"""A server that was paused while the others were restored answers `local` reads with an undone version at first.
+"""A server that was paused while the others were restored answers `local` reads with an undone version.
 
 Trigger: 6 of 7 servers are restored to version 1 of a file and save version 2 again. The seventh, which has the undone
-version 2 and is no acceptor, resumes afterwards. It is a race.
-Expected: its `local` reads give the new content or fail. With --control it is read 5 s later.
+version 2 and is no acceptor, resumes afterwards.
+Expected: its `local` reads give the new content or fail. With --control it restarts instead.
 """
 
 import shutil
@@ -35,8 +35,11 @@ def check_case(drive):
     drive.start_peers(servers)
     require_true(servers[0].save_file("plan", b"new", base).is_success, "the save after the restore failed")
     time.sleep(5)
-    remote.process.send_signal(signal.SIGCONT)
-    time.sleep(5 if IS_CONTROL else 0)
+    if IS_CONTROL:
+        remote.stop_process(signal.SIGKILL)
+        remote.start_process()
+    else:
+        remote.process.send_signal(signal.SIGCONT)
     is_wrong = wait_until(lambda: remote.read_file("plan", consistency="local", timeout_ms=3000).body == b"undone", 6)
     return not is_wrong, f"a `local` read gave the undone version: {is_wrong}"
 
