@@ -16,6 +16,6 @@
 
 **Cost.** One more round trip for those calls during the 10 s, except on an acceptor of the shard. A restore that takes less than 2 s from its first stop is noticed only at the next heartbeat.
 
-**Open.** Its `local` reads give the undone version until then, as those of a server that is cut off do. They ask no other peer, and must work offline. `paused_server_serves_undone_version.py` is an expected failure for them.
+**Open.** Its `local` reads give the undone version, also after it has disconnected, as those of a server that is cut off do. They ask no other peer, and must work offline. `paused_server_serves_undone_version.py` is an expected failure for them.
 
 **Test.** `paused_server_reads_no_undone_head_while_liveness_shows_the_old_boot_ids`.
