@@ -1,6 +1,6 @@
 """A file set of 64 small files fails on a very slow uplink, because each part's record names all other parts.
 
-Trigger: the laptop's uplink has 0.5 Mbit/s, and it saves 64 files of 1,000 bytes with `put --atomic`.
+Trigger: the laptop's uplink has 0.1 Mbit/s, and it saves 64 files of 1,000 bytes with `put --atomic`.
 Expected: the set is saved. With --control the rate is 50 Mbit/s.
 """
 
@@ -28,7 +28,7 @@ def check_case(drive):
     ana, names = drive.ana, [f"f{index}" for index in range(64)]
     for name in names:
         (ana.home / name).write_bytes(os.urandom(1000))
-    limit_uplink(ana, "50mbit" if IS_CONTROL else "500kbit")
+    limit_uplink(ana, "50mbit" if IS_CONTROL else "100kbit")
     result = ana.run_cli("put", "--atomic", *names, "job/")
     return result.returncode == 0, f"exit code {result.returncode}: {result.stderr.strip()}"
 

@@ -1,15 +1,16 @@
-"""A rolling restart fails an upload that is larger than the caches, because a restarted holder evicts what it has received.
+"""A restart of all servers fails an upload that is larger than the caches, because a restarted holder evicts what it has received.
 
-Trigger: every peer has a cache of 1 MiB, and the servers restart in turn while a laptop uploads 30 MB.
+Trigger: every peer has a cache of 1 MiB, and all servers restart at once while a laptop uploads 32 MB.
 Expected: the upload is saved. With --control the caches have their default size.
 """
 
 import os
 import signal
+import time
 
 from operator_harness import IS_CONTROL, run_case
 
-PART_BYTES = 4_000_000
+PART_BYTES = 16_000_000
 
 
 def check_case(drive):
@@ -17,11 +18,12 @@ def check_case(drive):
     (laptop,) = drive.laptops
 
     def generate_body():
-        yield os.urandom(2 * PART_BYTES)
+        yield os.urandom(PART_BYTES)
+        time.sleep(3)
         for server in drive.servers:
             server.stop_process(signal.SIGTERM)
-            yield os.urandom(PART_BYTES)
-            drive.start_peers([server])
+        drive.start_peers(drive.servers)
+        yield os.urandom(PART_BYTES)
 
     response = laptop.save_file("scan", generate_body(), timeout_ms=30_000)
     return response.is_success, f"the upload got {response}"
