@@ -1,7 +1,7 @@
 """In the minutes after many appends to one file, passes and a sweep visit each of its versions several times.
 
 Trigger: 10,000 appends, and the expiry of an unrelated deleted file. With --control there are no appends.
-Expected: after the appends, no server uses 5 s of CPU time before the first of them expires.
+Expected: until the first append expires, the busiest server's CPU usage stays below 1.5 times that before the appends.
 """
 
 import os
@@ -19,22 +19,27 @@ def read_cpu_seconds(peer):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def measure_cpu_usage(drive, directory, end_time):
+    """Saves a small file each second until end_time, and returns the fraction of a core that the busiest server used."""
+    start_time, initial_seconds = time.monotonic(), [read_cpu_seconds(server) for server in drive.servers]
+    while time.monotonic() < end_time:
+        drive.laptops[0].save_file(f"{directory}/{time.monotonic_ns()}", b"x")
+        time.sleep(1)
+    seconds = max(read_cpu_seconds(server) - initial for server, initial in zip(drive.servers, initial_seconds))
+    return seconds / (time.monotonic() - start_time)
+
+
 def check_case(drive):
     drive.start_fleet(SITES + SITES[:1], drive_settings=f'retention = "{RETENTION_SECONDS}s"')
-    (laptop,), end_time = drive.laptops, time.monotonic() + APPEND_DELAY_SECONDS + RETENTION_SECONDS
+    (laptop,), append_time = drive.laptops, time.monotonic() + APPEND_DELAY_SECONDS
     laptop.save_file("expiring", b"x")
     laptop.run_cli("rm", "expiring")
-    time.sleep(APPEND_DELAY_SECONDS)
+    initial_usage = measure_cpu_usage(drive, "before", append_time)
     lines = [b"%99d\n" % index for index in range(0 if IS_CONTROL else 10_000)]
     responses = map_concurrently(lambda line: laptop.send_request("POST", "/v1/files/log.csv", line), lines, 64)
     require_true(all(response.is_success for response in responses), "an append failed")
-    initial_seconds, save_count = [read_cpu_seconds(server) for server in drive.servers], 0
-    while time.monotonic() < end_time:
-        laptop.save_file(f"probe-{save_count}", b"x")
-        save_count += 1
-        time.sleep(1)
-    seconds = max(read_cpu_seconds(server) - initial for server, initial in zip(drive.servers, initial_seconds))
-    return seconds < 5, f"the busiest server used {seconds:.1f} s of CPU time during {save_count} small saves"
+    usage = measure_cpu_usage(drive, "after", append_time + RETENTION_SECONDS)
+    return usage < 1.5 * initial_usage, f"the busiest server used {initial_usage:.1%} of a core, and then {usage:.1%}"
 
 
 run_case(check_case, 295)
