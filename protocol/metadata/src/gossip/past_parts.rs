@@ -14,7 +14,7 @@ use crate::gossip::messages::PartRange;
 
 /// Maps a file key and a version to its entry.
 const PAST_PARTS: Table = Table(49);
-/// Maps a file key and a version that a recovery has lost, or that is no part, to the next version that may be a part.
+/// Maps a file key and a version that is lost, or that is no part, to the next version that may be a part.
 const PART_LINKS: Table = Table(77);
 /// Versions in one request to an acceptor. A file that is saved by rename has a part in each.
 const HISTORY_PAGE_LENGTH: Version = 256;
@@ -60,7 +60,7 @@ impl Context {
         let versions = after.saturating_add(1)..=range.last_version;
         let Ok(entries) = self.consensus.reader.read_versions(range.file_key, versions, timeout).await else { return };
         entries.iter().for_each(|entry| self.store_past_part(range.file_key, entry));
-        // The history omits only what a recovery has lost. Such a part never arrives, so nothing may wait for it.
+        // The history omits only what a recovery or a restore has lost. Such a part never arrives, so nothing may wait for it.
         let get_newest_part =
             |entry: &Entry| entry.transaction.as_ref().map_or(entry.previous_part_version, |_| entry.version);
         let next_version = entries.last().map_or(after, get_newest_part);

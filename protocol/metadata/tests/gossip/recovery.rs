@@ -1,14 +1,16 @@
-//! Moves and file sets of which a recovery has lost some records.
+//! Moves and file sets of which a recovery or a restore from backups has lost some records.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_consensus::membership::{Membership, ReplicaReporter};
-use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
+use meshdrive_core::environment::Method;
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, Version};
 use meshdrive_core::interface::RecoveryRequest;
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::PeerKind;
+use meshdrive_simenv::DiskImage;
 
 use crate::cluster::*;
 use crate::writer::{FilePair, WRITER, create_root_key};
@@ -108,4 +110,80 @@ fn parts_of_a_complete_file_set_are_not_mixed_after_a_recovery() {
     assert_eq!(cluster.read_version(SURVIVOR, primary, LOCAL).unwrap(), 2);
     cluster.set_available(secondary, 2, false);
     assert_ne!(cluster.read_version(SURVIVOR, secondary, LOCAL).ok(), Some(1));
+}
+
+fn snapshot_other_peers(cluster: &Cluster) -> Vec<(PeerId, DiskImage)> {
+    (0..SURVIVOR.0).map(PeerId).map(|peer| (peer, cluster.snapshot_disk(peer))).collect()
+}
+
+/// Restores `backups`, and starts all peers together.
+fn restore_backups(cluster: &mut Cluster, backups: Vec<(PeerId, DiskImage)>) {
+    cluster.block_on(cluster.get_peer(SURVIVOR).environment.database.sync()).unwrap();
+    backups.into_iter().for_each(|(peer, backup)| cluster.restore_disk(peer, backup));
+    (0..=SURVIVOR.0).for_each(|id| cluster.restart_peer(PeerId(id)));
+    cluster.run_for(SECOND * 30);
+}
+
+/// Runs `action`, and then restores all peers but [`SURVIVOR`] to their state before it.
+fn restore_other_peers(cluster: &mut Cluster, action: impl FnOnce(&Cluster)) {
+    cluster.run_for(SECOND * 10);
+    let backups = snapshot_other_peers(cluster);
+    action(cluster);
+    cluster.run_for(SECOND * 10);
+    restore_backups(cluster, backups);
+}
+
+fn list_versions(cluster: &Cluster, peer: PeerId, file_key: FileKey, last_version: Version) -> Option<Vec<Version>> {
+    let read = cluster.get_peer(peer).consensus.reader.read_versions(file_key, 1..=last_version, SECOND * 10);
+    Some(cluster.block_on(read).ok()?.iter().map(|entry| entry.version).collect())
+}
+
+#[test]
+fn history_omits_the_versions_that_a_restore_has_lost() {
+    let (mut cluster, [file_key, _]) = start_with_two_files();
+    restore_other_peers(&mut cluster, |cluster| (0..3).for_each(|_| _ = cluster.write_file(file_key)));
+    assert_eq!(cluster.write_file(file_key), 5);
+    for peer in (0..=SURVIVOR.0).map(PeerId) {
+        assert_eq!(list_versions(&cluster, peer, file_key, 5), Some(vec![1, 4, 5]));
+    }
+}
+
+#[test]
+fn history_omits_no_version_that_an_unreachable_acceptor_has() {
+    let (cluster, [file_key, _]) = start_with_two_files();
+    // Acceptors 4 and 5 skip the slots, and cannot fill their gaps.
+    cluster.drop_messages(|message| {
+        message.method == Method::READ_RECORDS
+            || [4, 5].contains(&message.destination.0) && message.source != message.destination
+    });
+    (0..3).for_each(|_| _ = cluster.write_file_from(PeerId(1), file_key));
+    cluster.drop_messages(|message| {
+        message.method == Method::READ_RECORDS
+            || message.method == Method::READ_VERSIONS && (1..=3).contains(&message.source.0)
+    });
+    cluster.run_for(SECOND * 30);
+    assert_eq!(list_versions(&cluster, SURVIVOR, file_key, 4), None);
+    cluster.clear_message_filter();
+    assert_eq!(list_versions(&cluster, SURVIVOR, file_key, 4), Some(vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn restored_acceptors_do_not_fill_a_slot_whose_record_another_server_has() {
+    let (mut cluster, [file_key, _]) = start_with_two_files();
+    let log = LogId::File(file_key);
+    // The backups have a vote for a no-op in slot 2, of which the next writer's quorum knows nothing.
+    cluster.drop_messages(|message| message.method == Method::ACCEPT && message.destination != PeerId(1));
+    assert!(cluster.block_on(cluster.get_peer(WRITER).consensus.proposer.fill_slot(log, 2, SECOND / 2)).is_err());
+    let backups = snapshot_other_peers(&cluster);
+    cluster.crash_peer(PeerId(1));
+    cluster.clear_message_filter();
+    cluster.wait_for_version(SURVIVOR, file_key, cluster.write_file(file_key));
+    cluster.run_for(SECOND * 10);
+    let head = cluster.get_peer(SURVIVOR).heads.get_head(log).unwrap();
+    assert_eq!((head.slot, head.get_version()), (2, 2));
+
+    // The completion of the vote wins the race with anti-entropy.
+    cluster.drop_gossip();
+    restore_backups(&mut cluster, backups);
+    assert_eq!(cluster.read_version(WRITER, file_key, LATEST), Ok(2));
 }

@@ -24,7 +24,7 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(30);
 impl LogReader {
     /// Returns the entries of `versions`, oldest first and at most [`MAX_VERSIONS_PER_READ`]. They must all exist.
     ///
-    /// It omits those whose records a recovery of the drive has lost.
+    /// It omits those whose records a recovery or a restore from backups has lost.
     pub async fn read_versions(
         &self,
         file_key: FileKey,
@@ -78,36 +78,46 @@ impl LogReader {
             // The acceptors may lack the newest head, or may have been replaced.
             let view = self.read_quorum(log, Vec::new(), retry).await?;
             self.send_missing_head(&view);
-            if let Some(version) = self.skip_lost_versions(&request, &view).await {
+            if let Some(version) = self.skip_lost_versions(&request, &view, retry).await {
                 return Ok((Vec::new(), version));
             }
         }
     }
 
-    /// Returns the first version that remains, if the first of `request` was only on servers that a recovery has removed.
-    async fn skip_lost_versions(&self, request: &ReadVersions, view: &QuorumView) -> Option<Version> {
-        let replies = self.ask_recovered_acceptors(request, view).await?;
+    /// Returns the first version that remains, if the first of `request` is below the head and no acceptor has it.
+    async fn skip_lost_versions(
+        &self,
+        request: &ReadVersions,
+        view: &QuorumView,
+        retry: &mut Retry<'_>,
+    ) -> Option<Version> {
+        let head_version = view.head.as_ref()?.get_version();
+        (head_version > *request.versions.start()).then_some(())?;
+        let replies = self.ask_all_acceptors(request, view, retry).await?;
         let remaining_versions = replies.into_iter().flatten().map(|entry| entry.version);
-        let limit = view.head.as_ref()?.get_version().min(request.versions.end().saturating_add(1));
+        let limit = head_version.min(request.versions.end().saturating_add(1));
         Some(remaining_versions.fold(limit, Version::min)).filter(|version| version > request.versions.start())
     }
 
-    /// Returns the replies of all acceptors of the log of `view`, if a recovery may have lost some of its records.
+    /// Returns the replies of all acceptors of the log of `view`, if a record below its head that none of them has is lost.
     ///
     /// The quorum of `view` is caught up and has the head, so it has every earlier record that the drive still has.
-    async fn ask_recovered_acceptors<R: Request + Sync>(
+    /// A record is therefore missing only if a quorum has lost its data, as in a recovery or a restore from backups.
+    async fn ask_all_acceptors<R: Request + Sync>(
         &self,
         request: &R,
         view: &QuorumView,
+        retry: &mut Retry<'_>,
     ) -> Option<Vec<R::Reply>> {
-        let (roster, head) = (&view.roster, view.head.as_ref()?);
-        let shard = roster.get_log_shard(view.log);
-        let is_recovered = !roster.lossy_recovery_versions.is_empty()
-            && roster.merge_generations.iter().any(|&(merged_shard, _)| merged_shard == shard);
-        let has_head = view.answers.iter().all(|answer| answer.value.head_slot >= head.slot);
-        (is_recovered && has_head).then_some(())?;
-        let acceptors = roster.get_shard(shard)?.get_active_sets().iter().flat_map(|set| &set.acceptors);
-        try_join_all(acceptors.map(|&acceptor| self.environment.call(acceptor, request, STEP_TIMEOUT))).await.ok()
+        let (head, shard) = (view.head.as_ref()?, view.roster.get_log_shard(view.log));
+        view.answers.iter().all(|answer| answer.value.head_slot >= head.slot).then_some(())?;
+        let (row, timeout) = (view.roster.get_shard(shard)?, retry.get_remaining_time().min(STEP_TIMEOUT));
+        let acceptors = row.get_active_sets().iter().flat_map(|set| &set.acceptors);
+        let replies = try_join_all(acceptors.map(|&acceptor| self.environment.call(acceptor, request, timeout)));
+        let replies = replies.await.ok()?;
+        // Replaced acceptors delete their history, so the generation must have lasted until the last reply.
+        let later_view = self.read_quorum(view.log, Vec::new(), retry).await.ok()?;
+        (later_view.roster.get_shard(shard)?.get_generation() == row.get_generation()).then_some(replies)
     }
 
     /// Returns the record of `slot`, which must be below a decided slot, or `None` if a recovery has lost it.
@@ -129,8 +139,11 @@ impl LogReader {
             // The acceptors may have been replaced, which their answers reveal.
             let view = self.read_quorum(log, Vec::new(), retry).await?;
             self.send_missing_head(&view);
+            let (roster, shard) = (&view.roster, view.roster.get_log_shard(log));
             if view.get_head_slot() > slot
-                && let Some(replies) = self.ask_recovered_acceptors(&request, &view).await
+                && !roster.lossy_recovery_versions.is_empty()
+                && roster.merge_generations.iter().any(|&(merged_shard, _)| merged_shard == shard)
+                && let Some(replies) = self.ask_all_acceptors(&request, &view, retry).await
             {
                 return Ok(replies.into_iter().find_map(select_record));
             }
