@@ -8,7 +8,8 @@ use meshdrive_core::certificate::{CertifiedRecord, Incarnation, IncarnationVecto
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request, StorageError};
 use meshdrive_core::ids::{
-    Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, RosterVersion, ShardId, Signature, Slot, Version,
+    Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, RosterVersion, ShardId, Signature, Slot,
+    TransactionId, Version,
 };
 use meshdrive_core::record::{LogId, SignedRecord};
 use serde::de::DeserializeOwned;
@@ -348,6 +349,10 @@ pub struct ReadVersions {
     pub versions: RangeInclusive<Version>,
 }
 
+/// Asks a server whether a transaction has committed, if it knows that. The metadata service answers.
+#[derive(Serialize, Deserialize)]
+pub struct ReadOutcome(pub TransactionId);
+
 macro_rules! define_requests {
     ($($method:ident, $priority:ident: $request:ty => $reply:ty;)*) => {$(
         impl Request for $request {
@@ -368,6 +373,7 @@ define_requests! {
     KNOWN_INCARNATIONS, Control: KnownIncarnations => ();
     READ_RECORDS, Interactive: ReadRecords => Vec<RecordPage>;
     READ_VERSIONS, Interactive: ReadVersions => Vec<Entry>;
+    READ_OUTCOME, Interactive: ReadOutcome => Option<bool>;
 }
 
 /// Returns [`Rejection::Forbidden`] with a formatted message unless `$condition` holds.

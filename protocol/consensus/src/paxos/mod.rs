@@ -38,6 +38,7 @@ pub use self::interface::{
     BuildContext, CommitError, CommitRequest, Committed, ConsensusError, Draft, LatestState, LeaseClaim, LiveLease,
     MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, Step,
 };
+pub use self::messages::ReadOutcome;
 pub use self::proposer::{AdmissionError, Commit, Proposer, QueueWait, SavePermit};
 pub use self::reader::LogReader;
 pub(crate) use self::record_lookup::SlotState;

@@ -90,6 +90,7 @@ declare_methods! {
     314 KNOWN_INCARNATIONS: Servers,
     315 READ_RECORDS: Members,
     316 READ_VERSIONS: Members,
+    317 READ_OUTCOME: Members,
     354 QUERY_SHARDS: Servers,
     355 AWAIT_CUTOVERS: Members,
 

@@ -17,6 +17,7 @@ mod messages;
 mod metadata_reader;
 mod metrics;
 mod move_order;
+mod outcomes;
 mod past_parts;
 mod policy;
 mod proposals;

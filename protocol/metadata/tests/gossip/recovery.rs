@@ -168,6 +168,39 @@ fn history_omits_no_version_that_an_unreachable_acceptor_has() {
 }
 
 #[test]
+fn intent_whose_deciding_record_a_restore_has_lost_has_the_outcome_that_a_server_knows() {
+    for (is_committed, is_outcome_known) in [(true, true), (true, false), (false, true)] {
+        let (mut cluster, [primary, secondary]) = start_with_two_files();
+        restore_other_peers(&mut cluster, |cluster| {
+            let pair = FilePair { primary: (primary, 2), primary_slot: 2, secondary: (secondary, 2) };
+            cluster.commit_intent(&pair);
+            cluster.run_for(SECOND * 10);
+            if !is_outcome_known {
+                cluster.isolate_peer(SURVIVOR);
+            }
+            if is_committed {
+                cluster.commit_primary(&pair);
+            } else {
+                cluster.write_file(primary);
+            }
+            cluster.run_for(SECOND * 10);
+            (0..2).for_each(|_| _ = cluster.write_file(primary));
+            cluster.run_for(SECOND * 10);
+            cluster.heal_network();
+        });
+        let version = if is_committed && is_outcome_known { 2 } else { 1 };
+        // No peer may decide the outcome without the only server that can know it.
+        cluster.drop_messages(|message| message.method == Method::READ_OUTCOME && message.source == SURVIVOR);
+        assert!(cluster.read_version(PeerId(1), secondary, LATEST).is_err());
+        cluster.clear_message_filter();
+        for peer in (0..=SURVIVOR.0).map(PeerId) {
+            assert_eq!([primary, secondary].map(|key| cluster.read_version(peer, key, LATEST)), [Ok(4), Ok(version)]);
+        }
+        assert_eq!(cluster.write_file(secondary), version + 1);
+    }
+}
+
+#[test]
 fn restored_acceptors_do_not_fill_a_slot_whose_record_another_server_has() {
     let (mut cluster, [file_key, _]) = start_with_two_files();
     let log = LogId::File(file_key);

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Request;
 use meshdrive_core::hedging::{Attempt, run_hedged};
 use meshdrive_core::ids::{FileKey, Slot, Version};
-use meshdrive_core::record::{LogId, SignedRecord};
+use meshdrive_core::record::{Intent, LogId, SignedRecord};
 
 use super::{LogReader, QuorumView};
 use crate::paxos::client::STEP_TIMEOUT;
-use crate::paxos::messages::{ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange};
+use crate::paxos::messages::{ReadOutcome, ReadRecords, ReadVersions, RecordPage, Rejection, SlotRange};
 use crate::paxos::retry::Retry;
 use crate::paxos::{ConsensusError, MAX_VERSIONS_PER_READ};
 
@@ -120,7 +121,37 @@ impl LogReader {
         (later_view.roster.get_shard(shard)?.get_generation() == row.get_generation()).then_some(replies)
     }
 
-    /// Returns the record of `slot`, which must be below a decided slot, or `None` if a recovery has lost it.
+    /// Returns whether `intent`, whose deciding record is lost, has taken effect.
+    ///
+    /// A server that was not restored may have seen that record as a head, and shown the transaction. Otherwise the
+    /// intent is aborted, which keeps the previous version of its file. That takes a reply from every server, so that
+    /// all peers reach the same outcome.
+    pub(super) async fn recover_outcome(&self, intent: &Intent, retry: &mut Retry<'_>) -> Result<bool, Rejection> {
+        let Some(transaction) = &intent.entry.transaction else { return Ok(false) };
+        let request = &ReadOutcome(transaction.id);
+        loop {
+            let (roster, timeout) = (self.roster.get_roster(), retry.get_remaining_time().min(STEP_TIMEOUT));
+            // Peers of earlier releases abort such an intent too.
+            if roster.predates_lossy_recovery(&intent.entry) {
+                return Ok(false);
+            }
+            let servers = roster.iterate_servers().filter(|server| !self.roster.is_lost(server.id));
+            let mut replies =
+                FuturesUnordered::from_iter(servers.map(|server| self.environment.call(server.id, request, timeout)));
+            let mut failure = None;
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(Some(true)) => return Ok(true),
+                    Ok(_) => {}
+                    Err(error) => failure = Some(error),
+                }
+            }
+            let Some(error) = failure else { return Ok(false) };
+            retry.wait_after(Rejection::from_transient(error)).await?;
+        }
+    }
+
+    /// Returns the record of `slot`, which must be below a decided slot, or `None` if it is lost.
     pub(super) async fn read_record(
         &self,
         file_key: FileKey,
@@ -139,10 +170,7 @@ impl LogReader {
             // The acceptors may have been replaced, which their answers reveal.
             let view = self.read_quorum(log, Vec::new(), retry).await?;
             self.send_missing_head(&view);
-            let (roster, shard) = (&view.roster, view.roster.get_log_shard(log));
             if view.get_head_slot() > slot
-                && !roster.lossy_recovery_versions.is_empty()
-                && roster.merge_generations.iter().any(|&(merged_shard, _)| merged_shard == shard)
                 && let Some(replies) = self.ask_all_acceptors(&request, &view, retry).await
             {
                 return Ok(replies.into_iter().find_map(select_record));

@@ -92,9 +92,8 @@ impl LogReader {
             let record = if head.slot == intent.primary_slot || intent.is_committed_by(&head) {
                 Cow::Borrowed(&head.signed)
             } else {
-                // If a recovery has lost the outcome, an abort keeps the previous version of the intent's file.
                 let Some(record) = self.read_record(intent.primary, intent.primary_slot, retry).await? else {
-                    return Ok(Ok(false));
+                    return Box::pin(self.recover_outcome(&intent, retry)).await.map(Ok);
                 };
                 Cow::Owned(record)
             };

@@ -33,6 +33,7 @@ impl ServerSource {
         let sync = QuorumSync::new(context.clone());
         let laptop_service = LaptopService::start(context.clone(), sync.clone());
         context.environment.spawn(sync.clone().run_rounds());
+        context.serve_outcomes();
         anti_entropy::start_anti_entropy(&context);
         Arc::new(Self { context, feed, sync, laptop_service })
     }

@@ -13,8 +13,6 @@ use crate::gossip::messages::Coverage;
 use crate::gossip::policy::Read;
 use crate::gossip::source::HeadSource;
 
-/// Maps a transaction ID to whether it committed. A head proves that only until the next record replaces it.
-const OUTCOMES: Table = Table(44);
 /// Has a row for each transaction that has passed the visibility filter and raised the read watermarks of all its
 /// parts.
 const RETURNED_TRANSACTIONS: Table = Table(47);
@@ -50,7 +48,7 @@ pub(super) struct Transactions {
 
 impl Transactions {
     fn read_outcome(&self, entry: &Entry) -> Option<bool> {
-        self.context.environment.database.get_value(OUTCOMES, &entry.transaction.as_ref()?.id.0)
+        self.context.read_outcome(entry.transaction.as_ref()?.id)
     }
 
     /// Stores the outcome of the transaction of `entry`, if it has one. Returns whether the outcome was unknown.
@@ -58,7 +56,7 @@ impl Transactions {
         let Some(transaction) = entry.transaction.as_ref().filter(|_| self.read_outcome(entry).is_none()) else {
             return false;
         };
-        self.context.environment.database.put_value(OUTCOMES, transaction.id.0, &is_committed);
+        self.context.store_outcome(transaction.id, is_committed);
         true
     }
 
