@@ -14,11 +14,9 @@ import time
 from operator_harness import (
     IS_CONTROL,
     SITES,
-    log_message,
     map_concurrently,
     require_true,
     run_case,
-    wait_until,
 )
 
 
