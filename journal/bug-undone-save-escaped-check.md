@@ -8,7 +8,7 @@ on a rotated backup disk, or if an earlier release had fetched it.
 **Cause.** The check ran only where a listing or a record happened to name the version, and a copy that it missed counted as saved.
 
 **Fix.** The check runs where a copy is replaced, and a copy counts as saved only if the drive confirms its version (`src/version_checker.rs`). `get` records the version of each
-content that it has written at a path. Without a file ID, it looks for the etag in the path's history. If the lookup fails, `get` keeps the copy and `sync` waits.
+content that it has written at a path. Without a file ID, it looks for the etag in the path's history. If the lookup fails, `sync` waits, and `get` tries the file again or fails. Through a server that is cut off, `get` keeps the copy.
 A record that no acceptor has counts as missing, so that `sync` does not wait for ever.
 
 One exception remains: a laptop that cannot ask the servers replaces a copy by a later version. It disconnects from restored servers, so it has such a version only after its
@@ -21,6 +21,8 @@ One exception remains: a laptop that cannot ask the servers replaces a copy by a
 
 **Cost.** One lookup for each file that `sync` replaces. Through a server that is cut off, `get` can leave needless copies, and `sync` waits. Once after the upgrade, `get` leaves a needless copy
 of each changed file on a rotated backup disk, or in a replaced directory if no file ID was recorded. `get -r` hashes a changed file's copy twice.
+
+**A regression of the first fix.** It kept the copy after every failed lookup, so a restart of the peer during `get -r` left 40 needless copies of 600 files.
 
 **Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
 

@@ -47,23 +47,27 @@ impl VersionChecker {
     ) -> DriveResult<bool> {
         let is_trusted = |kind| kind == PeerKind::Laptop && is_superseded;
         let look_up = |timeout: Duration| is_version_undone(&self.drive, path, version, timeout.min(self.timeout));
-        let outage = self.outage.lock().filter(|(time, _)| time.elapsed() < OUTAGE_LIFETIME);
-        if let Some((_, kind)) = outage {
+        if let Some(kind) = self.get_cut_off_kind() {
             return if is_trusted(kind) { Ok(false) } else { look_up(OUTAGE_CHECK_TIMEOUT).await };
         }
         let mut result = look_up(VERSION_CHECK_TIMEOUT).await;
-        if result.is_err() {
-            let status = self.drive.get_status().await?;
-            if is_ready_except_for_space(&status) {
-                result = self.repeat_lookup(path, version).await;
-            } else {
-                *self.outage.lock() = Some((Instant::now(), status.kind));
-            }
-            if result.is_err() && is_trusted(status.kind) {
-                return Ok(false);
-            }
+        if result.is_err() && is_ready_except_for_space(&self.drive.get_status().await?) {
+            result = self.repeat_lookup(path, version).await;
         }
-        result
+        if result.is_ok() {
+            return result;
+        }
+        // A peer is still ready for some seconds after its link has failed.
+        let status = self.drive.get_status().await?;
+        if !is_ready_except_for_space(&status) {
+            *self.outage.lock() = Some((Instant::now(), status.kind));
+        }
+        if is_trusted(status.kind) { Ok(false) } else { result }
+    }
+
+    /// Returns the kind of the peer, if it was not ready after a recent lookup had failed.
+    pub fn get_cut_off_kind(&self) -> Option<PeerKind> {
+        self.outage.lock().filter(|(time, _)| time.elapsed() < OUTAGE_LIFETIME).map(|(_, kind)| kind)
     }
 
     /// A version counts as missing if its lookup fails between two answers of a quorum. No acceptor has its record then.

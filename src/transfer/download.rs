@@ -9,7 +9,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
-use meshdrive_client::{advance_base, parse_etag_version};
+use meshdrive_client::{advance_base, is_outage, parse_etag_version};
 use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
@@ -182,7 +182,11 @@ impl Downloader<'_> {
         let recorded_id = self.records.get_file_id(local_path, etag)?;
         let file_id = file_id.or(recorded_id.as_deref()).unwrap_or(&info.file_id);
         let is_superseded = file_id != info.file_id || parse_etag_version(etag) < Some(info.version);
-        Ok(self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await == Ok(false))
+        match self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await {
+            // The peer is restarting or its link is congested, so a retry can still avoid a needless copy.
+            Err(error) if is_outage(&error) && self.version_checker.get_cut_off_kind().is_none() => Err(error.into()),
+            result => Ok(result == Ok(false)),
+        }
     }
 
     /// Returns the journal and the log beside `target_path` that the drive lacks, if `new_path` is a database. SQLite

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
@@ -237,5 +238,26 @@ async fn get_on_an_offline_laptop_replaces_older_copies_without_a_timeout_for_ea
         tokio::time::timeout(TIMEOUT, run_meshdrive(&laptop.data_directory, &command)).await??;
         assert_eq!(list_contents(&directory)?, ["new"; FILE_COUNT]);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn get_leaves_no_copy_if_its_peer_stops_during_the_lookup() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(4, 1)).await?;
+    let (servers, laptop, directory) = (&fleet.peers[..4], &fleet.peers[4], fleet.directory.join("copy"));
+    save_file(&servers[0], "job/plan", "old").await?;
+    fetch_tree(laptop, &directory).await?;
+    save_file(&servers[0], "job/plan", "new").await?;
+    fetch_tree(laptop, &fleet.directory.join("cached")).await?;
+    // The lookup then waits for 3 s.
+    servers.iter().try_for_each(Peer::pause)?;
+    let stop_peer = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        laptop.kill()
+    };
+    let command = format!("get --timeout 5s job/plan {}", directory.display());
+    let (result, kill_result) = tokio::join!(run_meshdrive(&laptop.data_directory, &command), stop_peer);
+    kill_result?;
+    assert_eq!(list_contents(&directory)?, [if result.is_ok() { "new" } else { "old" }]);
     Ok(())
 }
