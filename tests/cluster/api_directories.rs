@@ -330,3 +330,20 @@ async fn attribute_headers_of_a_file_set_are_the_defaults_of_its_parts() -> Resu
     assert_eq!([0, 1, 2].map(|index| reply["versions"][index]["mode"].clone()), [0o600, 0o700, 0o600]);
     Ok(())
 }
+
+#[tokio::test]
+async fn changes_are_listed_after_a_file_has_taken_the_name_of_a_moved_directory() -> Result<()> {
+    let (_fleet, client, _) = launch_small_fleet().await?;
+    client.create("job/notes/first", "1").await?;
+    move_directory(&client, "job/notes", "kept").await?;
+    client.remove_directory("job").await?;
+    client.create("new/notes", "2").await?;
+    move_directory(&client, "new", "job").await?;
+    let changes = client.build_call::<serde_json::Value>(Method::GET, "/v1/changes/").await?;
+    let versions = changes["versions"].as_array().context("the reply has no versions")?;
+    assert!(
+        ["kept/first", "job/notes"].iter().all(|path| versions.iter().any(|version| version["path"] == *path)),
+        "{changes}"
+    );
+    Ok(())
+}

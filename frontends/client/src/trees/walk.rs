@@ -72,9 +72,13 @@ pub fn list_tree(
     is_recursive: bool,
     options: ReadOptions,
 ) -> stream::BoxStream<'_, Result<TreeEntry, ListingError>> {
+    let root_depth = root.iterate_names().count();
     let list_page = move |(directory, cursor): (DrivePath, Option<String>)| async move {
+        // A directory that was moved away leaves no entries, and a file of another directory may have its path.
+        let may_be_file = options.deleted && cursor.is_none() && directory.iterate_names().count() > root_depth;
         let page = match drive.list_directory(&directory, PageRequest { cursor, limit: None }, options).await {
             Ok(page) => page,
+            Err(DriveError::PathConflict(_)) if may_be_file => return (Vec::new(), Vec::new()),
             Err(error) => return (vec![Err(ListingError { path: directory.to_string(), error })], Vec::new()),
         };
         let mut next_pages = Vec::new();
