@@ -137,3 +137,29 @@ async fn plan_fails_if_another_directory_replaces_its_root_before_the_listing() 
     assert!(matches!(result, Err(DriveError::PathConflict(_))), "the plan deletes the files of another directory");
     Ok(())
 }
+
+#[tokio::test]
+async fn restore_fails_instead_of_creating_a_directory_that_is_moved_away_meanwhile() -> Result<()> {
+    let (fleet, ana, _) = launch_drive().await?;
+    let drive = HttpDrive::from_data_directory(&fleet.peers[4].data_directory)?;
+    // The plan either lists the directory, or restores it in its first step.
+    for (root, deletion, first_count) in [("kept", "kept/plan kept/raw", 0), ("removed", "removed", 1)] {
+        ana.run_script(&format!("for name in plan raw/points; do echo 1 | meshdrive put - {root}/$name; done")).await?;
+        let (path, time_ns) = (root.parse()?, jiff::Timestamp::now().as_nanosecond() as i64);
+        ana.run_script(&format!("meshdrive rm -r {deletion}")).await?;
+        let plan = plan_restore(&drive, &path, time_ns, StartTime::read_clock(), WAIT_TIMEOUT).await?;
+        let (first_steps, later_steps) = plan.get_steps().split_at(first_count);
+        for step in first_steps {
+            step.apply_to(&drive, WriteOptions::default(), &|_| None).await?;
+        }
+        ana.run_script(&format!("meshdrive mv {root} done-{root}")).await?;
+        for step in later_steps {
+            let result = step.apply_to(&drive, WriteOptions::default(), &|_| None).await;
+            assert!(
+                matches!(result, Err(DriveError::NotFound { .. } | DriveError::PathConflict(_))),
+                "{root}: {result:?}"
+            );
+        }
+    }
+    Ok(())
+}

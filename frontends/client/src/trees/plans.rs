@@ -3,10 +3,11 @@
 //! Nothing is deleted before every restore has succeeded, since any entry may be a renamed one whose restore fails.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt};
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{DirectoryEntry, FileKind};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -47,6 +48,9 @@ pub(super) enum Stage {
 
 /// The paths that a plan has not restored yet.
 pub(super) type UnrestoredPaths = Mutex<BTreeSet<(Phase, DrivePath)>>;
+
+/// The ID of the directory at each folded path that a plan has listed or restored.
+pub(super) type DirectoryIds = Mutex<HashMap<String, DirectoryId>>;
 
 /// One write.
 #[derive(Clone, Serialize, ToSchema)]
@@ -130,6 +134,8 @@ impl TreeChange {
 #[derive(Default)]
 pub struct TreePlan {
     pub(super) steps: Vec<TreeStep>,
+    /// Each restore is bound to its parent, so that it fails if that is moved away.
+    pub(super) directory_ids: Arc<DirectoryIds>,
     /// The files that are already as they were.
     pub unchanged_count: u64,
 }
@@ -143,12 +149,13 @@ impl TreePlan {
     ) -> Self {
         changes.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         plan_displacements(&mut changes);
-        let (change_count, unrestored_paths) = (changes.len(), Arc::default());
+        let (change_count, unrestored_paths, directory_ids) = (changes.len(), Arc::default(), Arc::default());
         let groups = group_changes(changes, unchanged_main_parts);
         unchanged_count -= (groups.iter().map(Vec::len).sum::<usize>() - change_count) as u64;
-        let mut steps = Vec::from_iter(groups.into_iter().map(|changes| TreeStep::new(changes, &unrestored_paths)));
+        let mut steps =
+            Vec::from_iter(groups.into_iter().map(|changes| TreeStep::new(changes, &unrestored_paths, &directory_ids)));
         steps.sort_by_key(|step| step.order);
-        Self { steps, unchanged_count }
+        Self { steps, directory_ids, unchanged_count }
     }
 
     /// Returns the steps in their order.

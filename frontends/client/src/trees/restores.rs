@@ -11,6 +11,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
+use crate::trees::plans::DirectoryIds;
 use crate::trees::walk::visit_concurrently;
 use crate::trees::{Baseline, TreeChange, TreePlan, list_tree};
 
@@ -123,7 +124,10 @@ async fn compare_trees(
     baseline: &Baseline,
     options: ReadOptions,
 ) -> DriveResult<TreePlan> {
+    let directory_ids = &DirectoryIds::default();
     let visit = |directory: EntryPair| async move {
+        let id = directory.directory_id.as_ref().filter(|_| is_directory(directory.current.as_ref()));
+        directory_ids.lock().extend(id.and_then(|id| Some((directory.path.fold(), id.parse().ok()?))));
         let (mut findings, mut directories) = (Vec::new(), Vec::new());
         match list_children(drive, &directory, time_ns, options).await {
             Ok(children) => {
@@ -160,7 +164,9 @@ async fn compare_trees(
             unchanged_main_parts.extend(Some(change).filter(is_main_part));
         }
     }
-    Ok(TreePlan::new(changes, unchanged_main_parts, unchanged_count))
+    let plan = TreePlan::new(changes, unchanged_main_parts, unchanged_count);
+    *plan.directory_ids.lock() = std::mem::take(&mut directory_ids.lock());
+    Ok(plan)
 }
 
 fn is_directory(entry: Option<&DirectoryEntry>) -> bool {

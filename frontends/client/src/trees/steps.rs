@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
     Attributes, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, FileSetPart, MoveRequest, PartChange,
     VersionInfo, WriteOptions, parse_file_id,
@@ -11,7 +12,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 
 use crate::trees::baseline::hash_identity;
-use crate::trees::plans::{Phase, Stage, UnrestoredPaths};
+use crate::trees::plans::{DirectoryIds, Phase, Stage, UnrestoredPaths};
 use crate::trees::{TreeAction, TreeChange};
 
 /// The changes of one commit: a single write, or a file set.
@@ -19,17 +20,28 @@ pub struct TreeStep {
     changes: Vec<TreeChange>,
     pub(super) order: (Phase, Stage),
     unrestored_paths: Arc<UnrestoredPaths>,
+    directory_ids: Arc<DirectoryIds>,
     /// The error that the step returns instead of writing.
     pub(super) refusal: Option<DriveError>,
 }
 
 impl TreeStep {
     /// Adds the restores among `changes` to `unrestored_paths`. The step has the order of the last of them, if any.
-    pub(super) fn new(changes: Vec<TreeChange>, unrestored_paths: &Arc<UnrestoredPaths>) -> Self {
+    pub(super) fn new(
+        changes: Vec<TreeChange>,
+        unrestored_paths: &Arc<UnrestoredPaths>,
+        directory_ids: &Arc<DirectoryIds>,
+    ) -> Self {
         let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
         let order = restores.clone().map(TreeChange::get_order).max().unwrap_or_else(|| changes[0].get_order());
         unrestored_paths.lock().extend(restores.map(|change| (order.0, change.path.clone())));
-        Self { changes, order, unrestored_paths: unrestored_paths.clone(), refusal: None }
+        Self {
+            changes,
+            order,
+            unrestored_paths: unrestored_paths.clone(),
+            directory_ids: directory_ids.clone(),
+            refusal: None,
+        }
     }
 
     /// Returns the changes, of which there is at least one.
@@ -60,11 +72,12 @@ impl TreeStep {
         get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
     ) -> DriveResult<Vec<VersionInfo>> {
         self.refusal.clone().map_or_else(|| self.check_earlier_phases(), Err)?;
-        let mut parts = Vec::new();
+        let (parent_id, mut parts) = (self.find_parent_id()?, Vec::new());
         for change in &self.changes {
             let lease_epoch = get_lease_epoch(&change.path);
             parts.push(change.prepare_part(drive, WriteOptions { lease_epoch, ..options.clone() }).await?);
         }
+        let options = WriteOptions { parent_id, ..options };
         let saved = match (&self.changes[..], &parts[..]) {
             ([change], [part]) => {
                 let options =
@@ -73,9 +86,25 @@ impl TreeStep {
             }
             _ => drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await?,
         };
+        let directories = saved.iter().filter(|info| !info.deleted);
+        let ids = directories.filter_map(|info| Some((info.path.fold(), info.directory_id.as_ref()?.parse().ok()?)));
+        self.directory_ids.lock().extend(ids);
         let mut unrestored_paths = self.unrestored_paths.lock();
         self.changes.iter().for_each(|change| _ = unrestored_paths.remove(&(self.order.0, change.path.clone())));
         Ok(saved)
+    }
+
+    /// Returns the directory that the first change must be an entry of, if it is a restore. A write by path alone would
+    /// create a directory again that a colleague has moved away.
+    fn find_parent_id(&self) -> DriveResult<Option<DirectoryId>> {
+        let change = self.changes.first().filter(|change| change.action == TreeAction::Restore);
+        let Some((parent, _)) = change.and_then(|change| change.path.split_last()) else { return Ok(None) };
+        let parent_id = self.directory_ids.lock().get(&parent.fold()).copied();
+        let is_unrestored = |phase| self.unrestored_paths.lock().contains(&(phase, parent.clone()));
+        if parent_id.is_none() && [Phase::Restore, Phase::RestoreBlocked].into_iter().any(is_unrestored) {
+            return Err(DriveError::PathConflict(format!("it is not restored, because {parent} could not be")));
+        }
+        Ok(parent_id)
     }
 
     fn check_earlier_phases(&self) -> DriveResult<()> {
@@ -147,8 +176,8 @@ async fn restore_directory(
     options: WriteOptions,
 ) -> DriveResult<VersionInfo> {
     let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), symlink: None };
-    let WriteOptions { idempotency_key, timeout, .. } = options;
-    let options = WriteOptions { attributes, timeout, ..WriteOptions::default() };
+    let WriteOptions { idempotency_key, parent_id, timeout, .. } = options;
+    let options = WriteOptions { attributes, parent_id, timeout, ..WriteOptions::default() };
     let mut info = drive.create_directory(path, WriteOptions { idempotency_key, ..options.clone() }).await?;
     if info.mode != past.mode {
         info = drive.set_attributes(path, options.clone()).await?;
