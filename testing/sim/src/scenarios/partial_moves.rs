@@ -182,3 +182,37 @@ fn cut_off_server_lists_a_file_once_that_was_moved_to_a_deleted_name_and_changed
     assert_eq!(list_after_arrival(&simulation, &cluster, &append("d/b")?.file_id)?, ["a"]);
     Ok(())
 }
+
+#[test]
+fn laptop_fetches_the_sources_of_many_saves_by_rename_in_pages() -> DriveResult<()> {
+    const SAVE_COUNT: usize = 300;
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let [writer, reader] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    let (path, mut etag) = (parse_path("job/plan"), None);
+    for index in 0..SAVE_COUNT {
+        let file =
+            simulation.block_on(append_body(&cluster, SERVER, &format!("job/{index}"), WriteOptions::default()))?;
+        let request = MoveRequest {
+            from: file.path,
+            to: path.clone(),
+            from_etag: Some(file.etag),
+            to_etag: etag,
+            ..Default::default()
+        };
+        etag = Some(simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default()))?.etag);
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    // A flood of lookups fills the queue of a slow link, so that no further reply arrives in time.
+    let mut lookup_count = 0;
+    simulation.set_message_filter(move |message| {
+        if message.destination != LAPTOP || !message.is_reply {
+            return Verdict::Deliver;
+        }
+        lookup_count += usize::from(message.method == Method::LOOK_UP_FILES);
+        if lookup_count > SAVE_COUNT / 2 { Verdict::Drop } else { Verdict::Deliver }
+    });
+    let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+    assert_eq!(Some(simulation.block_on(reader.namespace.get_info(&path, None, policy))?.etag), etag);
+    Ok(())
+}

@@ -6,6 +6,7 @@
 
 mod ancestors;
 mod earlier_transactions;
+mod long_histories;
 mod moved_pins;
 mod pinned_versions;
 mod transactions;

@@ -1,0 +1,13 @@
+# The first read of a file that was often saved by rename failed on a slow link
+
+**Found by** model-run independent testing. After 1,500 saves by rename, a laptop at 200 KB/s could not read a file of 4 bytes for 100 s, and counted as offline meanwhile.
+
+**Cause.** The visibility filter needs the head of each earlier temporary name. The laptop looked each up alone at 3 servers, and then at a quorum. The replies filled the link, arrived late and were dropped.
+
+**Fix.** A laptop that lacks more than 128 such heads of one directory first lists that directory, in pages that adapt to the link. The timeout begins again after progress. The same read now succeeds after 31 s.
+
+**Failed.** Extending the timeout alone changed nothing, since the dropped replies were no progress. One listing with half the timeout failed behind the replies to the earlier requests, so it is repeated.
+
+**Cost.** The laptop stores the heads of that directory, up to about 8 for each missing one. Temporary names that are spread over many directories, or are few in a large one, are still looked up one by one, and so are those of an `offline` read.
+
+**Test.** `laptop_fetches_the_sources_of_many_saves_by_rename_in_pages`.
