@@ -41,7 +41,6 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 - Core: five `offline` reads with `prefer_pinned` and `timeout_ms=1500` gave 503 on a complete pin while a server was cut off. After `mv f f.bak` and a new `f`, one pinned laptop listed the old content under both names.
 - Core: an edit of 1,500 ranges to a fragmented file of 9 MB got no reply within 30 s under load (`copy_parts` decodes a whole chunk for each short run).
-- Core: a lease that was refused as stale works again when its directory is moved back.
 - Operator: `rm -r` of a directory with lost files exits with 3, as if stale. A nightly `get -r` fails for ever once a file has become a directory.
 - Operator, by reading: a restore of most servers writes no recovery record, so a lost part blocks the rest of its file set (seen once). The upgrade does not build table 71, which orphan recovery reads.
 - Mount: `git checkout` by two users in turns leaves conflict copies in the work tree.
@@ -62,7 +61,7 @@ Model-run independent testers noted these at the named builds. Later commits may
 ## d17f4ca
 
 - In 2 fault runs that lacked CPU time, and not in a later one that had it, a drain stopped nearly all saves for 2 minutes ([seed 38](bug-k59-old-fault-seeds.md)). In one, `content_unavailable` appeared for 30 s after a partition.
-- Core, once each: after a pinned directory and a file swapped names, the name gave 503 offline; `Meshdrive-Parent-Id` of a removed directory creates it again; `PATCH` of a symbolic link makes it a file; a file set ignores `Meshdrive-Mode`.
+- Core, once each: after a pinned directory and a file swapped names, the name gave 503 offline.
 - Core, by reading: the keyed retry of a tree restore refuses a `(replaced version ...)` file that its first call left, and that of an undeletion which stored no report gets 400. A server's cache index is not synced at a read.
 - Operator: a live `cp` of `state/` sometimes counts as corrupt.
 - Operator: after a lossy recovery, a few lost files answer "the outcome of a move or file set is unknown" until they are removed. By reading, `directory_moves.rs` fails if a recovery has lost the slot before a pending move.
@@ -78,6 +77,6 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 ## e47add5
 
-- `restore a/b/f` below a deleted `a` still makes `restore -r a` fail with "is not deleted".
+- The restore of a single file by HTTP or the web page creates deleted directories above it as new ones, so `restore -r` of those fails with "is not deleted".
 - Mount: an `rsync` that is terminated during the `.shp` leaves the new `.dbf` beside the old geometry, if the record counts agree.
 - The rule that each peer makes progress counts a 404 as a success. The rule for pinned reads in swapped directories accepts 503.
