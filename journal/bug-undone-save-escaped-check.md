@@ -22,7 +22,8 @@ One exception remains: a laptop that cannot ask the servers replaces a copy by a
 **Cost.** One lookup for each file that `sync` replaces. Through a server that is cut off, `get` can leave needless copies, and `sync` waits. Once after the upgrade, `get` leaves a needless copy
 of each changed file on a rotated backup disk, or in a replaced directory if no file ID was recorded. `get -r` hashes a changed file's copy twice.
 
-**A regression of the first fix.** It kept the copy after every failed lookup, so a restart of the peer during `get -r` left 40 needless copies of 600 files.
+**Regressions of the first fix.** It kept the copy after every failed lookup, so a restart of the peer during `get -r` left 40 needless copies of 600 files.
+Model-run independent testing found that a `put` to a second path replaced the recorded file ID, which left needless copies in a replaced directory. It is now kept for each pair of paths.
 
 **Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
 

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use meshdrive_client::open_local_database;
+use meshdrive_core::interface::VersionInfo;
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -77,14 +78,29 @@ impl CopyRecords {
         self.write_value(hash_key("present", local_path), &get_time_ns())
     }
 
-    /// Returns the `file_id` of the version with `etag`, if that was the last one transferred to or from `local_path`.
-    pub fn get_file_id(&self, local_path: &Path, etag: &str) -> Result<Option<String>> {
-        let stored: Option<(String, String)> = self.read_value(hash_key("file_id", local_path))?;
-        Ok(stored.filter(|(stored_etag, _)| stored_etag == etag).map(|(_, file_id)| file_id))
+    /// Returns the `file_id` of the version with `etag`, if that was the last one transferred between the two paths.
+    pub fn get_file_id(&self, remote_path: &DrivePath, local_path: &Path, etag: &str) -> Result<Option<String>> {
+        // Earlier releases kept one for each local path.
+        for key in [self.build_file_id_key(remote_path, local_path), hash_key("file_id", local_path)] {
+            if let Some((_, file_id)) = self.read_value::<(String, String)>(key)?.filter(|stored| stored.0 == etag) {
+                return Ok(Some(file_id));
+            }
+        }
+        Ok(None)
     }
 
-    pub fn set_file_id(&self, local_path: &Path, etag: &str, file_id: &str) -> Result<()> {
-        self.write_value(hash_key("file_id", local_path), &(etag, file_id))
+    pub fn set_file_id(&self, remote_path: &DrivePath, local_path: &Path, version: &VersionInfo) -> Result<()> {
+        self.write_value(self.build_file_id_key(remote_path, local_path), &(&version.etag, &version.file_id))
+    }
+
+    /// Gives `new_path` the file ID that belongs to the base `etag` of `old_path`.
+    pub fn copy_file_id(&self, remote_path: &DrivePath, old_path: &Path, new_path: &Path, etag: &str) -> Result<()> {
+        let Some(file_id) = self.get_file_id(remote_path, old_path, etag)? else { return Ok(()) };
+        self.write_value(self.build_file_id_key(remote_path, new_path), &(etag, file_id))
+    }
+
+    fn build_file_id_key(&self, remote_path: &DrivePath, local_path: &Path) -> [u8; 32] {
+        hash_key(&format!("file_id/{}/{}", self.history_id, remote_path.fold()), local_path)
     }
 
     pub fn get_tree_origin(&self, directory: &Path) -> Result<Option<TreeOrigin>> {
@@ -152,7 +168,7 @@ impl CopyRecords {
     pub fn move_records(&self, remote_path: &DrivePath, old_path: &Path, new_path: &Path) -> Result<()> {
         let [old_keys, new_keys] = [old_path, new_path].map(|path| {
             let (record_key, time_key) = (self.build_key(remote_path, path), self.build_time_key(remote_path, path));
-            [record_key, time_key]
+            [record_key, time_key, self.build_file_id_key(remote_path, path)]
                 .into_iter()
                 .chain(["link", "origin", "present", "file_id"].map(|scope| hash_key(scope, path)))
         });

@@ -109,7 +109,9 @@ impl Downloader<'_> {
         };
         let is_saved = match copied_version {
             _ if local_hash == Some(content_hash) => true,
-            Some(version) if !self.discard_edits => self.is_version_saved(version, local_path, info).await?,
+            Some(version) if !self.discard_edits => {
+                self.is_version_saved(version, remote_path, local_path, info).await?
+            }
             _ => false,
         };
         let reason = if copied_version.is_some() && !is_saved { UNCONFIRMED_REASON } else { EDITED_REASON };
@@ -166,7 +168,7 @@ impl Downloader<'_> {
         if !is_origin_kept {
             self.records.set_origin(local_path, Some(&origin))?;
         }
-        self.records.set_file_id(local_path, &info.etag, &info.file_id)?;
+        self.records.set_file_id(remote_path, local_path, info)?;
         self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
         Ok(info.clone())
     }
@@ -176,10 +178,11 @@ impl Downloader<'_> {
     async fn is_version_saved(
         &self,
         (file_id, etag): (Option<&str>, &str),
+        remote_path: &DrivePath,
         local_path: &Path,
         info: &VersionInfo,
     ) -> Result<bool> {
-        let recorded_id = self.records.get_file_id(local_path, etag)?;
+        let recorded_id = self.records.get_file_id(remote_path, local_path, etag)?;
         let file_id = file_id.or(recorded_id.as_deref()).unwrap_or(&info.file_id);
         let is_superseded = file_id != info.file_id || parse_etag_version(etag) < Some(info.version);
         match self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await {
@@ -238,7 +241,7 @@ impl Downloader<'_> {
             && advance_base(&self.session.drive, &mut Some(base.etag), &refusal, self.options.timeout).await;
         if is_advanced {
             let base = BaseVersion { etag: info.etag.clone(), content_hash: base.content_hash };
-            self.records.set_file_id(local_path, &info.etag, &info.file_id)?;
+            self.records.set_file_id(remote_path, local_path, info)?;
             self.bases.set_base(remote_path, local_path, &base)?;
         }
         Ok(is_advanced)

@@ -194,7 +194,9 @@ impl Uploader<'_> {
         if base.is_some() || !self.is_recorded(remote_path, local_path)? {
             self.records.set_record(remote_path, local_path, self.records.get_record(remote_path, old_path)?)?;
         }
-        base.map_or(Ok(()), |base| self.bases.set_base(remote_path, local_path, &base))
+        let Some(base) = base else { return Ok(()) };
+        self.records.copy_file_id(remote_path, old_path, local_path, &base.etag)?;
+        self.bases.set_base(remote_path, local_path, &base)
     }
 
     /// Forgets that `remote_path` had a copy at `local_path`.
@@ -472,7 +474,7 @@ impl Uploader<'_> {
 
     fn set_base(&self, item: &UploadItem, version: &VersionInfo, digest: ContentDigest) -> Result<()> {
         let base = BaseVersion { etag: version.etag.clone(), content_hash: digest.hash.into() };
-        self.records.set_file_id(&item.local_path, &version.etag, &version.file_id)?;
+        self.records.set_file_id(&item.remote_path, &item.local_path, version)?;
         self.bases.set_base(&item.remote_path, &item.local_path, &base)
     }
 }

@@ -192,6 +192,15 @@ async fn edit_of_older_content_in_the_fetched_file_leaves_a_conflict_copy() -> R
 }
 
 #[tokio::test]
+async fn copy_that_was_saved_at_two_paths_is_replaced_without_a_backup() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("mkdir job; echo first > job/plan; meshdrive put -r job; meshdrive put -r job archive").await?;
+    ben.run_script("meshdrive mv job done; echo second | meshdrive put - job/plan").await?;
+    assert_eq!(ana.run_script("meshdrive get -r --consistency latest job >&2; cat job/*").await?, "second\n");
+    Ok(())
+}
+
+#[tokio::test]
 async fn edit_of_older_content_after_a_saved_chmod_leaves_a_conflict_copy() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     let fetch = "meshdrive get -r --consistency latest job";
