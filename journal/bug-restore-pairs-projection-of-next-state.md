@@ -8,6 +8,8 @@ Found by model-run independent testing of 9eac810.
 
 **Fix.** The rule covers the `.prj` and `.cpg` too. A spatial index that was saved alone during the period is left out, since programs work without one.
 
+Independent testing of that fix found two more inputs: a `.prj` or `.cpg` that only the next state has, and one that is saved alone before a transaction of the other parts. Both are refused now.
+
 **Cost.** More restores by version need `--at`, and an index may have to be built again.
 
-**Test.** `version_never_selects_the_projection_or_index_of_the_next_state`.
+**Tests.** `version_never_selects_the_projection_or_index_of_the_next_state`, `part_that_was_saved_alone_before_the_next_state_is_not_restored_with_the_old_one`.

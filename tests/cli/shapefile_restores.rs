@@ -118,3 +118,21 @@ async fn version_never_selects_a_half_deleted_state() -> Result<()> {
     assert_eq!(ana.run_script(PRINT_PARTS).await?, "a.dbf first\na.shp first\na.shx first\n");
     Ok(())
 }
+
+#[tokio::test]
+async fn part_that_was_saved_alone_before_the_next_state_is_not_restored_with_the_old_one() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "save() { text=$1; shift; for name; do echo $text > $name; done; meshdrive put --force --atomic \"$@\" job/; }
+        save first a.shp a.dbf; save second a.cpg; save second a.shp
+        save first b.shp b.dbf b.prj; save second b.prj; save second b.shp b.dbf
+        save first c.shp c.dbf; save second c.qix; save second c.shp c.dbf; meshdrive restore job/c.shp 1",
+    )
+    .await?;
+    for (stem, extension) in [("a", "cpg"), ("b", "prj")] {
+        let error = ana.run_failing_script(&format!("meshdrive restore job/{stem}.shp 1"), 2).await?;
+        assert_contains(&error, &[&format!("versions of job/{stem}.{extension}")]);
+    }
+    assert!(ana.run_script(PRINT_PARTS).await?.ends_with("b.shp second\nc.dbf first\nc.shp first\n"));
+    Ok(())
+}

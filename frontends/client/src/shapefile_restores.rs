@@ -157,9 +157,11 @@ async fn find_sources(
     };
     let Some(successor) = histories[name.index].iter().rfind(is_successor) else { return Ok(select_state(i64::MAX)) };
     // The last state with `source` undoes the fewest changes. A part that was saved alone may belong to the next one.
-    let (end_ns, last_state) = (successor.saved_ns, select_state(successor.saved_ns - 1));
+    let (end_ns, mut last_state) = (successor.saved_ns, select_state(successor.saved_ns - 1));
     let is_settled = |info: &VersionInfo| info.saved_ns <= start_ns || is_in_transaction(info);
-    if is_in_transaction(successor) && last_state.iter().take(RECORD_PART_COUNT).flatten().all(is_settled) {
+    // Programs work without an index, so one that may belong to the next state is left out.
+    last_state[FIRST_INDEX_PART..].iter_mut().for_each(|part| *part = part.take().filter(is_settled));
+    if is_in_transaction(successor) && last_state.iter().flatten().all(is_settled) {
         return Ok(last_state);
     }
     let select_period =
@@ -167,7 +169,10 @@ async fn find_sources(
     let histories = Vec::from_iter(histories.iter().map(select_period));
     let is_shapefile = histories[MAIN_PART].iter().any(is_file);
     for index in (0..FIRST_INDEX_PART).filter(|index| is_shapefile && *index != name.index) {
-        if !has_one_content(drive, &histories[index], options).await? {
+        // An optional part that was added alone may belong to either state.
+        let first_file = histories[index].iter().rfind(|info| is_file(info));
+        let is_added_alone = index >= RECORD_PART_COUNT && first_file.is_some_and(|info| !is_settled(info));
+        if is_added_alone || !has_one_content(drive, &histories[index], options).await? {
             return Err(DriveError::InvalidRequest(format!(
                 "the parts of this shapefile were saved one at a time, and version {} of {} has existed with several \
                  versions of {}; restore it to a time instead",
@@ -175,12 +180,10 @@ async fn find_sources(
             )));
         }
     }
-    // An index that was deleted as outdated stays deleted, and one that may belong to the next state is left out.
-    let select_version = |(index, versions): (usize, &PartVersions)| match index < FIRST_INDEX_PART {
-        true => versions.iter().find(|info| is_file(info)).cloned(),
-        false => versions.first().filter(|info| is_file(info) && is_settled(info)).cloned(),
-    };
-    Ok(histories.iter().enumerate().map(select_version).collect())
+    for (part, versions) in last_state.iter_mut().zip(histories).take(FIRST_INDEX_PART) {
+        *part = versions.into_iter().find(is_file);
+    }
+    Ok(last_state)
 }
 
 /// Returns whether all files among `versions` have the same bytes. Each upload gives them another `content_id`.
