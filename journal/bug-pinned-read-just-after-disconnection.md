@@ -7,6 +7,6 @@
 **Fix.** A `GET` whose fetch fails answers with the pinned version, under the rule of the visibility filter: it is `offline` or has `prefer_pinned`, and no client has got newer content. It does not if it names a version or an etag.
 Choosing again by liveness was rejected, since a short timeout ends before the servers count as dead.
 
-**Cost.** Such a read answers only after its timeout. A client that first asks for the version and then names it, as `cat` does, still fails once.
+**Cost.** Such a read answers only after its timeout. A client that first asks for the version and then names it, as `cat` does, still fails once (`offline_cat_fails_just_after_disconnection.py`).
 
 **Test.** `offline_read_just_after_a_disconnection_gets_the_pinned_version`.
