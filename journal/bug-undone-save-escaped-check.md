@@ -9,7 +9,7 @@ on a rotated backup disk, or if an earlier release had fetched it.
 
 **Fix.** The check runs where a copy is replaced, and a copy counts as saved only if the drive confirms its version (`src/version_checker.rs`). `get` records the version of each
 content that it has written at a path. Without a file ID, it looks for the etag in the path's history. If the lookup fails, `sync` waits, and `get` tries the file again or fails. Through a server that is cut off, `get` keeps the copy.
-A record that no acceptor has counts as missing, so that `sync` does not wait for ever.
+After a failed lookup the history is asked, which also answers if the record is lost.
 
 One exception remains: a laptop that cannot ask the servers replaces a copy by a later version. It disconnects from restored servers, so it has such a version only after its
 `state/` was replaced, and the documented first step is to copy its files.
@@ -24,6 +24,8 @@ of each changed file on a rotated backup disk, or in a replaced directory if no 
 
 **Regressions of the first fix.** It kept the copy after every failed lookup, so a restart of the peer during `get -r` left 40 needless copies of 600 files.
 Model-run independent testing found that a `put` to a second path replaced the recorded file ID, which left needless copies in a replaced directory. It is now kept for each pair of paths.
+It also found that a timeout between two answers of a quorum counted as proof of a lost record, so two outages made `sync` save a deleted file again; and that each offline `get` waited 3 s.
+Only an answer counts now, and a laptop that reaches no server makes no lookup.
 
 **Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
 
