@@ -8,6 +8,7 @@ Found by model-run independent testing of 9eac810.
 
 **Fix.** The first call notes the file's epoch in the internal log of its key, and each call ends only the lease with that epoch. A request ID on the release would not cover a first call that found no lease.
 
-**Cost.** A keyed forced release adds one record and three round trips.
+**Cost.** A keyed forced release adds one record and three round trips. Like a keyed tree request, it fails while the shard of the internal logs has no quorum, as independent testing showed
+(`keyed_forced_release_needs_unrelated_shard.py`, expected to fail). That is kept, because the old fault ended a colleague's lease. `meshdrive unlock` sends no key.
 
 **Test.** `the_keyed_retry_of_a_forced_release_ends_no_later_lease`.
