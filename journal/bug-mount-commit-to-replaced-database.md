@@ -6,6 +6,6 @@ Model-run independent testing found it. `rsync` replaced a database that a conne
 
 **Fix.** A connection's commit to such a file fails, in every journal mode.
 
-**Cost.** A program cannot go on writing a database that it has deleted, which a local disk allows without a journal file.
+**A regression of the fix.** GDAL 3.7 deletes a scratch database and goes on writing it. A file that a process deletes while it has it open is now exempt (`program_writes_a_scratch_database_that_it_has_deleted`).
 
 **Test.** `commit_fails_after_another_program_has_replaced_the_database`.

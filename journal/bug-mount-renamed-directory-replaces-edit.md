@@ -6,8 +6,10 @@ Model-run independent testing noted it as a lead. With `cp -r` in place of `mv`,
 
 **Fix.** Before such a rename, each file whose new path the mount has vacated is judged as a creation there. Its conflict copy is saved in the renamed directory first, so a failure loses nothing. A shapefile is copied whole. Git's own files get no copy, which git would take for a broken reference.
 
+**A regression of the fix.** A later rename to the same path judged the same removals again, and left copies. A rename now ends them, and only the bases of the removed file itself select it.
+
 **Limit.** The mount knows its last 65,536 removals, and none from before its start. A file that the new directory lacks is only deleted.
 
 **Cost.** A few requests for each removed file of which the user knows another version. The mount's other changes wait meanwhile.
 
-**Test.** `stale_directory_that_is_renamed_to_a_removed_one_gets_conflict_copies`.
+**Test.** `stale_directory_that_is_renamed_to_a_removed_one_gets_conflict_copies`. `directory_that_returns_to_its_path_gets_no_copy_of_an_earlier_removal` shows the regression.

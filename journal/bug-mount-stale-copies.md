@@ -17,7 +17,7 @@ Users who took turns with `perl -i.old` were refused because of their own earlie
 **Open.** Ana saves a file, Ben replaces it, and Ana saves it again, without ever reading it. Ben may have edited her version, and the copy is needed. Or both generate the file, and it is needless. Her mount sees the same calls and unrelated bytes in both cases.
 So content that cannot be compared leaves a copy. Text in which Ben has changed existing lines leaves none without proof, because a user who has never read a file may replace it.
 
-After `cp`, a colleague's append and `sed -i`, the same `cp` also leaves no copy. Keeping the first version as a candidate was tried and undone, because an edit that returned to that content left copies of the user's own versions. [A later fix](bug-mount-erased-bases.md) covers it.
+After `cp`, a colleague's append and `sed -i`, the same `cp` also leaves no copy. Keeping the first version as a candidate was tried and undone, because an edit that returned to that content left copies of the user's own versions. [A second attempt](bug-mount-erased-bases.md) was undone too.
 
 **Cost.** The first save of a file that the user has read takes its history. `VACUUM`, as the user's first change after reading an older version, leaves a needless copy. In WAL mode so does the first `VACUUM` or `cp` after any commits.
 

@@ -4,7 +4,9 @@ Model-run independent testing found both, as regressions of [the rule for `.back
 
 **Cause.** These commits rewrite every page, as a stale backup does, and a comparison of pages proves nothing after that.
 
-**Fix.** If the new content has a later schema cookie, the three versions are compared by their rows, their schema and two header fields. A save that has every addition and every removal of the colleague leaves no copy.
+**Fix.** If the new content has a later schema cookie, the three versions are compared by their rows, their schema and two header fields. A save leaves no copy if it has every row that the colleague has added, and none that the newest version lacks.
+
+**A regression of the fix.** At first any other row was allowed. An independent test then undid a colleague's `DELETE` with a stale copy whose rows had one more column.
 
 **Limit.** As for all comparisons, a database over 8 MiB still leaves the copy.
 

@@ -393,11 +393,14 @@ async fn commit_on_the_newest_version_that_rewrites_every_page_leaves_no_conflic
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     let rows = "CREATE TABLE sites(data); INSERT INTO sites SELECT randomblob(100) FROM generate_series(1, 500)";
     let (deletion, note) = ("DELETE FROM sites WHERE rowid % 2 = 0", "CREATE TABLE notes AS SELECT 1 AS text");
+    let add_column = ".system sqlite3 copy 'ALTER TABLE sites ADD COLUMN note'\n.restore copy\n";
+    std::fs::write(ana.get_path("add-column"), add_column)?;
     for (name, setting, colleagues_change, own_change) in [
         ("vacuum", "journal_mode = delete", deletion, "VACUUM"),
         ("logged", "journal_mode = wal", deletion, "VACUUM"),
         ("shrunk", "auto_vacuum = full", note, "DROP TABLE sites"),
         ("stale-deletion", "journal_mode = delete", deletion, ".restore copy"),
+        ("stale-column", "journal_mode = delete", deletion, ".read add-column"),
         ("stale-setting", "journal_mode = delete", "PRAGMA user_version = 2", ".restore copy"),
         ("stale-index", "journal_mode = delete", "CREATE INDEX by_data ON sites(data)", ".restore copy"),
     ] {
@@ -408,7 +411,7 @@ async fn commit_on_the_newest_version_that_rewrites_every_page_leaves_no_conflic
         ana.run_script(&format!("{prefix} '{own_change}'")).await?;
     }
     let copies = ben.run_script("meshdrive ls --consistency latest | grep version | cut -d ' ' -f 1").await?;
-    assert_eq!(copies, "stale-deletion\nstale-index\nstale-setting\n");
+    assert_eq!(copies, "stale-column\nstale-deletion\nstale-index\nstale-setting\n");
     Ok(())
 }
 
@@ -507,5 +510,40 @@ async fn commit_to_a_log_fails_if_its_save_fails_under_a_live_lease() -> Result<
     for output in futures::future::try_join_all(commits).await? {
         assert_contains(&output, &["disk I/O error"]);
     }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn connection_runs_vacuum_on_a_version_that_another_connection_has_read_first() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mode = ("delete", "full");
+    let wait_for_release = "meshdrive lock --wait delete-full.db -- true; meshdrive ls --consistency latest; sleep 0.1";
+    let (mut first, mut second) = (Connection::open(&ana, mode).await?, Connection::open(&ana, mode).await?);
+    assert_eq!(first.insert_row("ana").await?, "");
+    ben.run_script(wait_for_release).await?;
+    for author in ["ben", "cy"] {
+        ben.run_script(&format!("sqlite3 drive/delete-full.db \"INSERT INTO points VALUES ('{author}', '')\"")).await?;
+        ana.run_script(wait_for_release).await?;
+        let reader = if author == "ben" { &mut first } else { &mut second };
+        assert_contains(&reader.run_sql(CHECK).await?, &[author]);
+    }
+    assert_eq!(first.run_sql("VACUUM;").await?, "");
+    assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "delete-full.db\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE and Python"]
+async fn program_writes_a_scratch_database_that_it_has_deleted() -> Result<()> {
+    let (_fleet, ana, _ben) = launch_mounted_drive().await?;
+    let program = "import os, sqlite3
+connection = sqlite3.connect('drive/scratch', isolation_level=None)
+connection.executescript('PRAGMA journal_mode = off; CREATE TABLE points(id)')
+os.unlink('drive/scratch')
+connection.executescript('INSERT INTO points VALUES (1); INSERT INTO points VALUES (2)')
+print(connection.execute('SELECT count(*) FROM points').fetchone()[0])";
+    std::fs::write(ana.get_path("program"), program)?;
+    assert_eq!(ana.run_script("/usr/bin/python3 program").await?, "2\n");
     Ok(())
 }

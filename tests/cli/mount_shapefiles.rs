@@ -357,6 +357,8 @@ async fn part_that_a_shell_has_opened_for_a_killed_program_is_not_saved() -> Res
         ben.run_script("meshdrive lock --wait sites.shp -- true").await?;
         assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.dbf").await?, expected_content, "{code}");
     }
+    ana.run_script("{ perl -e 'kill 15, $$' || /bin/echo -n 2; } > drive/sites.dbf").await?;
+    assert_eq!(ben.run_script("meshdrive cat --consistency latest sites.dbf").await?, "2");
     Ok(())
 }
 

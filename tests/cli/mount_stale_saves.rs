@@ -736,30 +736,6 @@ async fn save_under_the_old_name_of_a_renamed_file_keeps_its_base() -> Result<()
 }
 
 #[tokio::test]
-#[ignore = "needs FUSE and rsync"]
-async fn stale_copy_of_an_unread_save_leaves_a_conflict_copy_after_the_users_own_edit() -> Result<()> {
-    let (_fleet, ana, ben) = launch_mounted_drive().await?;
-    let commands = COPY_BACK_COMMANDS.iter().filter(|command| !command.starts_with("rsync --inplace"));
-    for (index, command) in commands.enumerate() {
-        for is_current in [false, true] {
-            let name = format!("notes-{index}-{is_current}");
-            ana.run_script(&format!("echo one two > {name}; cp {name} drive")).await?;
-            save_for_reader(&ben, &ana, &name, r"one two\nben\n").await?;
-            let fetch = if is_current { "cp drive/$name .; sed -i '/ben/d' $name" } else { ":" };
-            let save = format!("echo ana >> $name; cp $name backup; {command}; cp backup $name");
-            ana.run_script(&format!("name={name}; sed -i 1ititle drive/$name; {fetch}; {save}; {save}")).await?;
-            let mut copies = list_conflict_copies(&ben).await?;
-            copies.retain(|copy_name| copy_name.starts_with(&name));
-            assert_eq!(copies.len(), usize::from(!is_current), "{command}: {copies:?}");
-            if let Some(copy_name) = copies.first() {
-                assert_eq!(read_latest(&ben, copy_name).await?, "title\none two\nben\n");
-            }
-        }
-    }
-    Ok(())
-}
-
-#[tokio::test]
 #[ignore = "needs FUSE"]
 async fn users_take_turns_to_read_and_rotate_a_log() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
@@ -770,5 +746,48 @@ async fn users_take_turns_to_read_and_rotate_a_log() -> Result<()> {
     }
     assert_eq!(ben.run_script("meshdrive ls --consistency latest").await?, "log\nlog.1\n");
     assert_eq!(read_latest(&ben, "log.1").await?, "5\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn overwrite_after_the_users_own_edit_of_the_newest_version_leaves_no_conflict_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("echo one > drive/notes").await?;
+    save_for_reader(&ben, &ana, "notes", r"one\nben\n").await?;
+    ana.run_script("sed -i '$aana' drive/notes").await?;
+    ana.run_script("echo new > drive/notes").await?;
+    assert_eq!(list_conflict_copies(&ben).await?, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn directory_that_returns_to_its_path_gets_no_copy_of_an_earlier_removal() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let refresh = "meshdrive ls -r --consistency latest >&2; cd drive";
+    ana.run_script("mkdir drive/job; echo draft > drive/job/plan").await?;
+    ben.run_script(&format!("{refresh}; mkdir new; echo final > new/plan; rm -r job; mv new job; cat job/plan"))
+        .await?;
+    ben.run_script("cd drive; mv job done; mv done job").await?;
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest job").await?, "plan\n");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn stale_draft_with_a_long_history_of_a_colleagues_appends_is_no_rotation() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    for (user, script) in [
+        (&ben, "echo one > draft; mv draft final"),
+        (&ana, "cp final ~/buffer"),
+        (&ben, "echo one correction > draft; mv draft final"),
+        (&ana, "cp ~/buffer draft"),
+        (&ben, "for number in $(seq 70); do echo $number >> draft; done"),
+        (&ana, "mv draft final || :"),
+        (&ben, "grep correction final*"),
+    ] {
+        user.run_script(&format!("meshdrive ls --consistency latest; cd drive; {script}")).await?;
+    }
     Ok(())
 }

@@ -142,6 +142,8 @@ pub struct InodeState {
     pub metadata: Metadata,
     /// Whether this mount deleted or replaced the file. Its changes are then never saved.
     pub is_detached: bool,
+    /// Whether a process has deleted the file while it had it open, and so expects no save of its changes.
+    pub is_scratch_file: bool,
     /// Whether the lock of the writer is held only by an `open` that waits for the lease.
     pub is_awaiting_lease: bool,
     /// The unsaved edit as which a failed rename has kept this file. A repetition keeps no second copy.
@@ -163,6 +165,7 @@ impl InodeState {
             reserved_file_id: None,
             metadata,
             is_detached: false,
+            is_scratch_file: false,
             is_awaiting_lease: false,
             kept_copy: None,
             has_other_serial_numbers: false,

@@ -208,6 +208,18 @@ mod tests {
         assert_ne!(infer_ancestry(&older, &newest, &edit_range(&newest, 5000..5100)), Some(Older));
     }
 
+    /// A diff that is quadratic in a run of equal tokens took 47 s, and a linear one takes 0.1 s.
+    #[test]
+    fn comparison_of_a_long_run_of_zeros_ends() {
+        let mut older = vec![0; 1 << 16];
+        StdRng::seed_from_u64(1).fill(&mut older[..]);
+        let newest = [&older[..], &[0; 1 << 16], &older[..64]].concat();
+        let edited = [b"x", &newest[1..], &vec![0; 7 << 20], b"x"].concat();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(infer_ancestry(&older, &newest, &edited)));
+        assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(20)), Ok(Some(Newest)));
+    }
+
     /// Inserts or replaces one line, whose last word is `author`, or deletes one.
     fn edit_lines(lines: &[String], author: &str, random: &mut StdRng) -> Vec<String> {
         let (mut lines, index) = (lines.to_vec(), random.random_range(0..lines.len()));

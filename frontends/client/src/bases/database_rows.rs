@@ -19,8 +19,8 @@ const TABLE_QUERIES: &str = r#"
 const METADATA_QUERIES: [&str; 3] =
     ["SELECT type, name, sql FROM sqlite_schema", "PRAGMA user_version", "PRAGMA application_id"];
 
-/// Returns whether `edited` has a later schema than `newest`, as after `VACUUM`, and has added and removed every row and
-/// every object of the schema that `newest` has added to or removed from `older`.
+/// Returns whether `edited` has a later schema than `newest`, as after `VACUUM`, has only rows and objects of the schema
+/// that `newest` has, and has all that `newest` has added to `older`. Any other row could be a changed one that was deleted.
 pub(super) fn has_all_row_changes(older: &[u8], newest: &[u8], edited: &[u8]) -> bool {
     let [newest_cookie, edited_cookie] =
         [newest, edited].map(|bytes| bytes.get(SCHEMA_COOKIE_RANGE.start as usize..SCHEMA_COOKIE_RANGE.end as usize));
@@ -29,11 +29,8 @@ pub(super) fn has_all_row_changes(older: &[u8], newest: &[u8], edited: &[u8]) ->
         return false;
     }
     let [Ok(older), Ok(newest), Ok(edited)] = [older, newest, edited].map(count_rows) else { return false };
-    older.keys().chain(newest.keys()).all(|hash| {
-        let [older_count, newest_count, edited_count] = [&older, &newest, &edited].map(|counts| counts.get(hash));
-        let change = newest_count.cmp(&older_count);
-        change.is_eq() || edited_count.cmp(&newest_count) != change.reverse()
-    })
+    edited.iter().all(|(hash, count)| Some(count) <= newest.get(hash))
+        && newest.iter().all(|(hash, count)| Some(count) <= older.get(hash) || edited.get(hash) == Some(count))
 }
 
 /// Returns how often each row occurs in `database`, by a hash of its table and its values. `VACUUM` changes row IDs.

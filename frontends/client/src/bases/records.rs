@@ -219,23 +219,6 @@ impl FileBases {
         }
     }
 
-    /// Returns the last save in the user's `earlier` bases, if a colleague has saved between it and their newest change.
-    pub fn find_superseded_save<'a>(&self, earlier: &'a Bases) -> Option<&'a String> {
-        let first_own_version = parse_etag_version(&self.user.own_changes.as_ref()?.0)?;
-        earlier
-            .held_etag
-            .as_ref()
-            .filter(|etag| parse_etag_version(etag).is_some_and(|version| version < first_own_version))
-    }
-
-    /// Makes the user's save with `etag` count like a superseded read, unless the program or the user may have a later
-    /// version: by the program's own read or save, or by any read since the user's last save.
-    pub fn add_superseded_save(&mut self, etag: &str) {
-        if !self.program.has_read && self.program.held_etag != self.user.held_etag && self.user.read_etags.is_empty() {
-            self.user.superseded_etag.get_or_insert_with(|| etag.to_owned());
-        }
-    }
-
     /// Returns whether the user has read the version with `etag` since their last save, or has saved it.
     pub fn is_known_to_user(&self, etag: &str) -> bool {
         self.user.iterate_etags().any(|known_etag| known_etag == etag)

@@ -140,8 +140,7 @@ impl Volume {
         current: Option<&VersionInfo>,
         content: &NewContent,
     ) -> DriveResult<Option<ConflictCopy>> {
-        let mut bases = self.get_inherited_bases(caller, path, file_id, current.map(|current| &*current.etag));
-        self.add_superseded_save(file_id, &mut bases);
+        let bases = self.get_inherited_bases(caller, path, file_id, current.map(|current| &*current.etag));
         let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
         if self.has_only_partial_read(&bases) {
             verdict.record_partial_read();

@@ -9,7 +9,7 @@ use meshdrive_client::retry_write;
 use meshdrive_core::interface::{Attributes, Drive, DriveError, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 
-use super::{Volume, get_current_time};
+use super::{OpenFile, Volume, get_current_time};
 use crate::error::MountResult;
 use crate::inodes::Inode;
 use crate::processes::{Caller, has_loaded_library, identify_caller};
@@ -109,6 +109,10 @@ impl Volume {
                 writer.remove_ended_lease();
             }
         }
+        let is_callers =
+            |file: &Arc<OpenFile>| (file.inode.number, file.opener.process) == (inode.number, caller.process);
+        let is_scratch_file = self.open_files.lock().values().any(is_callers);
+        inode.state.lock().is_scratch_file = is_scratch_file;
         self.kernel_entries.remove_entry(inode.number);
         self.inodes.lock().detach_inode(&inode);
         if let Some(writer) = writer_slot.as_mut() {

@@ -222,7 +222,7 @@ impl Volume {
         };
         let earlier_version = versions.iter().find(|version| !is_colleagues_write(version));
         Ok(earlier_version
-            .is_none_or(|version| version.moved_to.as_ref().is_some_and(|path| path.fold() == replaced.path.fold())))
+            .is_some_and(|version| version.moved_to.as_ref().is_some_and(|path| path.fold() == replaced.path.fold())))
     }
 
     /// Returns the last versions at the path of `current`, newest first.

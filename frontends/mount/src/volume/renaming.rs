@@ -270,6 +270,9 @@ impl Volume {
         }
         let request = MoveRequest { from, to, from_etag: Some(etag), ..MoveRequest::default() };
         let result = self.commit_move(new_parent, &request).await.map(|version| {
+            if request.from.fold() != request.to.fold() {
+                self.clear_removals(&request.to);
+            }
             self.record_directory_move(&request.from, &request.to, &version.etag);
             source.set_saved_version(version);
             let mut inodes = self.inodes.lock();

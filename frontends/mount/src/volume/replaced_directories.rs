@@ -33,7 +33,7 @@ impl Volume {
             else {
                 continue;
             };
-            let bases = self.get_inherited_bases(caller, &path, &removal.file_id, None);
+            let bases = self.bases.get_bases(caller.process, &removal.file_id);
             let has_other_base =
                 bases.has_saved_other_version(&removal.etag) || bases.find_older_base(&removal.etag).is_some();
             if has_other_base && !is_repository_path(&path) {
@@ -44,6 +44,12 @@ impl Volume {
             }
         }
         Ok(())
+    }
+
+    /// Forgets the removals below `directory`, whose path another directory has taken.
+    pub(super) fn clear_removals(&self, directory: &DrivePath) {
+        let prefix = directory.fold() + "/";
+        self.removed_files.lock().retain(|folded_path, _| !folded_path.starts_with(&prefix));
     }
 
     /// Judges the file at `source_path` as the successor of the version that `removal` has removed at `path`.
@@ -67,7 +73,7 @@ impl Volume {
             ConflictCopy::save_version(&self.drive, &version, self.timeout).await?;
         }
         self.invalidate_listing_of(&source.path);
-        // A later rename to the same path does not displace that version again.
+        // The repetition of a rename that fails saves no second copy.
         self.removed_files.lock().remove(&path.fold());
         Ok(())
     }

@@ -16,7 +16,7 @@ use fuser::Errno;
 use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::database::Database;
-use crate::inodes::{Inode, Writer};
+use crate::inodes::{Inode, InodeState, Writer};
 use crate::sqlite::{DATABASE_LOCK_RANGE, SCHEMA_COOKIE_RANGE, Sidecar, names_super_journal, read_stated_size};
 use crate::volume::{ContentChange, OpenFile, Volume};
 
@@ -249,11 +249,11 @@ impl Volume {
         main: &Arc<Inode>,
         writer: &mut Writer,
     ) -> MountResult<()> {
-        let is_detached = main.state.lock().is_detached;
+        let InodeState { is_detached, is_scratch_file, .. } = main.get_state();
         let (caller, has_active_journal, is_diverged) = {
             let state = database.state.lock();
             // A deleted or replaced file is not saved. SQLite itself refuses to write one only if it creates a journal.
-            let is_lost_commit = is_detached && !state.connected_processes.is_empty();
+            let is_lost_commit = is_detached && !is_scratch_file && !state.connected_processes.is_empty();
             (state.caller, state.has_active_journal, state.is_diverged || is_lost_commit)
         };
         if has_active_journal || !writer.has_changes() {

@@ -83,6 +83,10 @@ impl Volume {
             self.locks.try_set_lock(&FileLock { lock_type: LockType::Unlock, ..request.clone() })?;
             return Err(error);
         }
+        // The transaction reads the leased version, but perhaps only from pages that the kernel has cached for another.
+        if is_transaction_start && sidecar.is_none() {
+            self.record_read(&*self.get_open_file(request.handle)?).await;
+        }
         commit_result
     }
 

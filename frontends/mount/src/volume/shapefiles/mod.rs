@@ -467,20 +467,21 @@ impl Volume {
 
     /// Handles the `close` of a writable descriptor of a part.
     pub(super) async fn flush_part(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
-        let is_still_open = self.is_still_open(file).await;
-        let is_interrupted =
-            if is_still_open { is_interrupted_child(thread_id, file).await } else { is_killed(thread_id).await };
-        if is_still_open && !is_interrupted {
+        if self.is_still_open(file).await {
+            if is_interrupted_child(thread_id, file).await
+                && let Some(writer) = file.inode.writer.write().await.as_mut()
+            {
+                writer.interrupted_key.clone_from(&writer.change_key);
+            }
             return Ok(());
         }
+        let is_interrupted = is_killed(thread_id).await
+            || file.inode.writer.read().await.as_ref().is_some_and(|writer| writer.is_interrupted());
         let Some(mut guard) = self.lock_edit_of(&file.inode).await else { return Ok(()) };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
         if is_interrupted {
             edit.failure
                 .get_or_insert(DriveError::Unavailable("a signal ended the program during the edit".to_owned()));
-        }
-        if is_still_open {
-            return Ok(());
         }
         let is_closed =
             |index: &usize| edit.parts[index].as_ref().is_some_and(|inode| inode.number == file.inode.number);
