@@ -6,15 +6,17 @@
 
 **Cause.** A save kept the reservation for its body through the resolution of its path, its early check and its commit.
 
-**Fix.** In those waits it checks every 0.5 s whether that share is exhausted. It then reserves only the chunk that it still buffers, in the share of inline uploads, for which nobody waits. The two cases take 0.2 s and 6.5 s.
+**Fix.** In those waits it checks every 0.5 s whether that share is exhausted and its shard, or during the resolution the root directory's, has no live quorum. It then reserves only the chunk that it still buffers, in the share of inline uploads, for which nobody waits. The two cases take 0.2 s and 6.5 s.
 
 | Other option | Why not |
 | --- | --- |
+| The same for any long wait (built first) | Model-run independent testing found that it started more saves than a slow uplink carries, so that up to half of 100 saves of 1 MB failed. |
 | Dropping the reservation | 1,024 waiting saves would keep 1 GiB outside the budget. |
 | A deadline for the reservation | It would fail saves that wait behind others which make progress. |
 
 **Cost.** While such saves fill that share, saves of 1 to 4 MiB are streamed. The budget is unchanged.
 
-**Test.** `large_saves_that_wait_for_a_shard_without_a_quorum_do_not_exhaust_the_memory_budget`.
+**Tests.** `large_saves_that_wait_for_a_shard_without_a_quorum_do_not_exhaust_the_memory_budget`, `waiting_saves_give_up_an_exhausted_share_only_without_a_quorum`.
 
 **Open.** About 100 waiting saves of 1 MiB or more fill both shares. `many_offline_saves_exceed_timeout.py` shows that.
+By reading, a save also keeps its reservation while it resolves a path through another directory whose shard has no quorum.

@@ -48,7 +48,6 @@ define_request!(FragmentRequest, SEND_FRAGMENT, (), |request| match &request.pus
     _ if request.count <= MAX_SHORT_FRAGMENT_COUNT => Priority::Interactive,
     _ => Priority::LongInteractive,
 });
-define_request!(TopUpRequest, TOP_UP_UPLOAD, bool, |_| Priority::Bulk);
 define_request!(StoreDeltaRequest, STORE_DELTA, (), |_| Priority::Interactive);
 define_request!(ListDeltaRequest, LIST_DELTA, Option<Vec<ObjectId>>, |_| Priority::Interactive);
 define_request!(FetchRequest, FETCH_OBJECTS, Vec<Bytes>, |request| request.priority);
@@ -98,16 +97,6 @@ pub struct StoreFailure {
     pub peer: PeerId,
     /// `None` if the server did not answer.
     pub error: Option<StorageError>,
-}
-
-/// Asks a holder of a streamed upload to fetch those of `ids` that it lacks, and to protect all from eviction. The reply is
-/// whether it has them.
-#[derive(Serialize, Deserialize)]
-pub struct TopUpRequest {
-    pub upload_id: UploadId,
-    pub file_key: FileKey,
-    pub sources: Placement,
-    pub ids: Vec<ObjectId>,
 }
 
 /// Asks a server to sync its share of a tree and to sign a receipt.

@@ -109,7 +109,6 @@ impl BlockService {
             PingReply { has_impaired_disk: block_service.store.is_impaired() }
         });
         environment.serve(&block_service, Self::handle_store);
-        environment.serve(&block_service, Self::handle_top_up);
         environment.serve(&block_service, Self::handle_receipt);
         environment.serve(&block_service, Self::handle_fragment);
         environment.serve(&block_service, Self::handle_store_delta);

@@ -244,27 +244,6 @@ fn holders_that_fail_during_an_upload_are_replaced_or_topped_up() {
 }
 
 #[test]
-fn upload_outlives_a_rolling_restart_that_empties_all_caches() {
-    let (mut cluster, writer) = (Cluster::start(3, 2, 1), PeerId(2));
-    let mut save = PendingSave::begin(cluster.get_peer(writer), None, LARGE_LENGTH);
-    cluster.run(save.add_bytes(LARGE_LENGTH * 5 / 8)).unwrap();
-    let servers = [0, 1, 3, 4, 6, 7].map(PeerId);
-    for server in servers {
-        cluster.run_for(Duration::from_secs(3));
-        cluster.wipe_peer(server);
-        cluster.run(save.add_bytes(LARGE_LENGTH / 16)).unwrap();
-    }
-    cluster.run_for(Duration::from_secs(3));
-    // The writer is asked last for a chunk, but keeps none beyond its cache quota.
-    cluster.simulation.set_message_filter(move |message| {
-        let is_fetch = message.method == Method::FETCH_OBJECTS && message.source == writer && message.is_reply;
-        if is_fetch && message.payload.len() >= crate::cluster::CHUNK_SIZE { Verdict::Drop } else { Verdict::Deliver }
-    });
-    let file = cluster.run(save.finish(cluster.get_peer(writer))).unwrap();
-    cluster.assert_replicated(writer, &file);
-}
-
-#[test]
 fn append_fails_if_the_chunks_of_its_base_are_lost() {
     let mut cluster = Cluster::start(2, 2, 1);
     let base = cluster.save_file(PeerId(2), None, 100);

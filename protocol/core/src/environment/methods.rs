@@ -119,7 +119,6 @@ declare_methods! {
     608 ANNOUNCE_OBJECTS: WritersAndServers,
     609 REGISTER_SUBSCRIPTION: Members,
     610 QUERY_PROGRESS: Members,
-    611 TOP_UP_UPLOAD: WritersAndServers,
     615 FETCH_RECENT_TREE: Members,
     620 SEND_FRAGMENT: WritersAndServers,
     630 STORE_DELTA: Writers,

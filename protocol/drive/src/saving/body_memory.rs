@@ -1,7 +1,7 @@
 //! Keeps the chunks that clients' saves buffer within the memory budget.
 //!
 //! A save reads its body only while it has a reservation. Long bodies take turns, and a slow client loses its exclusive
-//! period. So does a save that waits for a quorum while others need the memory.
+//! period. So does a save that has no live quorum while others need the memory.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -77,13 +77,19 @@ impl BodyMemory {
         (self.buffered_bytes, self.buffer_reservation) = (0, None);
     }
 
-    /// Waits for `reply` from other peers. If the share is exhausted meanwhile, it exchanges the exclusive period for a
-    /// reservation that blocks no other save.
-    pub async fn wait_for_quorum<T>(&mut self, environment: &Environment, reply: impl Future<Output = T> + Unpin) -> T {
+    /// Waits for `reply` from other peers. If the share is exhausted while `has_quorum` is false, it exchanges the exclusive
+    /// period for a reservation that blocks no other save. A save that is only slow keeps it, which limits the uplink's load.
+    pub async fn wait_for_quorum<T>(
+        &mut self,
+        environment: &Environment,
+        has_quorum: impl Fn() -> bool,
+        reply: impl Future<Output = T> + Unpin,
+    ) -> T {
         let exchange = pin!(async {
             while self.exclusive_period.is_some() {
                 environment.sleep(QUORUM_POLL_INTERVAL).await;
                 if self.get_share().is_exhausted()
+                    && !has_quorum()
                     && let Some(reservation) = self.budget.inline_uploads.try_reserve_bytes(self.buffered_bytes)
                 {
                     (self.exclusive_period, self.buffer_reservation) = (None, Some(reservation));

@@ -105,12 +105,16 @@ impl Chunker {
         self.first_chunk.as_deref().unwrap_or_default()
     }
 
-    /// Waits for `reply` from other peers, without keeping other saves from reading their bodies.
-    pub fn wait_for_quorum<T>(&mut self, reply: impl Future<Output = T>) -> impl Future<Output = T> {
+    /// Waits for `reply` from other peers. While `has_quorum` is false, it does not keep other saves from reading their bodies.
+    pub fn wait_for_quorum<T>(
+        &mut self,
+        has_quorum: impl Fn() -> bool,
+        reply: impl Future<Output = T>,
+    ) -> impl Future<Output = T> {
         let reply = Box::pin(reply);
         async move {
             match &mut self.memory {
-                Some(memory) => memory.wait_for_quorum(&self.environment, reply).await,
+                Some(memory) => memory.wait_for_quorum(&self.environment, has_quorum, reply).await,
                 None => reply.await,
             }
         }
@@ -265,6 +269,26 @@ mod tests {
         assert!(budget.long_bodies.is_exhausted());
         let read = environment.run_with_timeout(Duration::from_secs(20), read_body(create_frames(1).take(1).boxed()));
         simulation.block_on(read).unwrap();
+    }
+
+    #[test]
+    fn waiting_saves_give_up_an_exhausted_share_only_without_a_quorum() {
+        const CHUNK_BYTES: usize = 1 << 20;
+        for has_quorum in [true, false] {
+            let simulation = Simulation::new(1);
+            let (environment, budget) = (simulation.start_peer(PeerId(0)), Arc::<MemoryBudget>::default());
+            for _ in 0..60 {
+                let (body, budget) = (Bytes::from(vec![0; CHUNK_BYTES]).into(), Some(budget.clone()));
+                let save_environment = environment.clone();
+                environment.spawn(async move {
+                    let opening =
+                        Chunker::open(save_environment, body, &WriteMode::Replace, CHUNK_BYTES, Duration::MAX, budget);
+                    opening.await.unwrap().wait_for_quorum(|| has_quorum, std::future::pending::<()>()).await;
+                });
+            }
+            simulation.run_for(DEFAULT_TIMEOUT);
+            assert_eq!(budget.short_bodies.is_exhausted(), has_quorum);
+        }
     }
 
     #[test]

@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::environment::{Environment, MonotonicTime};
-use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
 use meshdrive_core::interface::{Body, Consistency, DriveError, DriveResult, FileReader, VersionInfo, WriteMode};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
@@ -133,13 +133,8 @@ impl FileSaver {
     ) -> DriveResult<VersionInfo> {
         let permit = self.consensus.proposer.admit_save(timeout).await;
         let permit = permit.map_err(|error| DriveError::Overloaded(error.to_string()))?;
-        let has_quorum = || {
-            let roster = self.roster.get_roster();
-            let shard = roster.get_shard(roster.get_directory_shard(file_key.directory));
-            shard.is_none_or(|shard| shard.get_acceptor_set().has_quorum(|server| self.liveness.is_live(server)))
-        };
         let quorum_loss = async {
-            while has_quorum() {
+            while self.has_live_quorum(file_key.directory) {
                 self.environment.sleep(QUORUM_CHECK_INTERVAL).await;
             }
         };
@@ -150,6 +145,13 @@ impl FileSaver {
                 save.await
             }
         }
+    }
+
+    /// Returns whether a quorum of the shard of `directory` is live.
+    fn has_live_quorum(&self, directory: DirectoryId) -> bool {
+        let roster = self.roster.get_roster();
+        let shard = roster.get_shard(roster.get_directory_shard(directory));
+        shard.is_none_or(|shard| shard.get_acceptor_set().has_quorum(|server| self.liveness.is_live(server)))
     }
 
     async fn acquire_permit(&self, timeout: Duration) -> DriveResult<SemaphorePermit<'_>> {

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 use meshdrive_blocks::transfer::UploadOptions;
 use meshdrive_consensus::paxos::QueueWait;
-use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
 use meshdrive_core::interface::{Attributes, Body, DriveResult, VersionInfo, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -63,9 +63,12 @@ impl FileSaver {
         let is_plain_append = mode == WriteMode::Append
             && (&options.base_etag, options.lease_epoch, options.attributes) == (&None, None, Attributes::default());
         let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
-        let mut write = chunker.wait_for_quorum(self.namespace.begin_early_write(path, base_rule, options)).await?;
+        // The resolution of each path begins in the root directory.
+        let has_root_quorum = || self.has_live_quorum(DirectoryId::ROOT);
+        let resolution = self.namespace.begin_early_write(path, base_rule, options);
+        let mut write = chunker.wait_for_quorum(has_root_quorum, resolution).await?;
         if is_large {
-            chunker.wait_for_quorum(write.wait_for_directories()).await?;
+            chunker.wait_for_quorum(has_root_quorum, write.wait_for_directories()).await?;
         }
         if write.is_saved() {
             declare_body(&mut write, &mode, &mut chunker).await?;
@@ -79,8 +82,9 @@ impl FileSaver {
             && !write.has_proposed_parent()
         {
             write.set_body(&mode, BodyDigest::compute(body));
+            let directory = write.get_file_key().directory;
             let append = self.append_across_moves(write, Bytes::copy_from_slice(body));
-            return chunker.wait_for_quorum(append).await;
+            return chunker.wait_for_quorum(|| self.has_live_quorum(directory), append).await;
         }
         // A large save is paced by its upload, and would hold a permit for too long.
         let (needs_permit, file_key) = (chunker.peek_whole_body().is_some(), write.get_file_key());
@@ -95,16 +99,17 @@ impl FileSaver {
         mut chunker: Chunker,
         is_large: bool,
     ) -> DriveResult<VersionInfo> {
-        let timeout = write.get_timeout();
+        let (timeout, directory) = (write.get_timeout(), write.get_file_key().directory);
+        let has_quorum = || self.has_live_quorum(directory);
         let is_small = chunker.get_length().is_some_and(|length| length <= MAX_SPECULATIVE_BYTES);
         let assumed_head = write.assume_new_file().filter(|_| is_small);
         let needs_lookup = assumed_head.is_some();
         let mut head = match assumed_head {
             Some(head) => head,
-            None => chunker.wait_for_quorum(write.predict_head()).await,
+            None => chunker.wait_for_quorum(has_quorum, write.predict_head()).await,
         };
         if is_large && self.needs_early_check(&write, &head, &mode, &mut chunker).await {
-            if let Some(earlier_commit) = chunker.wait_for_quorum(write.check_early()).await? {
+            if let Some(earlier_commit) = chunker.wait_for_quorum(has_quorum, write.check_early()).await? {
                 declare_body(&mut write, &mode, &mut chunker).await?;
                 return write.acknowledge_commit(&earlier_commit).await;
             }
@@ -119,7 +124,7 @@ impl FileSaver {
         loop {
             let file_key = write.get_file_key();
             let commit = self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing);
-            match chunker.wait_for_quorum(commit).await {
+            match chunker.wait_for_quorum(|| self.has_live_quorum(file_key.directory), commit).await {
                 Ok(saved) => return Ok(saved),
                 // It fails unless another write may have taken the name of a missing directory.
                 Err(error) => write.relocate_after(error).await?,

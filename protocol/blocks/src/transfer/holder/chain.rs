@@ -10,13 +10,10 @@ use meshdrive_core::environment::{MAX_CHAIN_LENGTH, MonotonicTime, TransportErro
 use meshdrive_core::ids::PeerId;
 use meshdrive_store::Protection;
 
-use super::receipts::TOP_UP_TIMEOUT;
 use crate::transfer::BlockService;
-use crate::transfer::download::Fetcher;
-use crate::transfer::messages::{MAX_REQUEST_ITEMS, PingRequest, StoreFailure, StoreRequest, TopUpRequest, UploadId};
+use crate::transfer::messages::{PingRequest, StoreFailure, StoreRequest, UploadId};
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::placement::is_behind_slow_link;
-use crate::transfer::policy::sources::Origin;
 
 /// The objects of an upload that sends nothing for this long become evictable.
 const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -54,15 +51,6 @@ impl BlockService {
             Err(error) => failures.push(StoreFailure { peer: self.environment.peer_id, error: Some(error) }),
         }
         failures
-    }
-
-    pub(crate) async fn handle_top_up(self: Arc<Self>, _sender: PeerId, request: TopUpRequest) -> bool {
-        let TopUpRequest { upload_id, file_key, sources, mut ids } = request;
-        ids.truncate(MAX_REQUEST_ITEMS);
-        let is_server = self.get_topology().is_server(self.environment.peer_id);
-        let Some(protection) = is_server.then(|| self.protect_upload(upload_id)).flatten() else { return false };
-        let origin = Origin { file_key, root: None, placement: sources, writer: None };
-        self.top_up(Fetcher { protection, ..Fetcher::for_holder(&self, origin, TOP_UP_TIMEOUT) }, &ids).await.is_ok()
     }
 
     /// Sends `object` to the servers of `chain`, and returns those that failed.

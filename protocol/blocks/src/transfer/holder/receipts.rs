@@ -18,7 +18,7 @@ use crate::transfer::policy::sources::Origin;
 /// A request is answered within this time, so that the writer can tell a long top-up from a lost message.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest wait without progress in a top-up.
-pub(super) const TOP_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const TOP_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Receipts that one server prepares at once.
 const MAX_PENDING_RECEIPTS: usize = 4096;
 

@@ -15,11 +15,10 @@ use crate::transfer::policy::sources::{Origin, SourceSelector};
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl UploadStream {
-    /// Announces new chunks periodically until the upload is closed, and checks whether a holder has restarted.
+    /// Announces new chunks periodically until the upload is closed.
     pub async fn announce_chunks(self: Arc<Self>) {
         let mut has_announced = false;
         loop {
-            self.start_top_ups();
             self.block_service.environment.sleep(ANNOUNCE_INTERVAL).await;
             let (ids, placement, is_closed) = {
                 let mut state = self.state.lock();

@@ -10,7 +10,6 @@ mod delta;
 mod export;
 mod receipts;
 mod stream;
-mod top_up;
 mod verification;
 
 use std::collections::BTreeMap;

@@ -15,7 +15,6 @@ use meshdrive_core::ids::{ObjectId, PeerId};
 use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
-use super::top_up::TopUps;
 use super::{RETRY_INTERVAL, UploadAttempt, UploadOptions};
 use crate::transfer::BlockService;
 use crate::transfer::download::Fetcher;
@@ -42,7 +41,7 @@ pub struct StreamState {
     /// Chunks that have reached their holders and are not announced yet. `None` if the upload is not announced.
     pub unannounced_ids: Option<Vec<ObjectId>>,
     pub is_closed: bool,
-    pub sent_ids: HashSet<ObjectId>,
+    sent_ids: HashSet<ObjectId>,
     failed_servers: BTreeSet<PeerId>,
     window: Window,
     /// Objects that wait for the memory budget. The upload takes no further one meanwhile.
@@ -59,8 +58,7 @@ pub struct UploadStream {
     pub id: UploadId,
     pub state: Mutex<StreamState>,
     is_striped: bool,
-    pub attempt: UploadAttempt,
-    pub top_ups: Mutex<TopUps>,
+    attempt: UploadAttempt,
     /// Keeps the index pages on this peer, and each chunk until a holder has it.
     protection: Arc<Protection>,
     changes: Event,
@@ -103,7 +101,6 @@ impl UploadStream {
             state: Mutex::new(state),
             is_striped,
             attempt: attempt.unwrap_or(UploadAttempt { id, is_resumed: false }),
-            top_ups: Mutex::default(),
             protection,
             changes: Event::new(),
         });

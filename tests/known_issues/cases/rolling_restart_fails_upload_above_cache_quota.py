@@ -1,16 +1,15 @@
-"""A restart of all servers fails an upload that is larger than the caches, because a restarted holder evicts what it has received.
+"""A rolling restart fails an upload that is larger than the caches, because a restarted holder evicts what it has received.
 
-Trigger: every peer has a cache of 1 MiB, and all servers restart at once while a laptop uploads 32 MB.
+Trigger: every peer has a cache of 1 MiB, and the servers restart in turn while a laptop uploads 30 MB.
 Expected: the upload is saved. With --control the caches have their default size.
 """
 
 import os
 import signal
-import time
 
 from operator_harness import IS_CONTROL, run_case
 
-PART_BYTES = 16_000_000
+PART_BYTES = 4_000_000
 
 
 def check_case(drive):
@@ -18,12 +17,11 @@ def check_case(drive):
     (laptop,) = drive.laptops
 
     def generate_body():
-        yield os.urandom(PART_BYTES)
-        time.sleep(3)
+        yield os.urandom(2 * PART_BYTES)
         for server in drive.servers:
             server.stop_process(signal.SIGTERM)
-        drive.start_peers(drive.servers)
-        yield os.urandom(PART_BYTES)
+            yield os.urandom(PART_BYTES)
+            drive.start_peers([server])
 
     response = laptop.save_file("scan", generate_body(), timeout_ms=30_000)
     return response.is_success, f"the upload got {response}"
