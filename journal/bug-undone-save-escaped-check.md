@@ -12,7 +12,7 @@ content that it has written at a path. Without a file ID, it looks for the etag 
 After a failed lookup the history is asked, which also answers if the record is lost.
 
 One exception remains: a laptop that cannot ask the servers replaces a copy by a later version. It disconnects from restored servers, so it has such a version only after its
-`state/` was replaced, and the documented first step is to copy its files.
+`state/` was replaced, and the documented first step is to copy its files. `get --consistency latest` makes no exception, and leaves no needless copy: it retries or fails.
 
 | Option | Why not |
 | --- | --- |
@@ -26,6 +26,8 @@ of each changed file on a rotated backup disk, or in a replaced directory if no 
 Model-run independent testing found that a `put` to a second path replaced the recorded file ID, which left needless copies in a replaced directory. It is now kept for each pair of paths.
 It also found that a timeout between two answers of a quorum counted as proof of a lost record, so two outages made `sync` save a deleted file again; and that each offline `get` waited 3 s.
 Only an answer counts now, and a laptop that reaches no server makes no lookup.
+The peer also counted as cut off for 10 s after a failure, which skipped checks on a laptop and left needless copies on a server. Each file is now judged by the present status,
+so through a site that is cut off each of the concurrent files waits 3 s.
 
 **Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
 

@@ -2,38 +2,37 @@
 //!
 //! A restore of the servers from backups undoes versions, and a restored peer cannot know of it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use meshdrive_client::{HttpDrive, is_version_undone, parse_etag_version};
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, DriveResult, PageRequest, ReadOptions, format_history_cursor, parse_file_id,
+    Administration, Consistency, Drive, DriveResult, PageRequest, ReadOptions, Status, format_history_cursor,
+    parse_file_id,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::roster::PeerKind;
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
-use tokio::time::Instant;
 
 use crate::session::{allow_missing, is_ready_except_for_space};
 
 /// Bounds the delay of a lookup through a peer that is cut off.
 pub const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-/// Suffices for the records that a peer has on its own disk.
-const OUTAGE_CHECK_TIMEOUT: Duration = Duration::from_millis(100);
-/// For how long a peer that was not ready counts as cut off, so that not every file waits for a timeout.
-const OUTAGE_LIFETIME: Duration = Duration::from_secs(10);
 
 pub struct VersionChecker {
     drive: HttpDrive,
     timeout: Duration,
-    /// When the peer was last found not ready, and its kind.
-    outage: Mutex<Option<(Instant, PeerKind)>>,
-    first_status_check: OnceCell<()>,
+    /// Whether to ask for the status before a lookup, which spares an offline laptop a timeout for each file.
+    may_be_offline: AtomicBool,
+}
+
+/// Returns whether `status` is that of a laptop that reaches no server.
+fn is_offline(status: &Status) -> bool {
+    status.kind == PeerKind::Laptop && !status.ready && status.sites.iter().all(|site| site.live_server_count == 0)
 }
 
 impl VersionChecker {
     pub fn new(drive: HttpDrive, timeout: Duration) -> Self {
-        Self { drive, timeout, outage: Mutex::default(), first_status_check: OnceCell::new() }
+        Self { drive, timeout, may_be_offline: AtomicBool::new(true) }
     }
 
     /// Returns whether the drive lacks `version`, a file ID and an etag, whose copy is about to be replaced by `path`.
@@ -47,41 +46,29 @@ impl VersionChecker {
         version: (&str, &str),
         is_superseded: bool,
     ) -> DriveResult<bool> {
-        let is_trusted = |kind| kind == PeerKind::Laptop && is_superseded;
-        let look_up = |timeout: Duration| is_version_undone(&self.drive, path, version, timeout.min(self.timeout));
-        self.first_status_check.get_or_init(|| self.detect_offline_laptop()).await;
-        if let Some(kind) = self.get_cut_off_kind() {
-            return if is_trusted(kind) { Ok(false) } else { look_up(OUTAGE_CHECK_TIMEOUT).await };
+        if is_superseded && self.may_be_offline.load(Ordering::Relaxed) && is_offline(&self.get_status().await?) {
+            return Ok(false);
         }
-        let mut result = look_up(VERSION_CHECK_TIMEOUT).await;
-        if result.is_err() && is_ready_except_for_space(&self.drive.get_status().await?) {
-            result = self.is_missing_from_history(path, version).await;
+        let mut result = is_version_undone(&self.drive, path, version, self.timeout.min(VERSION_CHECK_TIMEOUT)).await;
+        if result.is_err() {
+            let status = self.get_status().await?;
+            if is_ready_except_for_space(&status) {
+                result = self.is_missing_from_history(path, version).await;
+            }
+            if result.is_err() && status.kind == PeerKind::Laptop && is_superseded {
+                return Ok(false);
+            }
         }
-        if result.is_ok() {
-            return result;
-        }
-        // A peer is still ready for some seconds after its link has failed.
-        let status = self.drive.get_status().await?;
-        if !is_ready_except_for_space(&status) {
-            *self.outage.lock() = Some((Instant::now(), status.kind));
-        }
-        if is_trusted(status.kind) { Ok(false) } else { result }
+        result
     }
 
-    /// Returns the kind of the peer, if it was not ready after a recent lookup had failed.
-    pub fn get_cut_off_kind(&self) -> Option<PeerKind> {
-        self.outage.lock().filter(|(time, _)| time.elapsed() < OUTAGE_LIFETIME).map(|(_, kind)| kind)
+    /// Returns whether the peer runs, and is not ready.
+    pub async fn is_cut_off(&self) -> bool {
+        self.get_status().await.is_ok_and(|status| !is_ready_except_for_space(&status))
     }
 
-    /// Spares a laptop that reaches no server the timeout of its first lookup.
-    async fn detect_offline_laptop(&self) {
-        if let Ok(status) = self.drive.get_status().await
-            && status.kind == PeerKind::Laptop
-            && !status.ready
-            && status.sites.iter().all(|site| site.live_server_count == 0)
-        {
-            *self.outage.lock() = Some((Instant::now(), status.kind));
-        }
+    async fn get_status(&self) -> DriveResult<Status> {
+        self.drive.get_status().await.inspect(|status| self.may_be_offline.store(is_offline(status), Ordering::Relaxed))
     }
 
     /// Returns whether the history of `file_id` lacks `etag`. Unlike a lookup, it also answers if the record is lost.
@@ -106,6 +93,7 @@ mod tests {
 
     use meshdrive_core::ids::FileKey;
     use meshdrive_core::interface::VersionInfo;
+    use parking_lot::Mutex;
     use serde_json::json;
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
@@ -115,23 +103,24 @@ mod tests {
     const ETAG: &str = "\"2-ab\"";
 
     /// Checks [`ETAG`] through a mock laptop whose lookups fail, and whose history has `history_etag` as version 2.
-    /// Returns the result and the number of lookups.
-    async fn check_version(is_ready: bool, history_etag: &str) -> (DriveResult<bool>, usize) {
+    /// It makes one check for each of `readiness`, and returns the last result and the number of lookups.
+    async fn check_version(readiness: &[bool], history_etag: &str) -> (DriveResult<bool>, usize) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let drive = HttpDrive::from_address(&listener.local_addr().unwrap().to_string(), "token").unwrap();
         let status = json!({"drive": "", "drive_id": "", "peer": "", "member": "", "site": "", "kind": PeerKind::Laptop,
-            "ready": is_ready, "key_version": 1, "roster_version": 1, "stored_bytes": 0, "sites": [], "problems": []});
+            "ready": false, "key_version": 1, "roster_version": 1, "stored_bytes": 0, "sites": [], "problems": []});
         let path: DrivePath = "plan".parse().unwrap();
         let version = VersionInfo { path: path.clone(), version: 2, etag: history_etag.into(), ..Default::default() };
         let lookup_count = Arc::new(Mutex::new(0));
-        let served_count = lookup_count.clone();
+        let status = Arc::new(Mutex::new(status));
+        let (served_count, served_status) = (lookup_count.clone(), status.clone());
         tokio::spawn(async move {
             while let Ok((mut connection, _)) = listener.accept().await {
                 let mut lines = BufReader::new(&mut connection).lines();
                 let request_line = lines.next_line().await.unwrap().unwrap();
                 while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
                 let (code, body) = if request_line.contains("/v1/status") {
-                    (200, status.clone())
+                    (200, served_status.lock().clone())
                 } else if request_line.contains("/v1/history") {
                     (200, json!({"versions": [version], "next_cursor": null}))
                 } else {
@@ -144,18 +133,27 @@ mod tests {
         });
         let (checker, file_id) =
             (VersionChecker::new(drive, Duration::from_secs(60)), FileKey::from_bytes([1; 32]).to_string());
-        let result = checker.is_version_missing(&path, (&file_id, ETAG), true).await;
+        let mut result = Ok(false);
+        for is_ready in readiness {
+            status.lock()["ready"] = json!(is_ready);
+            result = checker.is_version_missing(&path, (&file_id, ETAG), true).await;
+        }
         (result, *lookup_count.lock())
     }
 
     #[tokio::test]
     async fn only_the_history_shows_that_a_version_is_missing_if_its_lookups_fail() {
-        assert_eq!(check_version(true, ETAG).await.0, Ok(false));
-        assert_eq!(check_version(true, "\"2-cd\"").await.0, Ok(true));
+        assert_eq!(check_version(&[true], ETAG).await.0, Ok(false));
+        assert_eq!(check_version(&[true], "\"2-cd\"").await.0, Ok(true));
     }
 
     #[tokio::test]
     async fn offline_laptop_makes_no_lookup() {
-        assert_eq!(check_version(false, ETAG).await, (Ok(false), 0));
+        assert_eq!(check_version(&[false], ETAG).await, (Ok(false), 0));
+    }
+
+    #[tokio::test]
+    async fn lookups_resume_as_soon_as_the_peer_is_ready() {
+        assert_eq!(check_version(&[false, true], "\"2-cd\"").await, (Ok(true), 1));
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
 use meshdrive_client::{advance_base, is_outage, parse_etag_version};
-use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use meshdrive_core::interface::{Consistency, Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
@@ -184,10 +184,14 @@ impl Downloader<'_> {
     ) -> Result<bool> {
         let recorded_id = self.records.get_file_id(remote_path, local_path, etag)?;
         let file_id = file_id.or(recorded_id.as_deref()).unwrap_or(&info.file_id);
-        let is_superseded = file_id != info.file_id || parse_etag_version(etag) < Some(info.version);
+        // Such a download fails or is repeated in an outage anyway.
+        let needs_quorum = self.options.consistency == Consistency::Latest;
+        let is_superseded = !needs_quorum && (file_id != info.file_id || parse_etag_version(etag) < Some(info.version));
         match self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await {
             // The peer is restarting or its link is congested, so a retry can still avoid a needless copy.
-            Err(error) if is_outage(&error) && self.version_checker.get_cut_off_kind().is_none() => Err(error.into()),
+            Err(error) if is_outage(&error) && (needs_quorum || !self.version_checker.is_cut_off().await) => {
+                Err(error.into())
+            }
             result => Ok(result == Ok(false)),
         }
     }
