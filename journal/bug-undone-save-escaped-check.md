@@ -31,4 +31,4 @@ so through a site that is cut off each of the concurrent files waits 3 s.
 
 **Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
 
-**Tests.** `tests/membership/restored_copies.rs`.
+**Tests.** `tests/membership/restored_copies.rs`, and those in `src/version_checker.rs`. `offline_laptop_replaces_undone_save.py` is an expected failure for the exception.
