@@ -20,3 +20,6 @@
 
 **Open.** About 100 waiting saves of 1 MiB or more fill both shares. `many_offline_saves_exceed_timeout.py` shows that.
 By reading, a save also keeps its reservation while it resolves a path through another directory whose shard has no quorum.
+
+**Slow uplinks.** Of 100 concurrent saves of 1 MB at 8 Mbit/s, in 3 runs each side by side on a busy machine, these failed: 48, 0 and 0 on 9eac810; 36, 99 and 1 with the first rule; 0, 78 and 0 with the present one.
+The failures that remain are probably the known issue of saturated uplinks. Three runs do not show that the rates are equal.
