@@ -10,6 +10,6 @@ Model-run independent testing noted it as a lead. With `cp -r` in place of `mv`,
 
 **Limit.** The mount knows its last 65,536 removals, and none from before its start. A file that the new directory lacks is only deleted.
 
-**Cost.** A few requests for each removed file of which the user knows another version. The mount's other changes wait meanwhile.
+**Cost.** About 13 round trips for each removed file of which the user knows another version, for 64 files at a time, and a save for each copy. The mount's other changes wait meanwhile. One at a time, 40 files took 37 s with a round trip of 60 ms.
 
 **Test.** `stale_directory_that_is_renamed_to_a_removed_one_gets_conflict_copies`. `directory_that_returns_to_its_path_gets_no_copy_of_an_earlier_removal` shows the regression.

@@ -8,6 +8,8 @@ Model-run independent testing found it, as a regression of [the rules for stale 
 
 **A regression of the fix.** A history that was cut off at 64 versions passed as proof, and a stale draft replaced a save. The history must now reach the previous rename.
 
+**Open.** After `mv log.1 log.2` the rename has no target, and is judged as a creation, which leaves a copy. No fix was tried. `mount_two_generation_rotation_leaves_copies.py` is expected to fail.
+
 **Cost.** Up to two more reads of a history, if the user knows another version of the target.
 
 **Test.** `users_take_turns_to_read_and_rotate_a_log`. `stale_draft_that_a_colleague_has_moved_replaces_no_save_without_a_conflict_copy` still passes. `stale_draft_with_a_long_history_of_a_colleagues_appends_is_no_rotation` shows the regression.

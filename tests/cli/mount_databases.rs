@@ -547,3 +547,25 @@ print(connection.execute('SELECT count(*) FROM points').fetchone()[0])";
     assert_eq!(ana.run_script("/usr/bin/python3 program").await?, "2\n");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs FUSE and sqlite3"]
+async fn change_of_mode_does_not_save_a_raised_change_counter() -> Result<()> {
+    let (_fleet, ana, ben) = launch_mounted_drive().await?;
+    let mode = ("delete", "full");
+    let hash_content =
+        "meshdrive lock --wait delete-full.db -- meshdrive cat --consistency latest delete-full.db | cksum";
+    let mut reader = Connection::open(&ana, mode).await?;
+    ben.run_script(hash_content).await?;
+    let mut writer = Connection::open(&ben, mode).await?;
+    writer.run_sql("PRAGMA locking_mode = exclusive;").await?;
+    for author in ["a", "b"] {
+        assert_eq!(writer.insert_row(author).await?, "");
+        ana.run_script("meshdrive ls --consistency latest; sleep 0.1").await?;
+        assert_contains(&reader.run_sql(CHECK).await?, &[author]);
+    }
+    drop(writer);
+    let old_hash = ana.run_script(hash_content).await?;
+    assert_eq!(ana.run_script(&format!("chmod 600 drive/delete-full.db; {hash_content}")).await?, old_hash);
+    Ok(())
+}

@@ -138,6 +138,8 @@ impl Volume {
             for (range, counter) in CHANGE_COUNTER_RANGES.into_iter().zip(counters).filter(|_| counter_offset > 0) {
                 draft.write_at(&counter.wrapping_add(counter_offset).to_be_bytes(), range.start)?;
             }
+            // Only a commit that writes the header saves the raised counter.
+            draft.mark_saved();
             io::Result::Ok(draft)
         };
         **writer = Writer { handle_count: writer.handle_count, ..Writer::new(create_draft()?) };
