@@ -117,3 +117,44 @@ async fn removal_that_a_restore_has_undone_can_be_repeated() -> Result<()> {
     assert!(!run_meshdrive(&servers[0].data_directory, "peer list").await?.contains("laptop-0"));
     Ok(())
 }
+
+#[tokio::test]
+async fn file_set_is_saved_at_the_source_of_a_move_whose_destination_version_is_lost() -> Result<()> {
+    let fleet = Fleet::launch(BINARY, create_spec(SERVER_COUNT + 1, 0)).await?;
+    let (client, survivor) = (&fleet.peers[0].client, &fleet.peers[SERVER_COUNT].client);
+    // Only a shard whose acceptors are all restored loses versions.
+    let directories = Vec::from_iter((0..48).map(|index| format!("job-{index}")));
+    let mut etags = Vec::new();
+    for directory in &directories {
+        etags.push(client.create(&format!("{directory}/draft"), "first").with_timeout(TIMEOUT).await?.etag);
+    }
+    restart_servers(&fleet.peers, Peer::snapshot_disk).await?;
+    for (directory, etag) in directories.iter().zip(&etags) {
+        let path = format!("{directory}/final");
+        let moved = client.move_path(&format!("{directory}/draft"), etag, &path, None).with_timeout(TIMEOUT).await?;
+        // An empty version has no content that the restore could lose.
+        client.overwrite(&path, &moved.etag, "").with_timeout(TIMEOUT).await?;
+    }
+    let wait_for_saves = async |reader: &meshdrive_testbed::Client| {
+        for directory in &directories {
+            reader.read(&format!("{directory}/final")).with_min_version(2).with_timeout(TIMEOUT).await?;
+        }
+        anyhow::Ok(())
+    };
+    wait_for_saves(survivor).await?;
+    let restore_disk = |peer: &Peer| match peer.data_directory == fleet.peers[SERVER_COUNT].data_directory {
+        true => Ok(()),
+        false => peer.restore_disk(),
+    };
+    restart_servers(&fleet.peers, restore_disk).await?;
+    wait_for_saves(client).await?;
+
+    let sources = tempfile::tempdir()?;
+    let [first, second] = ["added", "draft"].map(|name| sources.path().join(name));
+    [&first, &second].into_iter().try_for_each(|path| fs::write(path, "new"))?;
+    for directory in &directories {
+        let command = format!("put --atomic --force {} {} {directory}/", first.display(), second.display());
+        run_meshdrive(&fleet.peers[0].data_directory, &command).await?;
+    }
+    Ok(())
+}

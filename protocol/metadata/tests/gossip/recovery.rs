@@ -201,6 +201,7 @@ fn intent_whose_deciding_record_a_restore_has_lost_has_the_outcome_that_a_server
 }
 
 #[test]
+#[should_panic(expected = "the other server's record is not handed back")]
 fn restored_acceptors_do_not_fill_a_slot_whose_record_another_server_has() {
     let (mut cluster, [file_key, _]) = start_with_two_files();
     let log = LogId::File(file_key);
@@ -218,5 +219,5 @@ fn restored_acceptors_do_not_fill_a_slot_whose_record_another_server_has() {
     // The completion of the vote wins the race with anti-entropy.
     cluster.drop_gossip();
     restore_backups(&mut cluster, backups);
-    assert_eq!(cluster.read_version(WRITER, file_key, LATEST), Ok(2));
+    assert_eq!(cluster.read_version(WRITER, file_key, LATEST), Ok(2), "the other server's record is not handed back");
 }

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, select};
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_roster::ACCEPTOR_COUNT;
@@ -12,13 +12,11 @@ use super::Recovery;
 use super::transfer::{Source, have_same_incarnations};
 use crate::paxos::acceptor::GenerationState;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
-use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport, Vote};
+use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery, ShardReport};
 use crate::paxos::quorum::{Group, Round};
 
 /// The delay after a failed step. It has no jitter, so that the shards' next requests share a message.
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The longest that a cold start waits for the heads of servers that are no acceptors of the shard.
-const COLD_START_PULL_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Recovery {
     /// Makes this acceptor ready whenever it is not, and returns when the generation is retired.
@@ -103,48 +101,24 @@ impl Recovery {
         self.environment.database.sync().await?;
         let sources = run_until_change(self.find_sources(group, incarnation), changes).await?;
         self.merge_sources(group, &sources).await?;
-        if !has_caught_up_quorum(group, &sources) && self.has_undecided_vote(shard, &sources) {
-            self.pull_heads_of_other_servers(group).await;
-        }
         self.acceptor
             .update_generation(shard, generation, |state| self.finish_catch_up(state, incarnation, &sources))?
     }
 
-    /// Returns whether this acceptor or one of `sources` has a vote above this peer's head of its log.
-    fn has_undecided_vote(&self, shard: ShardId, sources: &[Source]) -> bool {
-        let mut positions = self.acceptor.lock_shard(shard).0.votes.list_positions_since(self.environment.get_time());
-        positions.extend(sources.iter().flat_map(|source| &source.value.votes).map(Vote::get_position));
-        positions.into_iter().any(|(log, slot)| slot > self.logs.get_head_slot(log))
-    }
-
-    /// Pulls the shard's heads from each server outside `group` that shares them within [`COLD_START_PULL_TIMEOUT`].
-    ///
-    /// After a cold start the acceptors fill the slots of undecided votes, some with no-ops. If they were restored from
-    /// backups, another server may have the records that those slots have decided since, and would then diverge.
-    async fn pull_heads_of_other_servers(&self, group: &Group) {
-        let roster = self.roster.get_roster();
-        let servers = roster.iterate_servers().map(|server| server.id);
-        let servers = servers.filter(|&server| !group.acceptors.contains(&server) && !self.roster.is_lost(server));
-        let pull_heads = |server| async move {
-            while self.logs.pull_heads(group.shard, server).await.is_err() {
-                self.environment.sleep(RETRY_DELAY).await;
-            }
-        };
-        _ = self.environment.run_with_timeout(COLD_START_PULL_TIMEOUT, join_all(servers.map(pull_heads))).await;
-    }
-
     /// Returns a quorum of other acceptors that are caught up or, in a cold start, all others that may have voted.
     async fn find_sources(&self, group: &Group, incarnation: Incarnation) -> Result<Vec<Source>, Rejection> {
+        let has_quorum =
+            |sources: &[Source]| sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size;
         self.reserve_incarnation(group, incarnation).await?;
         let omitted = self.find_unstarted_acceptor(group)?;
         let first_round = self.run_catch_up_round(group, incarnation, omitted).await?;
-        if has_caught_up_quorum(group, &first_round) {
+        if has_quorum(&first_round) {
             return Ok(first_round);
         }
         // During one round, state may move from an acceptor that has not answered yet to one that has, and the former
         // may then lose its disk. A second round with the same incarnations rules that out.
         let second_round = self.run_catch_up_round(group, incarnation, omitted).await?;
-        if has_caught_up_quorum(group, &second_round) {
+        if has_quorum(&second_round) {
             return Ok(second_round);
         }
         self.check_omission(group, omitted, &second_round)?;
@@ -276,10 +250,6 @@ impl Recovery {
         self.metrics.catch_ups.inc();
         Ok(())
     }
-}
-
-fn has_caught_up_quorum(group: &Group, sources: &[Source]) -> bool {
-    sources.iter().filter(|source| source.value.is_caught_up).count() >= group.quorum_size
 }
 
 /// Returns the result of `round`, or [`Rejection::Outdated`] if `change` completes first.

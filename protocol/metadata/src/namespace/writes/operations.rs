@@ -139,8 +139,9 @@ impl PendingWrite<'_> {
         if let Some(transaction) = version.entry.transaction.as_ref().filter(|_| version.is_tombstone())
             && let [(file_key, part_version)] = transaction.other_parts[..]
         {
-            let part = self.namespace.read_past_version(file_key, part_version, self.options.timeout).await?;
-            is_used |= part.entry.request_id == self.request_id;
+            // A recovery or a restore from backups may have lost that version.
+            let parts = self.namespace.read_past_versions(file_key, part_version..=part_version, self.options.timeout);
+            is_used |= parts.await?.iter().any(|part| part.entry.request_id == self.request_id);
         }
         if is_used { Err(self.build_key_reuse_error()) } else { Ok(()) }
     }
