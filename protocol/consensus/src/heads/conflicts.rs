@@ -40,17 +40,23 @@ impl HeadStore {
         });
     }
 
-    /// Returns whether this peer is a server that takes `record` only from an acceptor, and then tells `source` so.
+    /// Returns whether this peer is a server that takes `record` only from an acceptor. If `record` conflicts with its
+    /// head, it tells `source` so.
     pub(super) fn report_conflict(&self, roster: &Roster, record: &Record, source: PeerId) -> bool {
         let own_id = self.environment.peer_id;
-        let is_refused = self.get_guard().is_some()
-            && roster.get_peer(own_id).is_some_and(|peer| peer.kind == PeerKind::Server)
-            && source != own_id
-            && !list_active_acceptors(roster, roster.get_log_shard(record.log)).contains(&source)
-            && self.get_head(record.log).is_some_and(|head| is_conflicting(&head, record));
-        if is_refused {
+        let Some(guard) = self.get_guard().filter(|_| {
+            roster.get_peer(own_id).is_some_and(|peer| peer.kind == PeerKind::Server)
+                && source != own_id
+                && !list_active_acceptors(roster, roster.get_log_shard(record.log)).contains(&source)
+        }) else {
+            return false;
+        };
+        // A vote is deleted after its head is stored, so the votes are read first. It may have lost, so it is not reported.
+        let has_later_vote = guard.has_later_vote(record);
+        let has_conflict = self.get_head(record.log).is_some_and(|head| is_conflicting(&head, record));
+        if has_conflict {
             self.environment.notify([source], &ConflictReport(record.log));
         }
-        is_refused
+        has_conflict || has_later_vote
     }
 }

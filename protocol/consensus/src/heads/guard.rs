@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::WriteBatch;
 use meshdrive_core::ids::ShardId;
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record};
 
 use crate::heads::HeadError;
 
@@ -33,6 +33,9 @@ pub trait HeadGuard: Send + Sync {
 
     /// Looks up this peer's head of `log`, which another peer has refused.
     async fn check_conflict(&self, log: LogId);
+
+    /// Returns whether `record` competes with a vote of this peer that may be for a save since a restore.
+    fn has_later_vote(&self, record: &Record) -> bool;
 
     /// Returns whether other servers may pull this peer's heads of `shard`.
     fn may_share_heads(&self, shard: ShardId) -> bool;

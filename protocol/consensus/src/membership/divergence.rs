@@ -26,7 +26,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
 use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{BootId, Generation, RosterVersion, ShardId};
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::{PeerKind, Roster, Shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -393,6 +393,10 @@ impl HeadGuard for DivergenceDetector {
                 )
                 .await;
         }
+    }
+
+    fn has_later_vote(&self, record: &Record) -> bool {
+        self.membership.consensus.has_later_vote(record)
     }
 
     /// Records name their roster only by its version, so those of a forked roster would pass for current ones.

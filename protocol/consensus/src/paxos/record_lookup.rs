@@ -1,7 +1,7 @@
 //! Tells another peer what this acceptor has in a slot, so that it can compare that with its own record.
 
 use meshdrive_core::ids::{Generation, Signature, Slot};
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::paxos::Consensus;
@@ -18,6 +18,14 @@ pub(crate) enum SlotState {
 }
 
 impl Consensus {
+    /// Returns whether this peer has an undecided vote, in the slot of `record` or below, for a record that names a later roster.
+    pub(crate) fn has_later_vote(&self, record: &Record) -> bool {
+        let (shard, _) = self.recovery.acceptor.lock_shard(self.reader.roster.get_roster().get_log_shard(record.log));
+        shard.votes.list_log_votes(record.log).iter().any(|vote| {
+            vote.proposal.record.slot <= record.slot && vote.proposal.record.roster_version > record.roster_version
+        })
+    }
+
     /// Returns the state of `slot`, or `None` if it has an undecided vote, or `log` is a file log in whose `generation`
     /// this peer may not vote.
     pub(crate) fn get_slot_state(&self, log: LogId, generation: Generation, slot: Slot) -> Option<SlotState> {

@@ -7,9 +7,11 @@ use meshdrive_consensus::membership::DivergenceDetector;
 use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Draft, LeaseClaim};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind, SealedManifest};
+use meshdrive_core::environment::Method;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, RequestId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Role;
+use meshdrive_simenv::Verdict;
 
 use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER};
 
@@ -230,6 +232,36 @@ fn server_that_missed_the_restore_detects_another_record_in_the_slot_of_its_head
         }
         assert!(detector.is_diverged(), "{trigger}");
     }
+}
+
+/// Offers an undone record to an acceptor that has received only the `methods` of a later save's writer.
+fn check_refusal_of_undone_record(methods: &'static [Method]) {
+    let (mut drive, spare, acceptor) = start_with_spare_server();
+    undo_save_of_server(&mut drive, spare, 1);
+    let _detectors = [spare, acceptor].map(|id| DivergenceDetector::start(drive.get_membership(id).clone(), 0));
+    drive.simulation.set_message_filter(move |message| {
+        let is_vote = methods.contains(&message.method);
+        let has_peer = |id| [message.source, message.destination].contains(&PeerId(id));
+        if !has_peer(acceptor) || is_vote && has_peer(ADMIN) { Verdict::Deliver } else { Verdict::Drop }
+    });
+    assert!(save_file(&drive, ADMIN, 1, 100));
+    assert!(drive.get_heads(acceptor).get_head(create_log(1)).is_none());
+    let undone = drive.get_heads(spare).get_head(create_log(1)).unwrap();
+    let adoption = drive.simulation.block_on(drive.get_heads(acceptor).add_record(undone, PeerId(spare)));
+    assert!(adoption.is_err(), "the acceptor has adopted the undone record");
+    drive.simulation.clear_message_filter();
+    assert_eq!(read_latest(&drive, acceptor, 1).unwrap().writer, PeerId(ADMIN));
+}
+
+#[test]
+fn undone_record_does_not_replace_a_save_of_which_an_acceptor_has_only_its_vote() {
+    check_refusal_of_undone_record(&[Method::PREPARE, Method::ACCEPT, Method::FAST_ACCEPT]);
+}
+
+#[test]
+#[should_panic(expected = "the acceptor has adopted the undone record")]
+fn undone_record_does_not_replace_a_save_that_an_acceptor_has_missed() {
+    check_refusal_of_undone_record(&[]);
 }
 
 #[test]
