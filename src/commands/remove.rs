@@ -1,16 +1,16 @@
 //! `rm`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::trees::StartTime;
+use meshdrive_client::trees::{StartTime, check_single_tree};
 use meshdrive_client::{advance_base, parse_etag_version, retry_write};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, DriveResult, FileKind, FileSetPart, PartChange, VersionInfo, WriteOptions,
+    Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -97,25 +97,10 @@ async fn plan_removal(session: &Session, arguments: &RemoveArguments, path: &Dri
     if arguments.recursive && removal.info.kind == FileKind::Directory {
         let entries = list_tree(&session.drive, path.clone(), true, session.create_quorum_read_options());
         let members: Vec<_> = entries.collect().await;
-        check_single_tree(&removal.info, &members).context(path.clone())?;
+        check_single_tree(&removal.info, members.iter().flatten()).context(path.clone())?;
         removal.members = Some(members);
     }
     Ok(removal)
-}
-
-/// Fails if a move has replaced `root`, or a directory below it, while its `members` were listed.
-fn check_single_tree(root: &VersionInfo, members: &[Result<TreeEntry>]) -> DriveResult<()> {
-    let mut directory_ids = HashMap::from([(root.path.fold(), &root.directory_id)]);
-    for member in members.iter().flatten() {
-        let (parent, _) = member.path.split_last().unwrap_or_default();
-        if let Some(Some(parent_id)) = directory_ids.get(&parent.fold()) {
-            member.check_parent(parent_id)?;
-        }
-        if member.entry.kind == FileKind::Directory {
-            directory_ids.insert(member.path.fold(), &member.entry.directory_id);
-        }
-    }
-    Ok(())
 }
 
 /// Returns one result for the files of `unit`, and one for each directory.

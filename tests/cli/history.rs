@@ -199,6 +199,16 @@ async fn failed_restore_leaves_each_renamed_file_under_one_of_its_names() -> Res
 }
 
 #[tokio::test]
+async fn directory_that_was_renamed_and_renamed_back_is_not_deleted() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(&build_save_script("job/plan")).await?;
+    ana.run_script("meshdrive mv job done; meshdrive mv done job; echo new | meshdrive put - job/survey").await?;
+    assert_contains(&ana.run_failing_script("meshdrive restore -r job", 2).await?, &["is not deleted"]);
+    assert_eq!(list_lines(&ana, "meshdrive ls -r job").await?, ["plan", "survey"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn entry_stays_if_the_version_that_would_replace_it_is_purged() -> Result<()> {
     let (fleet, ana, _) = launch_drive().await?;
     ana.run_script(&build_save_script("job/export")).await?;

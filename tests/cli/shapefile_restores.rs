@@ -136,3 +136,15 @@ async fn part_that_was_saved_alone_before_the_next_state_is_not_restored_with_th
     assert!(ana.run_script(PRINT_PARTS).await?.ends_with("b.shp second\nc.dbf first\nc.shp first\n"));
     Ok(())
 }
+
+#[tokio::test]
+async fn projection_that_completed_an_upload_of_single_parts_is_restored() -> Result<()> {
+    let (_fleet, ana, _) = launch_drive().await?;
+    ana.run_script(
+        "for name in a.shp a.dbf a.prj; do echo first | meshdrive put - job/$name; done
+        echo second | tee a.shp > a.dbf; meshdrive put --force --atomic a.shp a.dbf job/; meshdrive restore job/a.shp 1",
+    )
+    .await?;
+    assert_eq!(ana.run_script(PRINT_PARTS).await?, "a.dbf first\na.prj first\na.shp first\n");
+    Ok(())
+}

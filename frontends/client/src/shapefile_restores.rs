@@ -169,9 +169,12 @@ async fn find_sources(
     let histories = Vec::from_iter(histories.iter().map(select_period));
     let is_shapefile = histories[MAIN_PART].iter().any(is_file);
     for index in (0..FIRST_INDEX_PART).filter(|index| is_shapefile && *index != name.index) {
-        // An optional part that was added alone may belong to either state.
+        // An optional part that was added alone to a complete state may belong to the next one, if there is one.
         let first_file = histories[index].iter().rfind(|info| is_file(info));
-        let is_added_alone = index >= RECORD_PART_COUNT && first_file.is_some_and(|info| !is_settled(info));
+        let is_added_alone = index >= RECORD_PART_COUNT
+            && is_in_transaction(source)
+            && is_file(successor)
+            && first_file.is_some_and(|info| !is_settled(info));
         if is_added_alone || !has_one_content(drive, &histories[index], options).await? {
             return Err(DriveError::InvalidRequest(format!(
                 "the parts of this shapefile were saved one at a time, and version {} of {} has existed with several \

@@ -25,4 +25,4 @@ pub use self::snapshots::list_snapshot;
 pub use self::start_time::StartTime;
 pub use self::steps::TreeStep;
 pub use self::undeletions::{plan_ancestor_undeletion, plan_rest_of_undeletion, plan_undeletion};
-pub use self::walk::{ListingError, TreeEntry, list_tree};
+pub use self::walk::{ListingError, TreeEntry, check_single_tree, list_tree};

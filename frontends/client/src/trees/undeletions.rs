@@ -41,9 +41,12 @@ impl Deletion {
     }
 
     /// Returns whether a restore has created this directory again. It copies the time, which `mkdir` does not.
+    ///
+    /// A moved directory gets its ID back only by another move.
     fn is_directory_restored(&self) -> bool {
         let get_identity = |info: &VersionInfo| (info.directory_id.clone(), info.modified_ns);
         self.removed.kind == FileKind::Directory
+            && !self.is_move()
             && self.successor.as_ref().is_some_and(|successor| get_identity(successor) == get_identity(&self.removed))
     }
 }

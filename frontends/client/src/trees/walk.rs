@@ -1,8 +1,12 @@
 //! Lists the directories of a tree, several at once.
 
+use std::collections::HashMap;
+
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, FileKind, PageRequest, ReadOptions};
+use meshdrive_core::interface::{
+    DirectoryEntry, Drive, DriveError, DriveResult, FileKind, PageRequest, ReadOptions, VersionInfo,
+};
 use meshdrive_core::path::DrivePath;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -30,6 +34,21 @@ impl TreeEntry {
         let (parent, _) = self.path.split_last().unwrap_or_default();
         Err(DriveError::PathConflict(format!("another directory replaced /{parent} while its tree was listed")))
     }
+}
+
+/// Fails if a move has replaced `root`, or a directory below it, while its `members` were listed.
+pub fn check_single_tree<'a>(root: &VersionInfo, members: impl IntoIterator<Item = &'a TreeEntry>) -> DriveResult<()> {
+    let mut directory_ids = HashMap::from([(root.path.fold(), &root.directory_id)]);
+    for member in members {
+        let (parent, _) = member.path.split_last().unwrap_or_default();
+        if let Some(Some(parent_id)) = directory_ids.get(&parent.fold()) {
+            member.check_parent(parent_id)?;
+        }
+        if member.entry.kind == FileKind::Directory {
+            directory_ids.insert(member.path.fold(), &member.entry.directory_id);
+        }
+    }
+    Ok(())
 }
 
 /// Why a directory, or one of its entries, cannot be listed.

@@ -216,3 +216,28 @@ fn laptop_fetches_the_sources_of_many_saves_by_rename_in_pages() -> DriveResult<
     assert_eq!(Some(simulation.block_on(reader.namespace.get_info(&path, None, policy))?.etag), etag);
     Ok(())
 }
+
+#[test]
+fn laptop_lists_no_directory_for_many_saves_from_two_temporary_names() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    let [writer, reader] = [SERVER, LAPTOP].map(|peer| cluster.get_services(peer).unwrap());
+    let save_file = |path: &str| simulation.block_on(append_body(&cluster, SERVER, path, WriteOptions::default()));
+    let (other_id, path, mut etag) = (save_file("job/other")?.file_id, parse_path("job/plan"), None);
+    for index in 0..300 {
+        let VersionInfo { path: from, etag: from_etag, .. } = save_file(&format!("job/{}", index % 2))?;
+        let request =
+            MoveRequest { from, to: path.clone(), from_etag: Some(from_etag), to_etag: etag, ..Default::default() };
+        etag = Some(simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default()))?.etag);
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
+    assert_eq!(Some(simulation.block_on(reader.namespace.get_info(&path, None, policy))?.etag), etag);
+    assert!(
+        reader
+            .heads
+            .get_head(meshdrive_core::record::LogId::File(meshdrive_core::interface::parse_file_id(&other_id)?))
+            .is_none()
+    );
+    Ok(())
+}

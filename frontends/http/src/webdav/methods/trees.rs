@@ -2,9 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use meshdrive_client::trees::{StartTime, TreeEntry, list_tree};
+use futures::{StreamExt, TryStreamExt};
+use meshdrive_client::trees::{StartTime, TreeEntry, check_single_tree, list_tree};
 use meshdrive_core::interface::{
     Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -55,9 +55,10 @@ impl WebDav {
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
         let mut listing = TreeListing { directories: vec![root.clone()], ..TreeListing::default() };
         let start_time = StartTime::read_clock();
-        let mut entries = list_tree(&*self.drive, root.clone(), true, options);
-        while let Some(entry) = entries.next().await {
-            let TreeEntry { path, entry } = entry?;
+        let root_info = self.drive.get_info(root, options).await?;
+        let entries: Vec<_> = list_tree(&*self.drive, root.clone(), true, options).try_collect().await?;
+        check_single_tree(&root_info, &entries)?;
+        for TreeEntry { path, entry } in entries {
             listing.max_saved_ns = listing.max_saved_ns.max(entry.saved_ns);
             if entry.kind == FileKind::Directory {
                 listing.directories.push(path);

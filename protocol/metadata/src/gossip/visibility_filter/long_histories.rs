@@ -2,7 +2,7 @@
 //!
 //! The visibility filter needs the head of each temporary name. A lookup for each would fill a slow link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::interface::Consistency;
@@ -53,12 +53,12 @@ impl VisibilityFilter {
         has_progress
     }
 
-    /// Counts, for each directory, the missing other parts of the transactions in `range`.
+    /// Counts, for each directory, the files with missing other parts of the transactions in `range`.
     fn count_missing_parts(&self, range: PartRange) -> BTreeMap<DirectoryId, usize> {
-        let mut counts = BTreeMap::new();
+        let (mut counts, mut counted_keys) = (BTreeMap::new(), BTreeSet::new());
         for part in self.transactions.iterate_unreturned_parts(range) {
             for (part_key, version) in iterate_other_parts(&part) {
-                if self.transactions.read_entry(part_key, version).is_none() {
+                if self.transactions.read_entry(part_key, version).is_none() && counted_keys.insert(part_key) {
                     *counts.entry(part_key.directory).or_default() += 1;
                 }
             }
