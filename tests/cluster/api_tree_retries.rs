@@ -1,4 +1,4 @@
-//! A call of a keyed tree request whose peer is paused, and that goes on after its retry has succeeded.
+//! A tree request whose peer is paused, and that goes on after its retry has succeeded or its directory was replaced.
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -69,5 +69,36 @@ async fn concurrent_first_calls_of_a_deletion_change_only_what_one_of_them_plann
     // The first call may be refused.
     tokio::join!(change_tree(&laptop, Method::DELETE, "/v1/trees/job", "key"), retry_and_replace).1?;
     assert_eq!(read_latest(&colleague, &path).await?, "new");
+    Ok(())
+}
+
+#[tokio::test]
+async fn paused_webdav_deletion_deletes_no_part_of_a_directory_that_has_replaced_its_own() -> Result<()> {
+    let (fleet, [laptop, _, colleague]) = launch_two_peers().await?;
+    // Each depth takes a round trip to list, so the call is paused during its listing.
+    let paths = Vec::from_iter((0..60).map(|depth| format!("{}points", "d/".repeat(depth))));
+    for path in &paths {
+        colleague.create(&format!("job/{path}"), "old").await?;
+        colleague.create(&format!("next/{path}"), "new").await?;
+    }
+    let start_time = std::time::Instant::now();
+    laptop.build_call::<Value>(Method::DELETE, "/v1/trees/job?dry_run=true").with_timeout(LONG_TIMEOUT).await?;
+    let delay = start_time.elapsed() / 4;
+    let replace_directory = async {
+        tokio::time::sleep(delay).await;
+        fleet.peers[4].pause()?;
+        for (source, destination) in [("job", "previous"), ("next", "job")] {
+            let directory = colleague.create_directory(source).await?;
+            colleague.move_path(source, directory["etag"].as_str().unwrap_or_default(), destination, None).await?;
+        }
+        fleet.peers[4].resume()
+    };
+    // The deletion may be refused.
+    tokio::join!(laptop.build_call::<Value>(Method::DELETE, "/dav/job").into_future(), replace_directory).1?;
+    let mut kept_count = 0;
+    for path in &paths {
+        kept_count += usize::from(read_latest(&colleague, &format!("job/{path}")).await.is_ok());
+    }
+    assert!([0, paths.len()].contains(&kept_count), "{kept_count} of {} files are kept", paths.len());
     Ok(())
 }
