@@ -12,15 +12,15 @@ use crate::sqlite_files::{DATABASE_HEADER_BYTES, DATABASE_MAGIC, SCHEMA_COOKIE_R
 const MAX_READ_RATIO: usize = 8;
 /// Virtual tables have no root page, and store their rows in ordinary ones. Virtual columns are not stored.
 const TABLE_QUERIES: &str = r#"
-    SELECT printf('SELECT %s FROM "%w"', group_concat(printf('"%w"', column.name)), entry.name)
+    SELECT printf('SELECT %s FROM "%w" NOT INDEXED', group_concat(printf('"%w"', column.name)), entry.name)
     FROM sqlite_schema AS entry, pragma_table_xinfo(entry.name) AS column
     WHERE entry.type = 'table' AND entry.rootpage > 0 AND column.hidden != 2
     GROUP BY entry.name"#;
 const METADATA_QUERIES: [&str; 3] =
     ["SELECT type, name, sql FROM sqlite_schema", "PRAGMA user_version", "PRAGMA application_id"];
 
-/// Returns whether `edited` has a later schema than `newest`, as after `VACUUM`, has only rows and objects of the schema
-/// that `newest` has, and has all that `newest` has added to `older`. Any other row could be a changed one that was deleted.
+/// Returns whether `edited` has a later schema than `newest`, as after `VACUUM`, has only tables and objects of the schema
+/// that `newest` has, with the same rows in the same order, and has all that differ between `older` and `newest`.
 pub(super) fn has_all_row_changes(older: &[u8], newest: &[u8], edited: &[u8]) -> bool {
     let [newest_cookie, edited_cookie] =
         [newest, edited].map(|bytes| bytes.get(SCHEMA_COOKIE_RANGE.start as usize..SCHEMA_COOKIE_RANGE.end as usize));
@@ -33,7 +33,7 @@ pub(super) fn has_all_row_changes(older: &[u8], newest: &[u8], edited: &[u8]) ->
         && newest.iter().all(|(hash, count)| Some(count) <= older.get(hash) || edited.get(hash) == Some(count))
 }
 
-/// Returns how often each row occurs in `database`, by a hash of its table and its values. `VACUUM` changes row IDs.
+/// Counts the hashes of the tables and of the rows of metadata in `database`. They omit row IDs, which `VACUUM` changes.
 fn count_rows(database: &[u8]) -> Result<HashMap<u64, usize>> {
     // A database in memory cannot be in WAL mode, which these two bytes select.
     let bytes = [&database[..18], &[1, 1], &database[20..]].concat();
@@ -47,7 +47,8 @@ fn count_rows(database: &[u8]) -> Result<HashMap<u64, usize>> {
     for query in queries {
         let mut statement = connection.prepare(&query)?;
         let column_count = statement.column_count();
-        let mut rows = statement.query([])?;
+        let (mut rows, mut table_hasher) = (statement.query([])?, DefaultHasher::new());
+        query.hash(&mut table_hasher);
         while let Some(row) = rows.next()? {
             let mut hasher = DefaultHasher::new();
             query.hash(&mut hasher);
@@ -65,8 +66,13 @@ fn count_rows(database: &[u8]) -> Result<HashMap<u64, usize>> {
             if read_size > MAX_READ_RATIO * database.len() {
                 return Err(Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_TOOBIG), None));
             }
-            *counts.entry(hasher.finish()).or_default() += 1;
+            if METADATA_QUERIES.contains(&query.as_str()) {
+                *counts.entry(hasher.finish()).or_default() += 1;
+            } else {
+                hasher.finish().hash(&mut table_hasher);
+            }
         }
+        *counts.entry(table_hasher.finish()).or_default() += 1;
     }
     Ok(counts)
 }
