@@ -11,3 +11,6 @@ Found by model-run independent testing.
 **Not fixed.** In one run, `restore` of a file that was saved and deleted since the backup failed in the same way (4 of 16).
 
 **Test.** `file_set_is_saved_at_the_source_of_a_move_whose_destination_version_is_lost`.
+
+A first form of that test used real processes, and failed once under load: the server that was not restored reported `history_diverged`. It had taken its snapshots just after its saves and restarted
+the servers afterwards, which fits the [open fault](bug-restored-votes-diverge-server.md); the record was not traced. The test is now a seeded simulation.

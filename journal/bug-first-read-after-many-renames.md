@@ -11,3 +11,8 @@
 **Cost.** The laptop stores the heads of that directory, up to about 8 for each missing one. Temporary names that are spread over many directories, or are few in a large one, are still looked up one by one, and so are those of an `offline` read.
 
 **Test.** `laptop_fetches_the_sources_of_many_saves_by_rename_in_pages`.
+
+**A regression of the fix.** It counted versions instead of names, so 400 file sets of two files made a laptop list 4,000 files, in up to 40 s. It now counts names
+(`laptop_lists_no_directory_for_many_saves_from_two_temporary_names`). With just over 128 names in such a directory a read still takes 26 s instead of 1 s at 85 KB/s.
+
+**Still open.** At 50 to 100 KB/s, 300 saves in a directory of 2,000 files still fail the read (`first_read_still_fails_after_300_saves_by_rename.py`).

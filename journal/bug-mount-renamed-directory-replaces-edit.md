@@ -13,3 +13,6 @@ Model-run independent testing noted it as a lead. With `cp -r` in place of `mv`,
 **Cost.** About 13 round trips for each removed file of which the user knows another version, for 64 files at a time, and a save for each copy. The mount's other changes wait meanwhile. One at a time, 40 files took 37 s with a round trip of 60 ms.
 
 **Test.** `stale_directory_that_is_renamed_to_a_removed_one_gets_conflict_copies`. `directory_that_returns_to_its_path_gets_no_copy_of_an_earlier_removal` shows the regression.
+
+**Regressions that are kept**, found by independent testing: each copy blocks the mount's other writes for 0.4 s at a round trip of 60 ms, and an unchanged file of over 8 MiB gets a copy too
+(`mount_directory_rename_with_copies_blocks_all_writes.py`, `mount_directory_rename_copies_identical_large_files.py`). The old fault replaced a colleague's edit with no copy.

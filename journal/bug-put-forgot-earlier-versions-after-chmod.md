@@ -9,3 +9,5 @@
 **Fix.** They are compared while the base has its content.
 
 **Test.** `edit_of_older_content_after_a_saved_chmod_leaves_a_conflict_copy`.
+
+**A regression that is kept.** `put` leaves a needless copy after the file has returned to its fetched content (`put_leaves_copy_after_own_edit_was_undone.py`, found by independent testing). The old fault left no copy of a replaced save.

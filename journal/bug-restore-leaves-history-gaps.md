@@ -12,3 +12,5 @@ then no acceptor returns the record. A second quorum read confirms that the gene
 **Cost.** Each read across such a gap takes about 4 round trips, and needs all acceptors of the shard.
 
 **Tests.** `history_omits_the_versions_that_a_restore_has_lost`. `history_omits_no_version_that_an_unreachable_acceptor_has` shows that an outage omits nothing.
+
+**Still open.** `log` fails if the newest content of a much-saved file is lost: 4 of 32 files, and 7 of 32 at 9eac810 (`history_fails_if_restore_lost_newest_content.py`). The cause was not traced.

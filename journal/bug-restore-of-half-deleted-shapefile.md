@@ -8,6 +8,6 @@ Found by model-run independent testing of 9eac810.
 
 **Fix.** It is also refused if the part is deleted. An earlier version, or a time, restores all parts.
 
-**Cost.** One more lookup for each missing part. A shapefile that has lost its table on purpose needs `--at`.
+**Cost.** One more lookup for each missing part. A shapefile that has lost its table on purpose needs `--at`, as independent testing showed (`restore_refused_after_earlier_deletion_of_part.py`). That is kept: a refusal is better than a missing table.
 
 **Test.** `version_never_selects_a_half_deleted_state`.

@@ -13,3 +13,8 @@ Independent testing of that fix found two more inputs: a `.prj` or `.cpg` that o
 **Cost.** More restores by version need `--at`, and an index may have to be built again.
 
 **Tests.** `version_never_selects_the_projection_or_index_of_the_next_state`, `part_that_was_saved_alone_before_the_next_state_is_not_restored_with_the_old_one`.
+
+The second rule refused shapefiles that had been uploaded part by part, with the `.prj` last. It now applies only if the version was saved in a transaction, and replaced by a file
+(`projection_that_completed_an_upload_of_single_parts_is_restored`). So a version that was saved alone can still get a `.prj` that only the next state had.
+
+**Still open, no attempt.** A `.prj` that is deleted alone before the next transaction is not restored (`restore_omits_projection_deleted_before_next_state.py`).

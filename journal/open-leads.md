@@ -77,6 +77,15 @@ Model-run independent testers noted these at the named builds. Later commits may
 
 ## e47add5
 
-- The restore of a single file by HTTP or the web page creates deleted directories above it as new ones, so `restore -r` of those fails with "is not deleted".
 - Mount: an `rsync` that is terminated during the `.shp` leaves the new `.dbf` beside the old geometry, if the record counts agree.
-- The rule that each peer makes progress counts a 404 as a success. The rule for pinned reads in swapped directories accepts 503.
+- The rule for pinned reads in swapped directories accepts 503.
+
+## 9eac810 to 431ba9f
+
+- Seen once: `/v1/info?deleted=true&file_id=X` described another file. A laptop's process exited with nothing in its log, in a run whose harness then failed. A `sync` that was paused across a restart of all servers fetched nothing for 30 s.
+- Seen once: `VACUUM` on the mount got a disk I/O error in a run that switched journal modes. A race of vim edits at 9eac810 lacked 29 edits under a loose check, and none under a strict one.
+- Seen once: `sync` did not notice an edit through a hard link outside its directory within 20 s. After `recover`, the history of a file whose newest content is lost gave 503.
+- `dd of=FILE` on the mount closes the file before it raises Ctrl-C again, so the truncated file is saved. SQLite with `nolock=1`, no journal and `synchronous=OFF` saves no commit while it is open.
+- By reading: changes of role, invitations and settings ignore `Idempotency-Key`. A WebDAV `COPY` reads each file's newest version, so it can mix a shapefile. `get` deletes an undone `-wal` whose database was not undone.
+- By reading: `purge` cannot name a file of a replaced directory. A directory move whose outcome a restore has lost could leave the directory under two names.
+- A stale upload on the web page creates a file again that a colleague has deleted. It replaces nothing.

@@ -502,3 +502,42 @@ fn retry_finds_its_result_in_any_of_many_former_directories() -> DriveResult<()>
         Ok(())
     })
 }
+
+#[test]
+fn file_set_is_saved_at_the_source_of_a_move_whose_destination_version_is_lost() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_sized_cluster(&simulation, 6, 12);
+    let get_services = || cluster.get_services(SERVER).unwrap();
+    // Only a shard whose acceptors are all restored loses versions. An empty file has no content to lose.
+    let directories = Vec::from_iter((0..24).map(|index| format!("job-{index}")));
+    let save_empty_file = |path: &str, base_etag| {
+        let options = WriteOptions { base_etag, ..WriteOptions::default() };
+        simulation.block_on(get_services().saver.save_file(
+            &parse_path(path),
+            WriteMode::Replace,
+            Bytes::new().into(),
+            options,
+        ))
+    };
+    let drafts = directories.iter().map(|directory| save_empty_file(&format!("{directory}/draft"), None));
+    let drafts = drafts.collect::<DriveResult<Vec<_>>>()?;
+    simulation.run_for(DEFAULT_TIMEOUT);
+    let backups = Vec::from_iter((0..5).map(PeerId).map(|peer| (peer, simulation.snapshot_disk(peer))));
+    for (directory, draft) in directories.iter().zip(drafts) {
+        let (path, from_etag) = (format!("{directory}/final"), Some(draft.etag));
+        let request = MoveRequest { from: draft.path, from_etag, to: parse_path(&path), ..MoveRequest::default() };
+        let moved = simulation.block_on(get_services().namespace.move_entry(request, WriteOptions::default()))?;
+        save_empty_file(&path, Some(moved.etag))?;
+    }
+    simulation.run_for(DEFAULT_TIMEOUT);
+    for (peer, backup) in backups {
+        cluster.stop_peer(peer, |world, peer| world.restore_disk(peer, backup));
+    }
+    (0..5).for_each(|index| cluster.start_peer(PeerId(index)));
+    simulation.run_for(DEFAULT_TIMEOUT * 6);
+    for directory in directories {
+        let paths = ["added", "draft"].map(|name| format!("{directory}/{name}"));
+        simulation.block_on(save_set(&get_services(), &[&paths[0], &paths[1]], &[], build_keyed_options(None)))?;
+    }
+    Ok(())
+}
