@@ -65,7 +65,6 @@ Model-run independent testers noted these at the named builds. Later commits may
 - Core, by reading: the keyed retry of a tree restore refuses a `(replaced version ...)` file that its first call left, and that of an undeletion which stored no report gets 400. A server's cache index is not synced at a read.
 - Operator: a live `cp` of `state/` sometimes counts as corrupt.
 - Operator: after a lossy recovery, a few lost files answer "the outcome of a move or file set is unknown" until they are removed. By reading, `directory_moves.rs` fails if a recovery has lost the slot before a pending move.
-- A shapefile's conflict copy in WebDAV or on the web page is no whole shapefile. A stale upload on the page recreated a file that a colleague had edited and deleted.
 - Mount: `cp -b` of a stale shapefile leaves three copies, two of them mixtures. The mount and `get` share no bases.
 - By reading: when `sync` reverts the exchange of a unit, its own block makes the fetched file seem open, so that stays as a needless conflict copy.
 

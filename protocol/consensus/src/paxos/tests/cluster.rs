@@ -153,7 +153,7 @@ impl Cluster {
         self.run_for(TIMEOUT);
     }
 
-    fn create_rotation(&self, removal: &Removal) -> Rotation {
+    pub fn create_rotation(&self, removal: &Removal) -> Rotation {
         let (store, roster) = (self.get_peer(ADMIN).reader.roster.clone(), self.get_roster());
         let (old_key, new_key) = (store.get_drive_key(roster.key_version).unwrap(), SecretKey::from_bytes([9; 32]));
         Rotation::create(&roster, removal, &old_key, &new_key).unwrap()

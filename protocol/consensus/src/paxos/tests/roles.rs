@@ -140,6 +140,20 @@ fn removal_or_demotion_ends_the_members_lease() {
 }
 
 #[test]
+#[should_panic(expected = "the lease is live again")]
+fn immediate_promotion_does_not_revive_the_lease_that_a_demotion_has_ended() {
+    let cluster = Cluster::launch(5, 2);
+    let holder = cluster.laptops[1];
+    cluster.commit_draft(holder, create_request(1), LONG_LEASE).unwrap();
+    let rotation = cluster.create_rotation(&Default::default());
+    for (role, rotation) in [(Role::Reader, Some(rotation)), (Role::Writer, None)] {
+        cluster.change_roster(&RosterChange::SetRole(MemberId(holder.0), role, rotation));
+    }
+    cluster.run_for(TIMEOUT);
+    assert!(cluster.read_latest(cluster.laptops[0]).lease.is_none(), "the lease is live again");
+}
+
+#[test]
 fn promotion_does_not_revive_the_lease_that_a_demotion_has_ended() {
     let cluster = Cluster::launch(5, 2);
     let holder = cluster.laptops[1];
