@@ -9,7 +9,7 @@ Model-run independent testing found both, as regressions of [the rule for `.back
 **A regression of the fix.** At first any other row was allowed. An independent test then undid a colleague's `DELETE` with a stale copy whose rows had one more column.
 
 A second test showed that a stale copy undid a colleague's exchange of two rows, in a table without an integer key. Each table that remains must now have the newest version's rows in their order.
-A change of row IDs alone that keeps the order is still not noticed: `VACUUM` may make the same change.
+A third test undid a change of row IDs alone. If the colleague's change does not show in the rows, the pages now decide, as before the fix.
 
 **Limit.** As for all comparisons, a database over 8 MiB still leaves the copy.
 

@@ -402,6 +402,7 @@ async fn commit_on_the_newest_version_that_rewrites_every_page_leaves_no_conflic
         ("stale-deletion", "journal_mode = delete", deletion, ".restore copy"),
         ("stale-column", "journal_mode = delete", deletion, ".read add-column"),
         ("stale-order", "journal_mode = delete", "UPDATE sites SET rowid = 1000 WHERE rowid = 1", ".restore copy"),
+        ("stale-row-ids", "journal_mode = delete", "UPDATE sites SET rowid = rowid + 1000", ".restore copy"),
         ("stale-setting", "journal_mode = delete", "PRAGMA user_version = 2", ".restore copy"),
         ("stale-index", "journal_mode = delete", "CREATE INDEX by_data ON sites(data)", ".restore copy"),
     ] {
@@ -412,7 +413,7 @@ async fn commit_on_the_newest_version_that_rewrites_every_page_leaves_no_conflic
         ana.run_script(&format!("{prefix} '{own_change}'")).await?;
     }
     let copies = ben.run_script("meshdrive ls --consistency latest | grep version | cut -d ' ' -f 1").await?;
-    assert_eq!(copies, "stale-column\nstale-deletion\nstale-index\nstale-order\nstale-setting\n");
+    assert_eq!(copies, "stale-column\nstale-deletion\nstale-index\nstale-order\nstale-row-ids\nstale-setting\n");
     Ok(())
 }
 

@@ -29,7 +29,9 @@ pub(super) fn has_all_row_changes(older: &[u8], newest: &[u8], edited: &[u8]) ->
         return false;
     }
     let [Ok(older), Ok(newest), Ok(edited)] = [older, newest, edited].map(count_rows) else { return false };
-    edited.iter().all(|(hash, count)| Some(count) <= newest.get(hash))
+    // Equal hashes hide the colleague's change, such as one of row IDs.
+    older != newest
+        && edited.iter().all(|(hash, count)| Some(count) <= newest.get(hash))
         && newest.iter().all(|(hash, count)| Some(count) <= older.get(hash) || edited.get(hash) == Some(count))
 }
 
