@@ -16,3 +16,5 @@
 (`laptop_lists_no_directory_for_many_saves_from_two_temporary_names`). With just over 128 names in such a directory a read still takes 26 s instead of 1 s at 85 KB/s.
 
 **Still open.** At 50 to 100 KB/s, 300 saves in a directory of 2,000 files still fail the read (`first_read_still_fails_after_300_saves_by_rename.py`).
+
+So do 360 saves from 120 names at about 60 KB/s, and more often since names are counted: 22 of 48 reads, against 4 before and 11 at 9eac810 (`first_read_fails_with_reused_temporary_names.py`).

@@ -27,3 +27,5 @@ If the name was not known to be absent, the peer refuses if the file was moved o
 
 Refusing in that case too was tried, and passed that test. It also refused a directory in which a file from another directory had replaced one and was then changed, for the whole partition.
 The listing that it prevents has exactly the names from before the move, so it was undone. An exact rule needs the move's source in every later version.
+
+With names that are used again, a cut-off server omits a renamed file in about 1 of 1,000 listings, also at 9eac810 (`cut_off_server_omits_renamed_file.py`). That had no attempt.

@@ -16,3 +16,8 @@ Model-run independent testing noted it as a lead. With `cp -r` in place of `mv`,
 
 **Regressions that are kept**, found by independent testing: each copy blocks the mount's other writes for 0.4 s at a round trip of 60 ms, and an unchanged file of over 8 MiB gets a copy too
 (`mount_directory_rename_with_copies_blocks_all_writes.py`, `mount_directory_rename_copies_identical_large_files.py`). The old fault replaced a colleague's edit with no copy.
+
+A current edit in a copied directory can leave a copy too (`mount_directory_rename_copies_base_of_current_edit.py`).
+
+**Still open.** The first form of the fix covered a colleague who had replaced the directory too. It left copies of long-replaced files, and its repair lost that case
+(`mount_directory_replacement_in_turns_loses_edit.py`). A directory that is renamed away and then deleted is not judged; that had no attempt (`mount_directory_exchange_loses_edit.py`).

@@ -13,3 +13,5 @@ Model-run independent testing found it, as a regression of [the rules for stale 
 **Cost.** Up to two more reads of a history, if the user knows another version of the target.
 
 **Test.** `users_take_turns_to_read_and_rotate_a_log`. `stale_draft_that_a_colleague_has_moved_replaces_no_save_without_a_conflict_copy` still passes. `stale_draft_with_a_long_history_of_a_colleagues_appends_is_no_rotation` shows the regression.
+
+**Still open.** A log with more than 64 appends leaves a copy (`mount_rotation_of_long_log_leaves_copy.py`).

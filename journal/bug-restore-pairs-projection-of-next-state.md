@@ -18,3 +18,7 @@ The second rule refused shapefiles that had been uploaded part by part, with the
 (`projection_that_completed_an_upload_of_single_parts_is_restored`). So a version that was saved alone can still get a `.prj` that only the next state had.
 
 **Still open, no attempt.** A `.prj` that is deleted alone before the next transaction is not restored (`restore_omits_projection_deleted_before_next_state.py`).
+
+Independent testing of the last rule ran 350 random histories: against 9eac810, 40 went from wrong to refused, 21 from right to refused, none to wrong, and 8 stayed wrong
+(`restore_refuses_shapefile_with_added_projection.py`, `restore_pairs_uploaded_geometry_with_next_projection.py`). The first version of a shapefile that `cp` wrote to the mount is restored without
+the parts that followed it (`restore_deletes_projection_of_shapefile_copied_to_mount.py`).

@@ -32,3 +32,6 @@ so through a site that is cut off each of the concurrent files waits 3 s.
 **Also found.** The new test of an offline `get -r` failed at first: each changed file waited 10 s for a comparison that only an edited copy needs. With `--jobs 1`, six files took 63 s, and now take 3 s.
 
 **Tests.** `tests/membership/restored_copies.rs`, and those in `src/version_checker.rs`. `offline_laptop_replaces_undone_save.py` is an expected failure for the exception.
+
+**Regressions that are kept**, since the old fault lost data. `get -r` takes a server that is catching up for cut off, and left 2 to 55 needless copies of 300 or 400 files (`get_leaves_copies_after_server_restart.py`).
+A record of 9eac810 for a copy that was also `put` elsewhere leaves one copy in a replaced directory. That case needs both releases, and has no test.

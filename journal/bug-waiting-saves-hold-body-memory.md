@@ -23,3 +23,5 @@ By reading, a save also keeps its reservation while it resolves a path through a
 
 **Slow uplinks.** Of 100 concurrent saves of 1 MB at 8 Mbit/s, in 3 runs each side by side on a busy machine, these failed: 48, 0 and 0 on 9eac810; 36, 99 and 1 with the first rule; 0, 78 and 0 with the present one.
 The failures that remain are probably the known issue of saturated uplinks. Three runs do not show that the rates are equal.
+
+**Also open.** A shard that waits after a cold start has live acceptors, so its saves keep their memory (`saves_block_others_while_shard_waits_after_cold_start.py`).

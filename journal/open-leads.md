@@ -88,3 +88,5 @@ Model-run independent testers noted these at the named builds. Later commits may
 - By reading: changes of role, invitations and settings ignore `Idempotency-Key`. A WebDAV `COPY` reads each file's newest version, so it can mix a shapefile. `get` deletes an undone `-wal` whose database was not undone.
 - By reading: `purge` cannot name a file of a replaced directory. A directory move whose outcome a restore has lost could leave the directory under two names.
 - A stale upload on the web page creates a file again that a colleague has deleted. It replaces nothing.
+- The diff library's replacement changed 47 of 3,000 random verdicts, in both directions, and missed 12 more stale edits. No real save showed that.
+- With 110 concurrent saves on a slow uplink, 60, 0, 0 and 0 failed at 408cfc8, and 1 and 0 at 9eac810, on a loaded machine. Earlier runs of 9eac810 had 48, 0 and 0 of 100.

@@ -98,3 +98,30 @@ The repair of the last two regressions has had no independent test. The regressi
 | `interrupted_redirection_leaves_the_saved_version` | Its forked `perl` was a worker, whose death must not count. A subshell is a new input. The first form of that input failed, because a subshell of `bash` exits with 0 if `kill` is its last command. |
 
 The failure of `nat::peers_learn_addresses_…` was a product bug: a laptop did not notice a move to a site under 10 ms away.
+
+## The fixes after 9eac810
+
+| Build | Part | Finds | Of those, regressions of the tested fixes |
+| --- | --- | ---: | ---: |
+| 9eac810 | Core; 119,000 checked requests under 120 faults, with no lost version | 13 | |
+| 9eac810 | Clients | 17 | |
+| 9eac810 | Operator's tools | 7 | |
+| e7f0ef7 | Fixes of the mount | 9 | 8 |
+| e7f0ef7 | Fixes of storage and leases | 4 | 4 |
+| e7f0ef7 | Fixes of `sync`, `get` and `restore` | 6 | 3 |
+| 3cbe5a9 | Fixes of consensus after restores; 95,000 checked requests | 4 | 1 |
+| 17d3575 | Fixes of tree requests, pins and listings | 8 | 2 |
+| 408cfc8 | Repairs of the mount, for 27 minutes | 9 | 4 |
+| 408cfc8 | Repairs of `sync`, `get` and saves | 8 | 5 |
+| c3a3c44 | The refusal of undone records; 111,000 checked requests under 106 faults, with no violation | 1 | 1 |
+| 431ba9f | The last repairs | 5 | 2 |
+
+The later condition in `has_all_row_changes`, which returns one more case to the comparison of pages, has had only a rerun of its find.
+
+| Test | State |
+| --- | --- |
+| `patched_version_survives_…` | Its bound is 1.8 MB again, and 2.1 MB only if the writer has counted a late receipt. A review notes that a fault which hedged every save would pass it. |
+| The rule that each peer makes progress | It no longer counts a 404. |
+| `stale_copy_is_refused_or_saved_with_a_conflict_copy` | It timed out once in `restart_mount`. Probably another process's copy of the mount table kept the old mount alive; that is not shown. |
+| `second_writer_is_refused_and_sees_the_holder_through_renames` | It failed once, without `getfattr` installed. |
+| `file_set_fails_on_slow_uplink.py` | It passed at 0.2 to 0.5 Mbit/s, and now uses 0.1, where it fails. |
