@@ -7,3 +7,5 @@ A random test with five connections on two mounts showed it, also at commit 9eac
 **Fix.** The lock that begins a write transaction counts as a read of the leased version. The rewrite is then [compared by its rows](bug-mount-vacuum-leaves-copy.md). This does not cover WAL mode, whose lock is on the `-shm` file.
 
 **Test.** `connection_runs_vacuum_on_a_version_that_another_connection_has_read_first`.
+
+**Still open** in WAL mode: `mount_wal_vacuum_on_newest_version_fails.py`.
