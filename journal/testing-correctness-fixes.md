@@ -125,3 +125,4 @@ The later condition in `has_all_row_changes`, which returns one more case to the
 | `stale_copy_is_refused_or_saved_with_a_conflict_copy` | It timed out once in `restart_mount`. Probably another process's copy of the mount table kept the old mount alive; that is not shown. |
 | `second_writer_is_refused_and_sees_the_holder_through_renames` | It failed once, without `getfattr` installed. |
 | `file_set_fails_on_slow_uplink.py` | It passed at 0.2 to 0.5 Mbit/s, and now uses 0.1, where it fails. |
+| The case `corners/transactions` | A partitioned laptop listed a moving file under two names, one of them unavailable, in 1 of 6 runs at 431ba9f. The case failed in 1 of 5 runs at 9eac810. That is a known issue. |
