@@ -19,7 +19,7 @@ use meshdrive_roster::RosterError;
 pub use self::guard::HeadGuard;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;
-pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, MAX_BATCH_BYTES, WriteHook};
+pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, HeadWriter, MAX_BATCH_BYTES, WriteHook};
 
 /// Why a head was not stored, or a pull did not finish.
 #[derive(Debug, thiserror::Error)]

@@ -49,6 +49,9 @@ pub type ChangeObserver = Box<dyn Fn(&HeadChange<'_>) + Send + Sync>;
 /// Given the previous head and the new head, adds changes to the batch that stores the new head.
 pub type WriteHook = Box<dyn Fn(Option<&CertifiedRecord>, &CertifiedRecord, &mut WriteBatch) + Send + Sync>;
 
+/// Given the previous head and the new head, writes the batch that stores the new head, under a lock of its own.
+pub type HeadWriter = Box<dyn Fn(Option<&CertifiedRecord>, &CertifiedRecord, WriteBatch) + Send + Sync>;
+
 /// The highest certified record known of each file log and control log. Heads only advance.
 pub struct HeadStore {
     pub(crate) environment: Environment,
@@ -58,6 +61,7 @@ pub struct HeadStore {
     observers: RwLock<Arc<[Arc<HeadObserver>]>>,
     change_observers: RwLock<Vec<ChangeObserver>>,
     write_hook: RwLock<Option<WriteHook>>,
+    writer: RwLock<Option<HeadWriter>>,
     guard: RwLock<Option<Weak<dyn HeadGuard>>>,
 }
 
@@ -77,6 +81,7 @@ impl HeadStore {
             observers: RwLock::default(),
             change_observers: RwLock::default(),
             write_hook: RwLock::default(),
+            writer: RwLock::default(),
             guard: RwLock::default(),
         });
         store.serve_pulls();
@@ -250,7 +255,10 @@ impl HeadStore {
         if let Some(write_hook) = &*self.write_hook.read() {
             write_hook(old_head.as_ref(), record, &mut batch);
         }
-        database.write(batch);
+        match &*self.writer.read() {
+            Some(write_batch) => write_batch(old_head.as_ref(), record, batch),
+            None => database.write(batch),
+        }
         fingerprint.advance_log(record.log, old_slot, record.slot);
         let change = HeadChange { head: record, previous_head: old_head.as_ref(), is_pulled };
         self.change_observers.read().iter().for_each(|observer| observer(&change));
@@ -271,6 +279,11 @@ impl HeadStore {
     /// Calls `hook` under the shard's lock for each new head, before it is readable. It must not call this store.
     pub fn set_write_hook(&self, hook: WriteHook) {
         *self.write_hook.write() = Some(hook);
+    }
+
+    /// Leaves the write of each new head to `writer`, which runs under the shard's lock. It may only read heads.
+    pub fn set_writer(&self, writer: HeadWriter) {
+        *self.writer.write() = Some(writer);
     }
 
     /// Returns the first `limit` heads of `shard` that follow `after` in a fixed order.
