@@ -14,6 +14,7 @@ pub mod disk_mutex;
 pub mod encryption;
 pub mod entry;
 pub mod environment;
+pub mod epoch;
 pub mod hedging;
 pub mod ids;
 pub mod interface;

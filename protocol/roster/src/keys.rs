@@ -120,6 +120,15 @@ impl KeyRing {
         Self { drive_id, own_id, grant_seed, grant: None, sealed_predecessors, keys, whole_rotations, last_rotation }
     }
 
+    /// Returns a ring of the same peer without any grant.
+    pub fn create_empty_ring(&self) -> Self {
+        Self::new(self.drive_id, self.own_id, self.grant_seed.clone())
+    }
+
+    pub fn get_own_id(&self) -> PeerId {
+        self.own_id
+    }
+
     pub fn derive_local_key(&self, domain: &str) -> SecretKey {
         self.grant_seed.derive_key(domain, &())
     }

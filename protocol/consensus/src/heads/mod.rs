@@ -4,11 +4,13 @@
 //! [`HeadStore::pull_shards`] copies another peer's newer heads at a cost that follows the difference.
 
 mod conflicts;
+mod epochs;
 mod guard;
 mod index;
 mod provenance;
 mod reconciliation;
 mod store;
+mod undone;
 
 use meshdrive_core::certificate::VerificationError;
 use meshdrive_core::environment::TransportError;
@@ -20,6 +22,7 @@ pub use self::guard::HeadGuard;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, HeadWriter, MAX_BATCH_BYTES, WriteHook};
+pub use self::undone::{UndoHook, UndoObserver, UndoneHead};
 
 /// Why a head was not stored, or a pull did not finish.
 #[derive(Debug, thiserror::Error)]

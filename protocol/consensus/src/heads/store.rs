@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use event_listener::Event;
 use meshdrive_core::certificate::{CertifiedRecord, VerificationError};
 use meshdrive_core::content::Content;
 use meshdrive_core::disk_mutex::DiskMutex;
@@ -15,7 +16,7 @@ use parking_lot::RwLock;
 
 use crate::heads::index::{Fingerprint, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
-use crate::heads::{HeadError, HeadGuard};
+use crate::heads::{HeadError, HeadGuard, UndoHook, UndoObserver};
 
 /// Maps a file key to its head.
 const FILE_HEADS: Table = Table(20);
@@ -63,6 +64,10 @@ pub struct HeadStore {
     write_hook: RwLock<Option<WriteHook>>,
     writer: RwLock<Option<HeadWriter>>,
     guard: RwLock<Option<Weak<dyn HeadGuard>>>,
+    pub(super) undo_hooks: RwLock<Vec<UndoHook>>,
+    pub(super) undo_observers: RwLock<Vec<UndoObserver>>,
+    /// Notified when a shard enters an epoch, and when it is verified.
+    pub(super) epoch_changes: Event,
 }
 
 impl HeadStore {
@@ -83,6 +88,9 @@ impl HeadStore {
             write_hook: RwLock::default(),
             writer: RwLock::default(),
             guard: RwLock::default(),
+            undo_hooks: RwLock::default(),
+            undo_observers: RwLock::default(),
+            epoch_changes: Event::new(),
         });
         store.serve_pulls();
         store.serve_conflict_reports();

@@ -1,5 +1,6 @@
 //! One peer's copy of the roster log.
 
+mod discards;
 mod exchange;
 mod forks;
 mod founding;
@@ -22,6 +23,7 @@ use meshdrive_core::roster::Roster;
 use meshdrive_core::topology::Topology;
 use parking_lot::{Mutex, RwLock};
 
+pub use self::discards::DiscardedBranch;
 use self::exchange::Exchange;
 use crate::admission::check_admission;
 use crate::change::RosterChange;
@@ -95,11 +97,12 @@ impl RosterStore {
 
     fn load_records(&self, genesis: &Genesis) -> Result<(), RosterError> {
         let mut log = self.log.lock();
+        self.discard_forked_records(genesis);
         while let Some(record) = self.get_record(log.roster.version + 1) {
-            self.apply_record(&mut log, record)?;
+            Self::apply_record(&mut log, &mut self.keys.lock(), record)?;
         }
         for record in genesis.prefix.later_records.iter().skip(log.roster.version as usize - 1) {
-            self.apply_record(&mut log, record.clone())?;
+            Self::apply_record(&mut log, &mut self.keys.lock(), record.clone())?;
             self.write_record(record);
         }
         self.complete_rotation(&genesis.prefix.later_records);
@@ -302,7 +305,7 @@ impl RosterStore {
         let result = records.iter().filter(|record| record.slot > previous_version).try_for_each(|record| {
             self.check_witnesses(&log.roster, record)?;
             log.verify_record(record, &*self.environment.signer)?;
-            self.apply_record(&mut log, record.clone())?;
+            Self::apply_record(&mut log, &mut self.keys.lock(), record.clone())?;
             self.write_record(record);
             Ok(())
         });
@@ -317,15 +320,15 @@ impl RosterStore {
         result
     }
 
-    fn apply_record(&self, log: &mut LogState, record: Arc<CertifiedRecord>) -> Result<(), RosterError> {
-        let own_id = self.environment.peer_id;
+    fn apply_record(log: &mut LogState, keys: &mut KeyRing, record: Arc<CertifiedRecord>) -> Result<(), RosterError> {
+        let own_id = keys.get_own_id();
         let Some(change) = log.apply_record(record)? else { return Ok(()) };
         if let Some(rotation) = change.get_rotation() {
-            self.keys.lock().add_rotation(log.roster.version, rotation);
+            keys.add_rotation(log.roster.version, rotation);
         } else if let RosterChange::Enrol(enrolment) = &change
             && log.roster.peers.last().is_some_and(|peer| peer.id == own_id)
         {
-            self.keys.lock().set_grant(&enrolment.grant);
+            keys.set_grant(&enrolment.grant);
         }
         Ok(())
     }

@@ -1,0 +1,125 @@
+//! History epochs. A shard without a ready quorum continues only in a new epoch, because its disks may be backups.
+//!
+//! Within one epoch, all heads of a log are on one hash chain, so slots and versions order them. Across epochs they
+//! do not: a restore can undo records, whose slots and versions are then used again.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::truncate_hash;
+use crate::ids::{BootId, Generation, PeerId, RecordHash, RosterVersion, ShardId};
+
+/// Identifies an epoch. It is derived from the record that begins the epoch, since a restore would repeat a counter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EpochId(pub u64);
+
+impl EpochId {
+    /// The epoch of a new drive, and of all data that releases before 0.3.0 have stored.
+    pub const INITIAL: Self = Self(0);
+
+    /// Returns the ID of the epoch that the record with `record_hash` begins.
+    pub fn from_record_hash(record_hash: RecordHash) -> Self {
+        Self(u64::from_le_bytes(truncate_hash(record_hash.0)).max(1))
+    }
+}
+
+impl fmt::Display for EpochId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl std::str::FromStr for EpochId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// A set of shards whose epochs are decided by the same log. No transaction crosses scopes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// All shards that directory IDs select by their hash. The roster log decides their epochs.
+    HashShards,
+}
+
+impl Scope {
+    /// Returns the scope of the file shard `shard`.
+    pub fn from_shard(_shard: ShardId) -> Self {
+        Self::HashShards
+    }
+}
+
+/// The decision to begin an epoch in some shards of one scope. The other shards keep their epochs, and keep running.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochPlan {
+    /// The scope of all `shards`.
+    pub scope: Scope,
+    /// The boot ID of each participant, in ascending order of peer IDs.
+    pub boot_ids: Vec<(PeerId, BootId)>,
+    /// Each shard with its participants: the servers whose states are merged.
+    pub shards: Vec<(ShardId, Vec<PeerId>)>,
+}
+
+/// One epoch of one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Epoch {
+    /// Shared by all shards that one record has named.
+    pub id: EpochId,
+    /// The version of the first roster that has this epoch.
+    pub roster_version: RosterVersion,
+    /// The generation that the epoch begins with.
+    pub first_generation: Generation,
+    /// The servers whose states it merges, each with the boot ID under which it must be read.
+    pub participants: Arc<[(PeerId, BootId)]>,
+}
+
+/// The epochs of all shards on one branch of the roster log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EpochTable {
+    /// The epochs after the initial one, oldest first.
+    shards: BTreeMap<ShardId, Vec<Epoch>>,
+}
+
+impl EpochTable {
+    /// Returns the epochs of `shard` after the initial one, oldest first.
+    pub fn list_epochs(&self, shard: ShardId) -> &[Epoch] {
+        self.shards.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the newest epoch of `shard`, unless that is the initial one.
+    pub fn get_newest_epoch(&self, shard: ShardId) -> Option<&Epoch> {
+        self.list_epochs(shard).last()
+    }
+
+    /// Returns the ID of the newest epoch of `shard`.
+    pub fn get_newest_id(&self, shard: ShardId) -> EpochId {
+        self.get_newest_epoch(shard).map_or(EpochId::INITIAL, |epoch| epoch.id)
+    }
+
+    /// Returns the first generation of the newest epoch of `shard`.
+    pub fn get_first_generation(&self, shard: ShardId) -> Generation {
+        self.get_newest_epoch(shard).map_or(0, |epoch| epoch.first_generation)
+    }
+
+    /// Returns the ID of the epoch that `generation` of `shard` belongs to.
+    pub fn find_id(&self, shard: ShardId, generation: Generation) -> EpochId {
+        let epoch = self.list_epochs(shard).iter().rfind(|epoch| epoch.first_generation <= generation);
+        epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
+    }
+
+    /// Returns how many epochs of `shard` precede the one with `id`, or `None` if that belongs to another branch.
+    pub fn find_depth(&self, shard: ShardId, id: EpochId) -> Option<usize> {
+        let index = self.list_epochs(shard).iter().position(|epoch| epoch.id == id);
+        index.map(|index| index + 1).or((id == EpochId::INITIAL).then_some(0))
+    }
+
+    /// Makes `epoch` the newest of `shard`.
+    pub fn add_epoch(&mut self, shard: ShardId, epoch: Epoch) {
+        self.shards.entry(shard).or_default().push(epoch);
+    }
+}
