@@ -5,6 +5,7 @@ mod content;
 mod contention;
 mod events;
 mod fast_commits;
+mod lease_endings;
 mod leases;
 mod listings;
 mod moved_directories;

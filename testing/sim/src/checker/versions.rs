@@ -146,6 +146,12 @@ impl Model {
         let is_expiry = record.kind == RecordKind::Release && holder != Some(record.writer);
         let (Record { slot, lease_epoch, .. }, file) = (record, self.files.entry(file_key).or_default());
         ensure!(*lease_epoch >= previous_epoch, LeasesFence, "the epoch falls in slot {slot} of {file_key:?}");
+        let is_write = !record.list_new_entries().is_empty();
+        ensure!(
+            !is_revoked || *lease_epoch > previous_epoch || (record.lease.is_none() && !is_write),
+            LeasesFence,
+            "slot {slot} of {file_key:?} continues the lease of epoch {previous_epoch} after its holder's demotion"
+        );
         let is_superseded = *lease_epoch > previous_epoch || is_expiry;
         let is_early = is_superseded && now < file.earliest_lease_expiry && !is_revoked;
         ensure!(
