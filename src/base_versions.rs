@@ -6,7 +6,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use meshdrive_client::{open_local_database, parse_etag_version};
+use meshdrive_client::open_local_database;
+use meshdrive_core::interface::Etag;
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -26,7 +27,7 @@ const SCHEMA: &str = "
 /// The version that a local copy was fetched from or saved as.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BaseVersion {
-    pub etag: String,
+    pub etag: Etag,
     /// Hash of that version's content, which shows whether the copy has been edited since.
     pub content_hash: blake3::Hash,
 }
@@ -51,9 +52,12 @@ impl BaseVersionStore {
         let mut statement = connection.prepare_cached(
             "SELECT etag, content_hash FROM base_versions_v1 WHERE remote_key = ?1 AND local_key = ?2",
         )?;
-        let base = statement
-            .query_row(params![self.hash_remote_path(remote_path), hash_local_path(local_path)], |row| {
-                Ok(BaseVersion { etag: row.get(0)?, content_hash: blake3::Hash::from_bytes(row.get(1)?) })
+        let base =
+            statement.query_row(params![self.hash_remote_path(remote_path), hash_local_path(local_path)], |row| {
+                Ok(BaseVersion {
+                    etag: row.get::<_, String>(0)?.into(),
+                    content_hash: blake3::Hash::from_bytes(row.get(1)?),
+                })
             });
         Ok(base.optional()?)
     }
@@ -65,7 +69,7 @@ impl BaseVersionStore {
             params![
                 self.hash_remote_path(remote_path),
                 hash_local_path(local_path),
-                base.etag,
+                base.etag.to_string(),
                 base.content_hash.as_bytes()
             ],
         )?;
@@ -78,7 +82,7 @@ impl BaseVersionStore {
         let connection = self.connection.lock();
         let mut statement = connection.prepare_cached("SELECT version FROM min_versions_v1 WHERE remote_key = ?1")?;
         let version = statement.query_row([self.hash_remote_path(remote_path)], |row| row.get(0)).optional()?;
-        Ok(version.map(i64::cast_unsigned).max(base.and_then(|base| parse_etag_version(&base.etag))).unwrap_or(0))
+        Ok(version.map(i64::cast_unsigned).max(base.map(|base| base.etag.get_version())).unwrap_or(0))
     }
 
     /// Records that `version` was the newest one. That lowers the value only if the path's versions have started again.
@@ -113,18 +117,19 @@ impl BaseVersionStore {
     }
 
     /// Returns the etags that are the base of a copy of `remote_path`.
-    pub fn list_etags(&self, remote_path: &DrivePath) -> Result<Vec<String>> {
+    pub fn list_etags(&self, remote_path: &DrivePath) -> Result<Vec<Etag>> {
         let connection = self.connection.lock();
         let mut statement =
             connection.prepare_cached("SELECT DISTINCT etag FROM base_versions_v1 WHERE remote_key = ?1")?;
-        let etags = statement.query_map([self.hash_remote_path(remote_path)], |row| row.get(0))?;
+        let etags =
+            statement.query_map([self.hash_remote_path(remote_path)], |row| row.get::<_, String>(0).map(Etag::from))?;
         Ok(etags.collect::<rusqlite::Result<_>>()?)
     }
 
     /// Forgets the copies of `remote_path` whose base is `etag`.
-    pub fn remove_bases(&self, remote_path: &DrivePath, etag: &str) -> Result<()> {
+    pub fn remove_bases(&self, remote_path: &DrivePath, etag: Etag) -> Result<()> {
         let sql = "DELETE FROM base_versions_v1 WHERE remote_key = ?1 AND etag = ?2";
-        let parameters = params![self.hash_remote_path(remote_path), etag];
+        let parameters = params![self.hash_remote_path(remote_path), etag.to_string()];
         Ok(self.connection.lock().prepare_cached(sql)?.execute(parameters).map(drop)?)
     }
 
@@ -142,7 +147,7 @@ mod tests {
     use super::*;
 
     fn create_base(version: u64) -> BaseVersion {
-        BaseVersion { etag: format!("\"{version}-ab\""), content_hash: blake3::hash(b"content") }
+        BaseVersion { etag: Etag::new(version, [0xab; 8]), content_hash: blake3::hash(b"content") }
     }
 
     #[test]
@@ -159,7 +164,7 @@ mod tests {
         let other_drive = BaseVersionStore::open(&database_path, "second".into()).unwrap();
         assert_eq!(other_drive.get_base(&remote_path, old_copy).unwrap(), None);
 
-        store.remove_bases(&remote_path, &create_base(2).etag).unwrap();
+        store.remove_bases(&remote_path, create_base(2).etag).unwrap();
         assert_eq!(store.get_base(&remote_path, old_copy).unwrap(), Some(create_base(1)));
         assert_eq!(store.get_base(&remote_path, new_copy).unwrap(), None);
     }

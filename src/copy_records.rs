@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use meshdrive_client::open_local_database;
-use meshdrive_core::interface::VersionInfo;
+use meshdrive_core::interface::{Etag, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -79,10 +79,10 @@ impl CopyRecords {
     }
 
     /// Returns the `file_id` of the version with `etag`, if that was the last one transferred between the two paths.
-    pub fn get_file_id(&self, remote_path: &DrivePath, local_path: &Path, etag: &str) -> Result<Option<String>> {
+    pub fn get_file_id(&self, remote_path: &DrivePath, local_path: &Path, etag: Etag) -> Result<Option<FileId>> {
         // Earlier releases kept one for each local path.
         for key in [self.build_file_id_key(remote_path, local_path), hash_key("file_id", local_path)] {
-            if let Some((_, file_id)) = self.read_value::<(String, String)>(key)?.filter(|stored| stored.0 == etag) {
+            if let Some((_, file_id)) = self.read_value::<(Etag, FileId)>(key)?.filter(|stored| stored.0 == etag) {
                 return Ok(Some(file_id));
             }
         }
@@ -94,7 +94,7 @@ impl CopyRecords {
     }
 
     /// Gives `new_path` the file ID that belongs to the base `etag` of `old_path`.
-    pub fn copy_file_id(&self, remote_path: &DrivePath, old_path: &Path, new_path: &Path, etag: &str) -> Result<()> {
+    pub fn copy_file_id(&self, remote_path: &DrivePath, old_path: &Path, new_path: &Path, etag: Etag) -> Result<()> {
         let Some(file_id) = self.get_file_id(remote_path, old_path, etag)? else { return Ok(()) };
         self.write_value(self.build_file_id_key(remote_path, new_path), &(etag, file_id))
     }

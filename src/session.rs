@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use meshdrive_client::{HttpDrive, read_at_least, retry_write};
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, DriveError, DriveResult, FileKind, FileReader, ReadOptions, Status,
+    Administration, Consistency, Drive, DriveError, DriveResult, Etag, FileKind, FileReader, ReadOptions, Status,
     VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -65,7 +65,7 @@ impl Session {
         self.leases.iter().find(|lease| lease.path.fold() == path.fold()).map(|lease| lease.lease_epoch)
     }
 
-    pub fn create_write_options(&self, path: &DrivePath, base_etag: Option<String>) -> WriteOptions {
+    pub fn create_write_options(&self, path: &DrivePath, base_etag: Option<Etag>) -> WriteOptions {
         let lease_epoch = self.get_lease_epoch(path);
         WriteOptions { base_etag, lease_epoch, timeout: self.timeout, ..WriteOptions::default() }
     }

@@ -5,10 +5,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use meshdrive_client::{HttpDrive, is_version_undone, parse_etag_version};
+use meshdrive_client::{HttpDrive, is_version_undone};
 use meshdrive_core::interface::{
-    Administration, Consistency, Drive, DriveResult, PageRequest, ReadOptions, Status, format_history_cursor,
-    parse_file_id,
+    Administration, Consistency, Drive, DriveResult, Etag, FileId, PageRequest, ReadOptions, Status,
+    format_history_cursor,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::roster::PeerKind;
@@ -43,7 +43,7 @@ impl VersionChecker {
     pub async fn is_version_missing(
         &self,
         path: &DrivePath,
-        version: (&str, &str),
+        version: (FileId, Etag),
         is_superseded: bool,
     ) -> DriveResult<bool> {
         if is_superseded && self.may_be_offline.load(Ordering::Relaxed) && is_offline(&self.get_status().await?) {
@@ -72,15 +72,15 @@ impl VersionChecker {
     }
 
     /// Returns whether the history of `file_id` lacks `etag`. Unlike a lookup, it also answers if the record is lost.
-    async fn is_missing_from_history(&self, path: &DrivePath, (file_id, etag): (&str, &str)) -> DriveResult<bool> {
-        let file_key = parse_file_id(file_id)?;
+    async fn is_missing_from_history(&self, path: &DrivePath, (file_id, etag): (FileId, Etag)) -> DriveResult<bool> {
+        let file_key = file_id.0;
         let options = ReadOptions {
             consistency: Consistency::Latest,
             file_key: Some(file_key),
             timeout: self.timeout,
             ..ReadOptions::default()
         };
-        let version = parse_etag_version(etag).filter(|version| *version > 1);
+        let version = Some(etag.get_version()).filter(|version| *version > 1);
         let cursor = version.map(|version| format_history_cursor(file_key, version - 1));
         let page = allow_missing(self.drive.list_history(path, PageRequest { cursor, limit: Some(1) }, options).await)?;
         Ok(page.is_none_or(|page| page.versions.iter().all(|info| info.etag != etag)))
@@ -100,17 +100,17 @@ mod tests {
 
     use super::*;
 
-    const ETAG: &str = "\"2-ab\"";
+    const ETAG: Etag = Etag::new(2, [0xab; 8]);
 
     /// Checks [`ETAG`] through a mock laptop whose lookups fail, and whose history has `history_etag` as version 2.
     /// It makes one check for each of `readiness`, and returns the last result and the number of lookups.
-    async fn check_version(readiness: &[bool], history_etag: &str) -> (DriveResult<bool>, usize) {
+    async fn check_version(readiness: &[bool], history_etag: Etag) -> (DriveResult<bool>, usize) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let drive = HttpDrive::from_address(&listener.local_addr().unwrap().to_string(), "token").unwrap();
         let status = json!({"drive": "", "drive_id": "", "peer": "", "member": "", "site": "", "kind": PeerKind::Laptop,
             "ready": false, "key_version": 1, "roster_version": 1, "stored_bytes": 0, "sites": [], "problems": []});
         let path: DrivePath = "plan".parse().unwrap();
-        let version = VersionInfo { path: path.clone(), version: 2, etag: history_etag.into(), ..Default::default() };
+        let version = VersionInfo { path: path.clone(), version: 2, etag: history_etag, ..Default::default() };
         let lookup_count = Arc::new(Mutex::new(0));
         let status = Arc::new(Mutex::new(status));
         let (served_count, served_status) = (lookup_count.clone(), status.clone());
@@ -132,11 +132,11 @@ mod tests {
             }
         });
         let (checker, file_id) =
-            (VersionChecker::new(drive, Duration::from_secs(60)), FileKey::from_bytes([1; 32]).to_string());
+            (VersionChecker::new(drive, Duration::from_secs(60)), FileId(FileKey::from_bytes([1; 32])));
         let mut result = Ok(false);
         for is_ready in readiness {
             status.lock()["ready"] = json!(is_ready);
-            result = checker.is_version_missing(&path, (&file_id, ETAG), true).await;
+            result = checker.is_version_missing(&path, (file_id, ETAG), true).await;
         }
         (result, *lookup_count.lock())
     }
@@ -144,7 +144,7 @@ mod tests {
     #[tokio::test]
     async fn only_the_history_shows_that_a_version_is_missing_if_its_lookups_fail() {
         assert_eq!(check_version(&[true], ETAG).await.0, Ok(false));
-        assert_eq!(check_version(&[true], "\"2-cd\"").await.0, Ok(true));
+        assert_eq!(check_version(&[true], Etag::new(2, [0xcd; 8])).await.0, Ok(true));
     }
 
     #[tokio::test]
@@ -154,6 +154,6 @@ mod tests {
 
     #[tokio::test]
     async fn lookups_resume_as_soon_as_the_peer_is_ready() {
-        assert_eq!(check_version(&[false, true], "\"2-cd\"").await, (Ok(true), 1));
+        assert_eq!(check_version(&[false, true], Etag::new(2, [0xcd; 8])).await, (Ok(true), 1));
     }
 }

@@ -8,9 +8,9 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::trees::{StartTime, check_single_tree};
-use meshdrive_client::{advance_base, parse_etag_version, retry_write};
+use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteOptions,
+    Attributes, Drive, DriveError, Etag, FileKind, FileSetPart, PartChange, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -129,15 +129,15 @@ async fn remove_unit(
 /// Forgets the copies of the content that this user has deleted or moved away, so that a `put` of one creates the file
 /// again. An older copy stays stale. The change is saved, so a failure here is none of the command.
 pub async fn forget_bases(session: &Session, bases: &BaseVersionStore, path: &DrivePath, removed_version: u64) {
-    let has_removed_content = async |etag: &String| {
+    let has_removed_content = async |etag: Etag| {
         let Ok(removed) = session.get_version(path, Some(removed_version)).await else { return false };
         let refusal = DriveError::StaleVersion(Some(Box::new(removed)));
-        advance_base(&session.drive, &mut Some(etag.clone()), &refusal, session.timeout).await
+        advance_base(&session.drive, &mut Some(etag), &refusal, session.timeout).await
     };
     let forget = async {
         for etag in bases.list_etags(path)? {
-            if parse_etag_version(&etag) == Some(removed_version) || has_removed_content(&etag).await {
-                bases.remove_bases(path, &etag)?;
+            if etag.get_version() == removed_version || has_removed_content(etag).await {
+                bases.remove_bases(path, etag)?;
             }
         }
         anyhow::Ok(())
@@ -151,19 +151,19 @@ pub async fn forget_bases(session: &Session, bases: &BaseVersionStore, path: &Dr
 pub async fn delete_files(
     session: &Session,
     bases: &BaseVersionStore,
-    files: &[(DrivePath, Option<String>)],
+    files: &[(DrivePath, Option<Etag>)],
 ) -> Result<Vec<VersionInfo>> {
     let tombstones = match files {
         [] => Vec::new(),
         [(path, etag)] => {
             let delete = |options| session.drive.delete_file(path, options);
-            vec![retry_write(session.create_write_options(path, etag.clone()), delete).await.context(path.clone())?]
+            vec![retry_write(session.create_write_options(path, *etag), delete).await.context(path.clone())?]
         }
         [(main_path, _), ..] => {
-            let create_part = |(path, etag): &(DrivePath, Option<String>)| {
+            let create_part = |(path, etag): &(DrivePath, Option<Etag>)| {
                 Ok(FileSetPart {
                     path: path.clone(),
-                    base_etag: etag.clone(),
+                    base_etag: *etag,
                     lease_epoch: session.get_lease_epoch(path),
                     attributes: Attributes::default(),
                     change: PartChange::Delete,
@@ -186,7 +186,7 @@ pub async fn delete_files(
     Ok(tombstones)
 }
 
-async fn remove_directory(session: &Session, path: DrivePath, etag: Option<String>) -> Result<VersionInfo> {
+async fn remove_directory(session: &Session, path: DrivePath, etag: Option<Etag>) -> Result<VersionInfo> {
     let remove = |options| session.drive.remove_directory(&path, options);
     retry_write(session.create_write_options(&path, etag), remove).await.context(path)
 }

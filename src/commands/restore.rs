@@ -11,7 +11,7 @@ use meshdrive_client::trees::{
     StartTime, TreeStep, plan_ancestor_undeletion, plan_restore, plan_undeletion, stream_history,
 };
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions, parse_file_id,
+    Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -130,7 +130,7 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
     if arguments.dry_run {
         return Ok(session.format.print_result(&source, format!("would restore {description}"))?);
     }
-    let (base, file_key) = (allow_missing(newest).context(path.clone())?, parse_file_id(&source.file_id)?);
+    let (base, file_key) = (allow_missing(newest).context(path.clone())?, source.file_id.0);
     if base.is_none() {
         restore_ancestors(session, path).await.context(path.clone())?;
     }
@@ -187,7 +187,7 @@ async fn restore_shapefile(session: &Session, restore: &ShapefileRestore, is_dry
 async fn find_version_before_deletion(session: &Session, path: &DrivePath) -> DriveResult<VersionInfo> {
     let options = session.create_quorum_read_options();
     let tombstone = session.drive.get_info(path, ReadOptions { deleted: true, ..options }).await?;
-    let (version, file_key) = (Some(tombstone.version.saturating_sub(1)), Some(parse_file_id(&tombstone.file_id)?));
+    let (version, file_key) = (Some(tombstone.version.saturating_sub(1)), Some(tombstone.file_id.0));
     session.get_info_for_write(path, ReadOptions { version, file_key, ..options }).await
 }
 

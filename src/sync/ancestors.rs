@@ -8,7 +8,7 @@ use std::time::Duration;
 use meshdrive_client::HttpDrive;
 use meshdrive_client::sync::Tree;
 use meshdrive_client::sync::keys::iterate_ancestors;
-use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, ReadOptions, parse_file_id};
+use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, Etag, FileId, ReadOptions};
 use meshdrive_core::path::{DrivePath, PathError};
 
 use super::roots::Roots;
@@ -18,28 +18,26 @@ use super::roots::Roots;
 pub enum Ancestor {
     Subdirectory {
         path: DrivePath,
-        etag: String,
+        etag: Etag,
     },
     /// `entry_id` is the `file_id` of any entry that was recorded directly below it.
     Root {
         path: DrivePath,
-        entry_id: Option<String>,
+        entry_id: Option<FileId>,
     },
 }
 
-pub fn have_same_directory(file_id: &str, other_file_id: &str) -> bool {
-    let [first, second] = [file_id, other_file_id].map(|id| parse_file_id(id).ok().map(|key| key.directory));
+pub fn have_same_directory(file_id: FileId, other_file_id: FileId) -> bool {
+    let [first, second] = [file_id, other_file_id].map(|id| Some(id.0).map(|key| key.directory));
     first == second
 }
 
 impl Ancestor {
-    pub fn find(roots: &Roots, tree: &Tree, key: &str, root_entry_id: Option<&str>) -> Result<Self, PathError> {
+    pub fn find(roots: &Roots, tree: &Tree, key: &str, root_entry_id: Option<FileId>) -> Result<Self, PathError> {
         let directories = iterate_ancestors(key).filter_map(|key| Some((key, tree.get_node(key).remote.as_ref()?)));
         Ok(match directories.last() {
-            Some((key, remote)) => {
-                Self::Subdirectory { path: roots.get_remote_path(tree, key)?, etag: remote.etag.clone() }
-            }
-            None => Self::Root { path: roots.remote.clone(), entry_id: root_entry_id.map(str::to_owned) },
+            Some((key, remote)) => Self::Subdirectory { path: roots.get_remote_path(tree, key)?, etag: remote.etag },
+            None => Self::Root { path: roots.remote.clone(), entry_id: root_entry_id },
         })
     }
 
@@ -51,7 +49,7 @@ impl Ancestor {
                 (path, drive.get_info(path, options).await?.etag == *etag)
             }
             Self::Root { path, entry_id: Some(entry_id) } if !path.is_root() => {
-                (path, drive.locate_file(entry_id, timeout).await?.fold() == path.fold())
+                (path, drive.locate_file(*entry_id, timeout).await?.fold() == path.fold())
             }
             Self::Root { .. } => return Ok(()),
         };

@@ -8,7 +8,7 @@ use meshdrive_client::sync::keys::{Key, get_descendant_range, split_key};
 use meshdrive_client::sync::names::list_unit_keys;
 use meshdrive_client::sync::{Kind, Tree};
 use meshdrive_client::{HttpDrive, Lease, find_moved_path};
-use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, LeaseGrant, WriteOptions};
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, Etag, FileId, LeaseGrant, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{OpenState, get_open_state};
 use parking_lot::Mutex;
@@ -29,7 +29,7 @@ struct HeldLease {
 }
 
 /// The etag of the recorded version, and the directory of the file.
-type LeaseBase = (Option<String>, Ancestor);
+type LeaseBase = (Option<Etag>, Ancestor);
 
 pub struct HeldLeases {
     drive: HttpDrive,
@@ -60,7 +60,7 @@ impl HeldLeases {
     pub fn update_leases(
         &mut self,
         tree: &Tree,
-        root_entry_id: Option<&str>,
+        root_entry_id: Option<FileId>,
         locked_keys: &BTreeSet<Key>,
         is_being_saved: impl Fn(&str) -> bool,
     ) {
@@ -85,9 +85,9 @@ impl HeldLeases {
         }
     }
 
-    fn hold_lease(&mut self, tree: &Tree, root_entry_id: Option<&str>, key: &Key) {
+    fn hold_lease(&mut self, tree: &Tree, root_entry_id: Option<FileId>, key: &Key) {
         let Ok(ancestor) = Ancestor::find(&self.roots, tree, key, root_entry_id) else { return };
-        let base_etag = tree.get_node(key).record.as_ref().map(|record| record.remote.etag.clone());
+        let base_etag = tree.get_node(key).record.as_ref().map(|record| record.remote.etag);
         let parent = split_key(key).0;
         // An acquisition would create a missing directory, which may be the destination of a rename.
         let has_parent = parent.is_empty() || tree.get_node(parent).match_kind(Kind::Directory) == [true; 3];
@@ -153,7 +153,7 @@ async fn keep_lease(
     };
     if let Some(LeaseGrant { file_id, lease_epoch, .. }) = last_grant {
         // The lease has followed a rename of a directory above the file.
-        let path = find_moved_path(&drive, &file_id, &path, timeout).await.unwrap_or(path);
+        let path = find_moved_path(&drive, file_id, &path, timeout).await.unwrap_or(path);
         drive.release_lease(&path, lease_epoch, timeout).await.ok();
     }
 }

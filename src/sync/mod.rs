@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use meshdrive_client::sync::keys::Key;
 use meshdrive_client::sync::names::create_conflict_name;
 use meshdrive_client::sync::{Kind, LocalEntry, Node, Record, RemoteEntry, Update};
-use meshdrive_core::interface::VersionInfo;
+use meshdrive_core::interface::{Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::escape_name;
 
@@ -58,8 +58,8 @@ impl Part {
         self.node.local.as_ref().filter(|local| local.kind == Kind::File)
     }
 
-    fn get_remote_etag(&self) -> Option<String> {
-        self.node.remote.as_ref().map(|remote| remote.etag.clone())
+    fn get_remote_etag(&self) -> Option<Etag> {
+        self.node.remote.as_ref().map(|remote| remote.etag)
     }
 
     fn get_conflict_path(&self, label: &str) -> PathBuf {

@@ -14,6 +14,7 @@ use meshdrive_client::sync::keys::Key;
 use meshdrive_client::sync::{
     ContentHash, Identity, Node, RecentChanges, Record, RemoteEntry, ReplacedVersion, Tree, Update,
 };
+use meshdrive_core::interface::Etag;
 use meshdrive_platform::{create_private_directory, try_lock_file};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -98,8 +99,8 @@ pub fn send_answer(directory: &Path, answer: Answer) -> Result<()> {
     Ok(fs::write(directory.join(ANSWER_FILE_NAME), serde_json::to_vec(&answer)?)?)
 }
 
-fn get_base_etag(node: &Node) -> &str {
-    node.record.as_ref().map_or("", |record| &record.remote.etag)
+fn get_base_etag(node: &Node) -> String {
+    node.record.as_ref().map_or(Etag::NONE, |record| record.remote.etag).to_string()
 }
 
 impl Store {

@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use meshdrive_core::interface::{Etag, FileId};
 use meshdrive_platform::{FileStatus, get_path_status};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +27,7 @@ const MAX_SEARCHED_ENTRIES: usize = 256;
 pub struct CopyOrigin {
     /// Identifies the drive and the path on it.
     pub source_hash: [u8; 32],
-    pub etag: String,
+    pub etag: Etag,
     /// Identifies the other paths to which the file has been saved since.
     #[serde(default)]
     pub destination_hashes: Vec<[u8; 32]>,
@@ -35,10 +36,10 @@ pub struct CopyOrigin {
     content_hashes: Vec<String>,
     /// The file ID and the etag of each of them. Earlier releases recorded none, so the oldest may be missing.
     #[serde(default)]
-    content_versions: Vec<(String, String)>,
+    content_versions: Vec<(FileId, Etag)>,
     /// The bases that the path has had since its last `put`, newest first.
     #[serde(default)]
-    pub earlier_etags: Vec<String>,
+    pub earlier_etags: Vec<Etag>,
     /// Whether a copy of one of them is known to exist.
     #[serde(default)]
     pub has_earlier_copy: bool,
@@ -54,7 +55,7 @@ pub struct CopyOrigin {
 
 impl CopyOrigin {
     /// Describes the download at `temporary_path`, which is about to be renamed within its directory.
-    pub fn describe_download(temporary_path: &Path, source_hash: [u8; 32], etag: String) -> io::Result<Self> {
+    pub fn describe_download(temporary_path: &Path, source_hash: [u8; 32], etag: Etag) -> io::Result<Self> {
         let (FileStatus { file_id, created_ns, changed_ns, modified_ns, .. }, directory) =
             read_statuses(temporary_path)?;
         let (destination_hashes, content_hashes, directory_created_ns) = (Vec::new(), Vec::new(), directory.created_ns);
@@ -75,9 +76,9 @@ impl CopyOrigin {
     }
 
     /// Records the download's `content_hash` and `file_id`, and those of the `earlier` downloads.
-    pub fn with_contents(mut self, content_hash: blake3::Hash, file_id: &str, earlier: Option<&Self>) -> Self {
+    pub fn with_contents(mut self, content_hash: blake3::Hash, file_id: FileId, earlier: Option<&Self>) -> Self {
         self.content_hashes = vec![content_hash.to_string()];
-        self.content_versions = vec![(file_id.to_owned(), self.etag.clone())];
+        self.content_versions = vec![(file_id, self.etag)];
         if let Some(earlier) = earlier {
             self.content_hashes.extend(earlier.content_hashes.iter().take(MAX_CONTENT_HASHES - 1).cloned());
             self.content_versions.extend(earlier.content_versions.iter().take(MAX_CONTENT_HASHES - 1).cloned());
@@ -86,11 +87,11 @@ impl CopyOrigin {
     }
 
     /// Returns the file ID, if it was recorded, and the etag of the last download that had `content_hash`.
-    pub fn find_version(&self, content_hash: blake3::Hash) -> Option<(Option<&str>, &str)> {
+    pub fn find_version(&self, content_hash: blake3::Hash) -> Option<(Option<FileId>, Etag)> {
         let index = self.list_content_hashes().position(|hash| hash == content_hash)?;
         match self.content_versions.get(index) {
-            Some((file_id, etag)) => Some((Some(file_id), etag)),
-            None => (index == 0).then_some((None, &self.etag)),
+            Some((file_id, etag)) => Some((Some(*file_id), *etag)),
+            None => (index == 0).then_some((None, self.etag)),
         }
     }
 
@@ -100,7 +101,7 @@ impl CopyOrigin {
             (self.earlier_etags, self.has_earlier_copy) = (earlier.earlier_etags.clone(), earlier.has_earlier_copy);
         }
         if let Some(base_etag) = base.map(|base| &base.etag).filter(|etag| **etag != self.etag) {
-            self.earlier_etags.insert(0, base_etag.clone());
+            self.earlier_etags.insert(0, *base_etag);
             self.earlier_etags.truncate(MAX_EARLIER_ETAGS);
             self.has_earlier_copy |=
                 path.symlink_metadata().is_err() && earlier.is_some_and(|earlier| earlier.is_renamed_from(path));

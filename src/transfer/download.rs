@@ -9,8 +9,8 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
-use meshdrive_client::{advance_base, is_outage, parse_etag_version};
-use meshdrive_core::interface::{Consistency, Drive, DriveError, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use meshdrive_client::{advance_base, is_outage};
+use meshdrive_core::interface::{Consistency, Drive, DriveError, Etag, FileId, FileReader, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
@@ -103,7 +103,7 @@ impl Downloader<'_> {
         // Checked after the transfer, since the user may have edited the file during it.
         let (local_status, local_hash) = (get_path_status(target_path).ok(), hash_existing_copy(target_path).await?);
         let copied_version = match (&base, &old_origin, local_hash) {
-            (Some(base), _, Some(hash)) if hash == base.content_hash => Some((None, base.etag.as_str())),
+            (Some(base), _, Some(hash)) if hash == base.content_hash => Some((None, base.etag)),
             (_, Some(origin), Some(hash)) if self.is_replaced(remote_path, local_path)? => origin.find_version(hash),
             _ => None,
         };
@@ -121,10 +121,9 @@ impl Downloader<'_> {
         let modes =
             Modes { local: get_mode(&temporary_path.symlink_metadata()?).unwrap_or(info.mode), remote: info.mode };
         self.records.set_modes(remote_path, local_path, modes)?;
-        let origin =
-            CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag.clone())?
-                .with_contents(content_hash, &info.file_id, old_origin.as_ref())
-                .with_earlier_copy(target_path, base.as_ref(), old_origin.as_ref());
+        let origin = CopyOrigin::describe_download(&temporary_path, self.records.hash_source(remote_path), info.etag)?
+            .with_contents(content_hash, info.file_id, old_origin.as_ref())
+            .with_earlier_copy(target_path, base.as_ref(), old_origin.as_ref());
         self.remove_outdated_indexes(remote_path, target_path, content_hash).await?;
         // The content of an unrelated path rests on no version that was transferred to or from `local_path`.
         if !old_origin.as_ref().map_or(base.is_some(), |old| old.is_copy_of(origin.source_hash)) {
@@ -169,7 +168,7 @@ impl Downloader<'_> {
             self.records.set_origin(local_path, Some(&origin))?;
         }
         self.records.set_file_id(remote_path, local_path, info)?;
-        self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag.clone(), content_hash })?;
+        self.bases.set_base(remote_path, local_path, &BaseVersion { etag: info.etag, content_hash })?;
         Ok(info.clone())
     }
 
@@ -177,16 +176,16 @@ impl Downloader<'_> {
     /// `local_path`. Without a recorded file ID, it must be in the history of `info`.
     async fn is_version_saved(
         &self,
-        (file_id, etag): (Option<&str>, &str),
+        (file_id, etag): (Option<FileId>, Etag),
         remote_path: &DrivePath,
         local_path: &Path,
         info: &VersionInfo,
     ) -> Result<bool> {
         let recorded_id = self.records.get_file_id(remote_path, local_path, etag)?;
-        let file_id = file_id.or(recorded_id.as_deref()).unwrap_or(&info.file_id);
+        let file_id = file_id.or(recorded_id).unwrap_or(info.file_id);
         // Such a download fails or is repeated in an outage anyway.
         let needs_quorum = self.options.consistency == Consistency::Latest;
-        let is_superseded = !needs_quorum && (file_id != info.file_id || parse_etag_version(etag) < Some(info.version));
+        let is_superseded = !needs_quorum && (file_id != info.file_id || etag.get_version() < info.version);
         match self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await {
             // The peer is restarting or its link is congested, so a retry can still avoid a needless copy.
             Err(error) if is_outage(&error) && (needs_quorum || !self.version_checker.is_cut_off().await) => {
@@ -244,7 +243,7 @@ impl Downloader<'_> {
 // Last, because it waits for the timeout at a peer that is cut off.
             && advance_base(&self.session.drive, &mut Some(base.etag), &refusal, self.options.timeout).await;
         if is_advanced {
-            let base = BaseVersion { etag: info.etag.clone(), content_hash: base.content_hash };
+            let base = BaseVersion { etag: info.etag, content_hash: base.content_hash };
             self.records.set_file_id(remote_path, local_path, info)?;
             self.bases.set_base(remote_path, local_path, &base)?;
         }
@@ -286,7 +285,7 @@ impl Downloader<'_> {
         let Some(version) = entry.version.filter(|version| *version >= min_version && self.options.at.is_none()) else {
             return self.open_file(path, local_path).await;
         };
-        let file_key = Some(parse_file_id(&entry.file_id)?);
+        let file_key = Some(entry.file_id.0);
         let reader =
             self.session.drive.open_file(path, ReadOptions { version: Some(version), file_key, ..self.options });
         Ok(reader.await.inspect(|_| self.bases.set_min_version(path, version))?)

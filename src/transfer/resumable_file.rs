@@ -40,7 +40,8 @@ impl ResumableFile {
     pub fn open(target_path: &Path, version: &VersionInfo) -> io::Result<Self> {
         let target_bytes = target_path.as_os_str().as_encoded_bytes();
         let path = target_path.with_file_name(format!("{RESUMABLE_PREFIX}{:.16}", blake3::hash(target_bytes).to_hex()));
-        let identity = [version.file_id.as_bytes(), version.etag.as_bytes(), target_bytes].join(&0);
+        let (file_id, etag) = (version.file_id.to_string(), version.etag.to_string());
+        let identity = [file_id.as_bytes(), etag.as_bytes(), target_bytes].join(&0);
         let checkpoint_key = blake3::hash(&identity).into();
         let mut partial = Self::open_files(path, checkpoint_key, version.mode)?;
         if partial.file.metadata()?.len() > 0 && partial.verify_content() == 0 {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use meshdrive_client::{ConflictCopy, advance_base, parse_etag_version, retry_write, write_on_same_content};
+use meshdrive_client::{ConflictCopy, advance_base, retry_write, write_on_same_content};
 use meshdrive_core::interface::{
     Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
@@ -125,7 +125,7 @@ impl Uploader<'_> {
         };
         let refusal = DriveError::StaleVersion(Some(Box::new(current.clone())));
         let is_unchanged =
-            current.etag == base.etag || advance_base(drive, &mut Some(base.etag.clone()), &refusal, *timeout).await;
+            current.etag == base.etag || advance_base(drive, &mut Some(base.etag), &refusal, *timeout).await;
         Ok(is_unchanged.then_some(current))
     }
 
@@ -161,7 +161,7 @@ impl Uploader<'_> {
     async fn predict_save(&self, upload: &Upload<'_>) -> Result<Outcome> {
         let current = allow_missing(self.session.get_version(&upload.item.remote_path, None).await)?;
         let current = current.filter(|current| current.kind == FileKind::File);
-        let mut base_etag = upload.options.base_etag.clone();
+        let mut base_etag = upload.options.base_etag;
         if base_etag.as_ref() != current.as_ref().map(|current| &current.etag) {
             if let Some(current) = &current
                 && self.has_content(current, upload.digest).await?
@@ -188,14 +188,14 @@ impl Uploader<'_> {
         UploadItem { local_path, remote_path, .. }: &UploadItem,
         old_path: &Path,
     ) -> Result<()> {
-        let own_version = self.bases.get_base(remote_path, local_path)?.and_then(|base| parse_etag_version(&base.etag));
+        let own_version = self.bases.get_base(remote_path, local_path)?.map(|base| base.etag.get_version());
         let base =
-            self.bases.get_base(remote_path, old_path)?.filter(|base| parse_etag_version(&base.etag) > own_version);
+            self.bases.get_base(remote_path, old_path)?.filter(|base| Some(base.etag.get_version()) > own_version);
         if base.is_some() || !self.is_recorded(remote_path, local_path)? {
             self.records.set_record(remote_path, local_path, self.records.get_record(remote_path, old_path)?)?;
         }
         let Some(base) = base else { return Ok(()) };
-        self.records.copy_file_id(remote_path, old_path, local_path, &base.etag)?;
+        self.records.copy_file_id(remote_path, old_path, local_path, base.etag)?;
         self.bases.set_base(remote_path, local_path, &base)
     }
 
@@ -272,7 +272,7 @@ impl Uploader<'_> {
             let mut other_parts = Vec::from_iter(sidecars.iter().map(|ObsoleteSidecar { path, base_etag }| {
                 Ok(FileSetPart {
                     path: path.clone(),
-                    base_etag: base_etag.clone(),
+                    base_etag: *base_etag,
                     lease_epoch: self.session.get_lease_epoch(path),
                     attributes: Attributes::default(),
                     change: PartChange::Delete,
@@ -289,7 +289,7 @@ impl Uploader<'_> {
         for ObsoleteSidecar { path, base_etag } in sidecars {
             // A base that stays only makes the next sidecar of this name stale.
             if let Some(etag) = base_etag {
-                self.bases.remove_bases(path, etag).ok();
+                self.bases.remove_bases(path, *etag).ok();
             }
         }
         uploads.iter().zip(&versions).for_each(|(upload, saved)| self.remember_version(upload, saved));
@@ -339,7 +339,7 @@ impl Uploader<'_> {
         }
         let modes = self.records.get_record(remote_path, local_path)?.modes.filter(|_| !content.is_pipe);
         let base_etag = match self.policy {
-            BasePolicy::Remembered => base.as_ref().map(|base| base.etag.clone()),
+            BasePolicy::Remembered => base.as_ref().map(|base| base.etag),
             BasePolicy::Version(version) => Some(self.session.get_version(remote_path, Some(version)).await?.etag),
             BasePolicy::Newest => {
                 allow_missing(self.session.get_replaced_version(remote_path).await)?.map(|info| info.etag)
@@ -473,7 +473,7 @@ impl Uploader<'_> {
     }
 
     fn set_base(&self, item: &UploadItem, version: &VersionInfo, digest: ContentDigest) -> Result<()> {
-        let base = BaseVersion { etag: version.etag.clone(), content_hash: digest.hash.into() };
+        let base = BaseVersion { etag: version.etag, content_hash: digest.hash.into() };
         self.records.set_file_id(&item.remote_path, &item.local_path, version)?;
         self.bases.set_base(&item.remote_path, &item.local_path, &base)
     }

@@ -17,7 +17,7 @@ async fn read_all(reader: &dyn FileReader) -> DriveResult<Vec<u8>> {
 }
 
 fn create_options(base: &VersionInfo) -> WriteOptions {
-    WriteOptions { base_etag: Some(base.etag.clone()), ..WriteOptions::default() }
+    WriteOptions { base_etag: Some(base.etag), ..WriteOptions::default() }
 }
 
 #[tokio::test]

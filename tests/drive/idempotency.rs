@@ -28,8 +28,8 @@ fn build_options(key: &str) -> WriteOptions {
 
 /// Sends `request` for `files[0]`. The other files are the sources of moves.
 async fn send_request(drive: &HttpDrive, request: Request, files: &[VersionInfo]) -> DriveResult<VersionInfo> {
-    let (path, base_etag) = (&files[0].path, Some(files[0].etag.clone()));
-    let options = WriteOptions { base_etag: base_etag.clone(), ..build_options("key") };
+    let (path, base_etag) = (&files[0].path, Some(files[0].etag));
+    let options = WriteOptions { base_etag, ..build_options("key") };
     match request {
         Request::Write(mode, body) => drive.write_file(path, mode, Bytes::from(body).into(), options).await,
         Request::FileSet(content) => {
@@ -50,7 +50,7 @@ async fn send_request(drive: &HttpDrive, request: Request, files: &[VersionInfo]
         Request::Move(suffix) => {
             let source =
                 files.iter().find(|file| file.path.as_str().ends_with(suffix)).expect("a source has the suffix");
-            let (from, from_etag) = (source.path.clone(), Some(source.etag.clone()));
+            let (from, from_etag) = (source.path.clone(), Some(source.etag));
             let request = MoveRequest { from, to: path.clone(), from_etag, to_etag: base_etag, ..Default::default() };
             drive.move_entry(request, build_options("key")).await
         }
@@ -131,7 +131,7 @@ async fn one_of_two_concurrent_appends_with_one_key_is_saved() -> Result<()> {
 async fn key_of_a_move_is_refused_for_another_move_from_either_of_its_paths() -> Result<()> {
     let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
     let send_move = async |source: &VersionInfo, to| {
-        let (from, from_etag, to) = (source.path.clone(), Some(source.etag.clone()), parse_path(to));
+        let (from, from_etag, to) = (source.path.clone(), Some(source.etag), parse_path(to));
         drives[1].move_entry(MoveRequest { from, to, from_etag, ..Default::default() }, build_options("key")).await
     };
     let original = save_file(&drives[0], "a", None, b"content").await?;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
-    Administration, Drive, DriveError, DriveResult, FileSetPart, MoveRequest, PartChange, Role, VersionInfo,
+    Administration, Drive, DriveError, DriveResult, Etag, FileSetPart, MoveRequest, PartChange, Role, VersionInfo,
     WriteOptions,
 };
 use meshdrive_testbed::{FleetSpec, retry_until_ok};
@@ -14,12 +14,7 @@ use meshdrive_testbed::{FleetSpec, retry_until_ok};
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, list_names, parse_path, read_latest, save_file};
 
 fn build_move(from: &VersionInfo, to: &str) -> MoveRequest {
-    MoveRequest {
-        from: from.path.clone(),
-        to: parse_path(to),
-        from_etag: Some(from.etag.clone()),
-        ..Default::default()
-    }
+    MoveRequest { from: from.path.clone(), to: parse_path(to), from_etag: Some(from.etag), ..Default::default() }
 }
 
 async fn move_entry(drive: &HttpDrive, from: &VersionInfo, to: &str) -> DriveResult<VersionInfo> {
@@ -81,7 +76,7 @@ async fn file_set_sent_through_two_peers_succeeds_on_both() -> Result<()> {
 #[tokio::test]
 async fn file_set_edits_and_deletes_files_all_or_none() -> Result<()> {
     let (_fleet, drives) = launch_drives(FleetSpec::new(2, 4, 0)).await?;
-    let save_set = async |parts: Vec<(&str, Option<&String>, PartChange, &'static str)>| {
+    let save_set = async |parts: Vec<(&str, Option<&Etag>, PartChange, &'static str)>| {
         let parts = parts.into_iter().map(|(path, etag, change, body)| {
             let (path, base_etag, body) = (parse_path(path), etag.cloned(), Bytes::from(body).into());
             Ok(FileSetPart { path, base_etag, lease_epoch: None, attributes: Default::default(), change, body })

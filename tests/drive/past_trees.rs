@@ -51,9 +51,7 @@ async fn files_of_a_directory_that_was_removed_and_replaced_stay_reachable() -> 
     let past = build_past_options(SystemTime::now().duration_since(UNIX_EPOCH)?.as_nanos() as i64);
     let with_deleted = ReadOptions { deleted: true, ..build_read_options(Consistency::Latest) };
     for file in &files[..3] {
-        writer
-            .delete_file(&file.path, WriteOptions { base_etag: Some(file.etag.clone()), ..Default::default() })
-            .await?;
+        writer.delete_file(&file.path, WriteOptions { base_etag: Some(file.etag), ..Default::default() }).await?;
     }
     for path in ["J/sub", "J"] {
         writer.remove_directory(&parse_path(path), WriteOptions::default()).await?;
@@ -107,11 +105,10 @@ async fn file_id_leads_to_its_directory_after_moves() -> Result<()> {
     let file_id = drives[4].acquire_lease(&path, ttl, WriteOptions::default()).await?.file_id;
     for (from, to, expected) in [("a", "c", "c/b"), ("c/b", "d/E", "d/E")] {
         move_path(&drives[0], from, to).await?;
-        assert_eq!(drives[4].locate_file(&file_id, DEFAULT_TIMEOUT).await?, parse_path(expected));
+        assert_eq!(drives[4].locate_file(file_id, DEFAULT_TIMEOUT).await?, parse_path(expected));
     }
-    let result = drives[4].locate_file(&"1".repeat(64), DEFAULT_TIMEOUT).await;
+    let result = drives[4].locate_file("1".repeat(64).parse()?, DEFAULT_TIMEOUT).await;
     assert!(matches!(result, Err(DriveError::NotFound { .. })), "{result:?}");
-    assert!(matches!(drives[4].locate_file("x", DEFAULT_TIMEOUT).await, Err(DriveError::InvalidRequest(_))));
     Ok(())
 }
 

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{
-    Administration, Drive, DriveError, ReadOptions, RemovalRequest, WriteOptions, parse_file_id,
-};
+use meshdrive_core::interface::{Administration, Drive, DriveError, ReadOptions, RemovalRequest, WriteOptions};
 use meshdrive_testbed::{Fleet, FleetSpec, retry_until_ok};
 
 use crate::support::{LONG_TIMEOUT, build_content, launch_drives, read_file, read_latest, save_file, set_config_value};
@@ -131,7 +129,7 @@ async fn expired_versions_and_refused_uploads_are_discarded() -> Result<()> {
     let expired = read_file(&drives[1], "file", ReadOptions { version: Some(1), ..Default::default() }).await;
     assert!(matches!(expired, Err(DriveError::NotFound { .. })), "{:?}", expired.map(|content| content.len()));
     let options = WriteOptions { base_etag: Some(base.etag), ..WriteOptions::default() };
-    let copy = drives[1].copy_version(&base.path, parse_file_id(&base.file_id)?, 1, options).await;
+    let copy = drives[1].copy_version(&base.path, base.file_id.0, 1, options).await;
     assert!(matches!(copy, Err(DriveError::NotFound { .. })), "{copy:?}");
     Ok(())
 }

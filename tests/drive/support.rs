@@ -54,7 +54,7 @@ pub async fn save_file(
     base: Option<&VersionInfo>,
     content: &[u8],
 ) -> DriveResult<VersionInfo> {
-    let options = WriteOptions { base_etag: base.map(|base| base.etag.clone()), ..WriteOptions::default() };
+    let options = WriteOptions { base_etag: base.map(|base| base.etag), ..WriteOptions::default() };
     drive.write_file(&parse_path(path), WriteMode::Replace, Bytes::copy_from_slice(content).into(), options).await
 }
 

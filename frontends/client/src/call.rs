@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveTracing, PageRequest, ReadOptions, WriteOptions,
+    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, FileId, MoveTracing, PageRequest, ReadOptions, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::{Method, RequestBuilder, Response, header};
@@ -89,7 +89,7 @@ impl<'a> Call<'a> {
             prefer_pinned: Some(prefer_pinned),
             at: at.map(|time_ns| (jiff::Timestamp::UNIX_EPOCH + jiff::SignedDuration::from_nanos(time_ns)).to_string()),
             deleted: deleted.then_some(true),
-            file_id: options.file_key.map(|file_key| file_key.to_string()),
+            file_id: options.file_key.map(FileId),
             moves: Some(options.moves).filter(|&moves| moves != MoveTracing::Ignore),
             newest_first: options.newest_first.then_some(true),
         };

@@ -8,9 +8,9 @@ use eventsource_stream::{Event, Eventsource};
 use futures::{StreamExt, stream};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileKind, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode,
-    WriteOptions,
+    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileKind, FileReader,
+    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo,
+    WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -21,7 +21,7 @@ use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 use crate::wire::{
     ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, PatchQuery, PinList, ProblemDetails,
-    VersionList, VersionQuery, encode_segment,
+    VersionList, VersionQuery,
 };
 
 #[async_trait]
@@ -84,7 +84,7 @@ impl Drive for HttpDrive {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        let query = VersionQuery { version, file_id: Some(source.to_string()) };
+        let query = VersionQuery { version, file_id: Some(FileId(source)) };
         let call = Call::for_path(self, Method::POST, "restores", path).with_query(&query);
         call.with_write_options(options)?.receive_json().await
     }
@@ -131,8 +131,8 @@ impl Drive for HttpDrive {
         call.with_page(page).with_read_options(options).receive_json().await
     }
 
-    async fn locate_file(&self, file_id: &str, timeout: Duration) -> DriveResult<DrivePath> {
-        let call = Call::new(self, Method::GET, &format!("/v1/locations/{}", encode_segment(file_id)));
+    async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
+        let call = Call::new(self, Method::GET, &format!("/v1/locations/{file_id}"));
         Ok(call.with_timeout(timeout).receive_json::<FileLocation>().await?.directory)
     }
 

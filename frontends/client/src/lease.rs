@@ -66,7 +66,7 @@ impl Lease {
                 result => result,
             };
             if matches!(result, Err(DriveError::StaleLease(_)))
-                && let Some(new_path) = find_moved_path(drive, &self.grant.file_id, path, timeout).await
+                && let Some(new_path) = find_moved_path(drive, self.grant.file_id, path, timeout).await
             {
                 *path = new_path;
             } else {
@@ -119,7 +119,7 @@ mod tests {
     /// With Tokio's clock paused, a blocking sleep advances only the boot clock, as a suspend does.
     #[tokio::test(start_paused = true)]
     async fn lease_expires_while_timers_are_stopped() {
-        let grant = LeaseGrant { file_id: String::new(), lease_epoch: 4, ttl_ms: 30, version: 0, etag: None };
+        let grant = LeaseGrant { file_id: Default::default(), lease_epoch: 4, ttl_ms: 30, version: 0, etag: None };
         let lease = Lease { path: DrivePath::ROOT, grant, renewal_time: Arc::new(Mutex::new(read_boot_clock())) };
         std::thread::sleep(lease.get_ttl());
         assert!(lease.is_expired());

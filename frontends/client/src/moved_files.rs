@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use meshdrive_core::interface::Drive;
+use meshdrive_core::interface::{Drive, FileId};
 use meshdrive_core::path::DrivePath;
 
 /// Returns the current path of the file with `file_id`, if it is known to differ from `path`. It asks a quorum, so call
 /// it only after a request for `path` has failed.
 pub async fn find_moved_path(
     drive: &dyn Drive,
-    file_id: &str,
+    file_id: FileId,
     path: &DrivePath,
     timeout: Duration,
 ) -> Option<DrivePath> {

@@ -75,7 +75,7 @@ impl HttpFileReader {
                 ..ReadOptions::default()
             })
             .with_query(&query)
-            .with_header(header::IF_MATCH, etag.clone())
+            .with_header(header::IF_MATCH, etag.to_string())
             .with_header(header::RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         match call.receive_response().await {
             Ok(response) => Ok(stream_content(self.peer.clone(), response, query.stream.is_some(), timeout)),

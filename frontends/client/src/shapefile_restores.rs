@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    Attributes, Consistency, Drive, DriveError, DriveResult, FileKind, FileSetPart, PartChange, ReadOptions,
+    Attributes, Consistency, Drive, DriveError, DriveResult, Etag, FileKind, FileSetPart, PartChange, ReadOptions,
     VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -21,7 +21,7 @@ pub struct PartRestore {
     /// The version to save again, or `None` to delete the part.
     pub source: Option<VersionInfo>,
     /// The etag of the part that exists now.
-    pub base_etag: Option<String>,
+    pub base_etag: Option<Etag>,
 }
 
 /// The changes of one shapefile. The first is that of the part which the user has named.
@@ -94,11 +94,11 @@ impl ShapefileRestore {
     ) -> DriveResult<Vec<VersionInfo>> {
         let build_part = |PartRestore { path, source, base_etag }: &PartRestore| FileSetPart {
             path: path.clone(),
-            base_etag: base_etag.clone(),
+            base_etag: *base_etag,
             lease_epoch: get_lease_epoch(path),
             attributes: Attributes::default(),
             change: source.as_ref().map_or(PartChange::Delete, |source| PartChange::Copy {
-                file_id: source.file_id.clone(),
+                file_id: source.file_id,
                 version: source.version,
             }),
             body: Bytes::new().into(),

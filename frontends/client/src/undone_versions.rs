@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, PageRequest, ReadOptions, parse_file_id};
+use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, Etag, FileId, PageRequest, ReadOptions};
 use meshdrive_core::path::DrivePath;
-
-use crate::parse_etag_version;
 
 /// Returns whether the log `file_id`, which `path` has led to, has another version under the number of `etag`, or none.
 ///
@@ -13,10 +11,10 @@ use crate::parse_etag_version;
 pub async fn is_version_undone(
     drive: &dyn Drive,
     path: &DrivePath,
-    (file_id, etag): (&str, &str),
+    (file_id, etag): (FileId, Etag),
     timeout: Duration,
 ) -> DriveResult<bool> {
-    let Some((file_key, version)) = parse_file_id(file_id).ok().zip(parse_etag_version(etag)) else { return Ok(false) };
+    let (file_key, version @ 1..) = (file_id.0, etag.get_version()) else { return Ok(false) };
     let options = ReadOptions { file_key: Some(file_key), timeout, ..ReadOptions::default() };
     match drive.get_info(path, ReadOptions { version: Some(version), ..options }).await {
         Ok(info) => return Ok(info.etag != etag),

@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshdrive_client::sync::keys::{Key, get_descendant_range, join_key, split_key};
 use meshdrive_client::sync::names::create_conflict_name;
 use meshdrive_client::sync::*;
+use meshdrive_core::codec::hash_value;
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::interface::{Etag, FileId};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -28,7 +31,7 @@ struct Model {
     /// The contents that no user has overwritten or deleted.
     expected_contents: BTreeSet<ContentHash>,
     /// The key, the base etag and the content of each push. They are stored first, so a kill does not lose them.
-    intents: Vec<(Key, Option<String>, Option<ContentHash>)>,
+    intents: Vec<(Key, Option<Etag>, Option<ContentHash>)>,
     rng: StdRng,
     actions: Vec<Action>,
     /// The files that actions have copied or deleted.
@@ -123,9 +126,9 @@ impl Model {
         Some(RemoteEntry {
             name: name.to_owned(),
             kind: content.map_or(Kind::Directory, |_| Kind::File),
-            file_id: format!("{}-{name}", self.sides[REMOTE].get(parent).map_or(0, |parent| parent.id)),
+            file_id: derive_file_id(self.sides[REMOTE].get(parent).map_or(0, |parent| parent.id), name),
             version,
-            etag: version.to_string(),
+            etag: Etag::new(version, [0; 8]),
             content_id: content.map(|content| content.to_string()),
             ..RemoteEntry::default()
         })
@@ -184,8 +187,8 @@ impl Model {
         join_key(split_key(key).0, &create_conflict_name(split_key(key).1, &self.actions.len().to_string()))
     }
 
-    fn get_base_etag(&self, key: &str) -> Option<String> {
-        self.tree.get_node(key).record.as_ref().map(|record| record.remote.etag.clone())
+    fn get_base_etag(&self, key: &str) -> Option<Etag> {
+        self.tree.get_node(key).record.as_ref().map(|record| record.remote.etag)
     }
 
     fn list_sent_contents(&self, key: &str) -> Vec<Option<ContentHash>> {
@@ -406,4 +409,8 @@ fn file_that_an_unfinished_pull_removed_returns_after_two_renames() {
     model.move_entry(LOCAL, "old", "local");
     model.assert_convergence(0);
     assert_eq!(model.get_content(REMOTE, "local/file"), Some(0));
+}
+
+fn derive_file_id(directory_id: u64, name: &str) -> FileId {
+    FileId(FileKey::from_bytes(hash_value("test file ID", &(directory_id, name))))
 }

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use hashlink::LruCache;
 use meshdrive_client::{HttpDrive, retry_during_outage};
-use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, Etag, VersionInfo};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,7 +27,7 @@ pub struct BlockCache {
     drive: HttpDrive,
     timeout: Duration,
     /// By etag and block index. Evicting a block that no one waits for cancels its fetch.
-    blocks: Mutex<LruCache<(String, u64), Block>>,
+    blocks: Mutex<LruCache<(Etag, u64), Block>>,
 }
 
 impl BlockCache {
@@ -56,7 +56,7 @@ impl BlockCache {
     /// Requests the block at `index`, which has failed with `error`, again if it continues a copy.
     async fn retry_block(&self, version: &VersionInfo, index: u64, error: DriveError) -> DriveResult<Bytes> {
         let is_read = |index| {
-            let block = self.blocks.lock().peek(&(version.etag.clone(), index)).cloned();
+            let block = self.blocks.lock().peek(&(version.etag, index)).cloned();
             block.is_some_and(|block| matches!(block.peek(), Some(Ok(_))))
         };
         if index < MIN_COPIED_BLOCKS || !(index - MIN_COPIED_BLOCKS..index).all(is_read) {
@@ -64,12 +64,12 @@ impl BlockCache {
         }
         let result = retry_during_outage(error, self.timeout, || self.request_block(version, index)).await;
         // The kernel repeats a failed read, which must not wait again.
-        result.inspect_err(|_| _ = self.blocks.lock().remove(&(version.etag.clone(), index - 1)))
+        result.inspect_err(|_| _ = self.blocks.lock().remove(&(version.etag, index - 1)))
     }
 
     /// The window doubles with each consecutive block, so a random read fetches nothing extra.
     fn read_ahead(&self, version: &VersionInfo, index: u64) {
-        let is_cached = |index: &u64| self.blocks.lock().contains_key(&(version.etag.clone(), *index));
+        let is_cached = |index: &u64| self.blocks.lock().contains_key(&(version.etag, *index));
         let run_length = (0..index).rev().take(MAX_READ_AHEAD_BLOCKS.ilog2() as usize).take_while(is_cached).count();
         for next_index in index + 1..version.size.div_ceil(BLOCK_BYTES).min(index + (1 << run_length)) {
             drop(self.request_block(version, next_index));
@@ -77,7 +77,7 @@ impl BlockCache {
     }
 
     fn request_block(&self, version: &VersionInfo, index: u64) -> Block {
-        let key = (version.etag.clone(), index);
+        let key = (version.etag, index);
         let mut blocks = self.blocks.lock();
         if let Some(block) = blocks.get(&key)
             && !matches!(block.clone().now_or_never(), Some(Err(_)))

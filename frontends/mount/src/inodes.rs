@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicUsize;
 use fuser::{Errno, INodeNo};
 use hashlink::LruCache;
 use meshdrive_client::generate_idempotency_key;
-use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
+use meshdrive_core::interface::{DriveError, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -138,7 +138,7 @@ pub struct InodeState {
     /// `None` for a new file before its first save.
     pub saved: Option<Arc<VersionInfo>>,
     /// The file ID that the lease of a new file has reserved.
-    pub reserved_file_id: Option<String>,
+    pub reserved_file_id: Option<FileId>,
     pub metadata: Metadata,
     /// Whether this mount deleted or replaced the file. Its changes are then never saved.
     pub is_detached: bool,
@@ -183,7 +183,7 @@ impl InodeState {
     /// Returns false if the inode is known to be an entry of another directory than the one with `directory_id`.
     pub fn may_be_entry_of(&self, directory_id: &str) -> bool {
         let file_id = self.saved.as_ref().map(|saved| &saved.file_id).or(self.reserved_file_id.as_ref());
-        file_id.is_none_or(|file_id| file_id.starts_with(directory_id))
+        file_id.is_none_or(|file_id| file_id.get_directory().to_string() == *directory_id)
     }
 
     pub fn set_path(&mut self, path: DrivePath) {
@@ -283,7 +283,7 @@ pub struct InodeTable {
     forgotten_versions: LruCache<DrivePath, Arc<VersionInfo>>,
     /// The number and the serial number that each version had when the kernel forgot its file, by file ID and etag. Programs
     /// take another serial number for another file.
-    forgotten_numbers: LruCache<(String, String), (INodeNo, INodeNo)>,
+    forgotten_numbers: LruCache<(FileId, Etag), (INodeNo, INodeNo)>,
     next_number: u64,
     /// The entry of an inode expires when its path no longer leads to it.
     kernel_entries: Arc<KernelEntries>,
@@ -336,7 +336,7 @@ impl InodeTable {
     pub fn find_parent(&self, inode: &Inode) -> Option<Arc<Inode>> {
         // A file ID is a directory ID and a name hash of the same length.
         let find_by_id =
-            |saved: Arc<VersionInfo>| self.find_directory_by_id(saved.file_id.get(..saved.file_id.len() / 2)?);
+            |saved: Arc<VersionInfo>| self.find_directory_by_id(&saved.file_id.get_directory().to_string());
         inode
             .get_saved_version()
             .and_then(find_by_id)
@@ -433,7 +433,7 @@ impl InodeTable {
         let Some(inode) = self.find_inode(&path).filter(|inode| is_still_valid(inode, &version)) else {
             let serial_number = self.find_serial_number(&path, &version);
             let metadata = Metadata::from(&version);
-            let inode = match self.forgotten_numbers.remove(&(version.file_id.clone(), version.etag.clone())) {
+            let inode = match self.forgotten_numbers.remove(&(version.file_id, version.etag)) {
                 Some((number, earlier_serial_number)) => {
                     let state = InodeState::new(path, metadata);
                     Arc::new(Inode::new(number, serial_number.unwrap_or(earlier_serial_number), state))
@@ -506,7 +506,7 @@ impl InodeTable {
             if let Some(inode) = Arc::into_inner(inode)
                 && let Some(version) = inode.get_saved_version().filter(|version| version.kind == FileKind::File)
             {
-                let key = (version.file_id.clone(), version.etag.clone());
+                let key = (version.file_id, version.etag);
                 self.forgotten_numbers.insert(key, (inode.number, inode.serial_number));
             }
         }
@@ -560,12 +560,16 @@ fn is_still_valid(inode: &Inode, version: &VersionInfo) -> bool {
 mod tests {
     use super::*;
 
+    fn derive_directory_id(name: &str) -> String {
+        name.bytes().cycle().take(16).map(|byte| format!("{byte:02x}")).collect()
+    }
+
     fn resolve_entry(table: &mut InodeTable, path: &str, parent_id: &str, directory_id: Option<&str>) -> Arc<Inode> {
         let version = VersionInfo {
             path: path.parse().unwrap(),
-            file_id: format!("{parent_id}-name"),
+            file_id: derive_directory_id(parent_id).repeat(2).parse().unwrap(),
             kind: if directory_id.is_some() { FileKind::Directory } else { FileKind::File },
-            directory_id: directory_id.map(str::to_owned),
+            directory_id: directory_id.map(derive_directory_id),
             ..VersionInfo::default()
         };
         table.resolve_version(version.path.clone(), version)
@@ -590,7 +594,8 @@ mod tests {
 
     #[test]
     fn forgotten_inode_is_resolved_without_the_peer_until_its_absence_is_known() {
-        let version = VersionInfo { path: "plan".parse().unwrap(), etag: "1".to_owned(), ..VersionInfo::default() };
+        let version =
+            VersionInfo { path: "plan".parse().unwrap(), etag: Etag::new(1, [0; 8]), ..VersionInfo::default() };
         let mut table = InodeTable::new(Metadata::from(&version), Arc::default());
         let inode = table.resolve_version(version.path.clone(), version.clone());
         table.remove_references(inode.number, 1);

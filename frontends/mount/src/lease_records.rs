@@ -136,7 +136,7 @@ impl LeaseRecords {
         let (UnsavedStore { drive, timeout, .. }, mut path) = (&self.store, path.clone());
         while let Err(error) = drive.release_lease(&path, grant.lease_epoch, *timeout).await {
             if matches!(error, DriveError::StaleLease(_))
-                && let Some(new_path) = find_moved_path(drive, &grant.file_id, &path, *timeout).await
+                && let Some(new_path) = find_moved_path(drive, grant.file_id, &path, *timeout).await
             {
                 path = new_path;
             } else {

@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn entry_answers_one_lookup_unless_a_change_followed_its_request() {
         let (mut listed, path) = (ListedVersions::new(), "plan".parse().unwrap());
-        let (version, size, etag) = (Some(1), Some(0), Some("1".to_owned()));
+        let (version, size, etag) = (Some(1), Some(0), Some(Default::default()));
         let page = [DirectoryEntry { name: "plan".to_owned(), version, size, etag, ..DirectoryEntry::default() }];
         listed.insert_page(&DrivePath::ROOT, &page, Instant::now() + 60 * MAX_AGE);
         assert_eq!([(); 2].map(|()| listed.take_version(&path).map(|info| info.version)), [Some(1), None]);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fuser::{FileHandle, INodeNo};
 use hashlink::LruCache;
-use meshdrive_core::interface::{DirectoryEntry, VersionInfo};
+use meshdrive_core::interface::{DirectoryEntry, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 /// An entry takes about 250 bytes, and is needed until the peer answers with that version.
@@ -35,7 +35,7 @@ pub struct MetadataCache {
     last_epoch: Epoch,
     is_enabled: bool,
     /// The file ID and the version of the last change, by folded path.
-    reported_versions: LruCache<String, (String, u64)>,
+    reported_versions: LruCache<String, (FileId, u64)>,
     listings: LruCache<INodeNo, Listing>,
     entry_count: usize,
 }
@@ -63,13 +63,13 @@ impl MetadataCache {
     }
 
     pub fn record_change(&mut self, version: &VersionInfo) {
-        self.reported_versions.insert(version.path.fold(), (version.file_id.clone(), version.version));
+        self.reported_versions.insert(version.path.fold(), (version.file_id, version.version));
     }
 
     /// Returns whether `version` of `file_id` includes the last change of `path`. A pinned file lags until it is downloaded.
-    pub fn is_current(&self, path: &DrivePath, file_id: &str, version: u64) -> bool {
+    pub fn is_current(&self, path: &DrivePath, file_id: FileId, version: u64) -> bool {
         let reported = self.reported_versions.peek(&path.fold());
-        reported.is_none_or(|(reported_id, reported_version)| reported_id == file_id && *reported_version <= version)
+        reported.is_none_or(|(reported_id, reported_version)| *reported_id == file_id && *reported_version <= version)
     }
 
     pub fn get_listing(&mut self, directory: INodeNo) -> Option<Arc<[DirectoryEntry]>> {
@@ -95,7 +95,7 @@ impl MetadataCache {
     ) {
         let is_current = |entry: &DirectoryEntry| {
             let version = path.join(&entry.name).ok().zip(entry.version);
-            version.is_some_and(|(path, version)| self.is_current(&path, &entry.file_id, version))
+            version.is_some_and(|(path, version)| self.is_current(&path, entry.file_id, version))
         };
         if matches!(self.listings.peek(&directory), Some(Listing::Pending(reader)) if *reader == handle)
             && entries.iter().all(is_current)

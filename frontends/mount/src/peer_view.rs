@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use hashlink::LruCache;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
-    Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, Problem, ReadOptions,
-    VersionInfo,
+    Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, FileId, PageRequest, Problem,
+    ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -34,7 +34,7 @@ pub struct PeerView {
     /// When the first status request was sent that neither a reply nor the end of another call has followed.
     silence_start_time: Mutex<Option<Instant>>,
     /// The file ID and the newest version that this mount has shown or saved, by folded path.
-    min_versions: Mutex<LruCache<String, (String, u64)>>,
+    min_versions: Mutex<LruCache<String, (FileId, u64)>>,
 }
 
 impl PeerView {
@@ -132,7 +132,7 @@ impl PeerView {
             async move {
                 let result = self.drive.get_info(path, options).await;
                 let min_version = result.as_ref().map_or(min_version, |info| {
-                    self.bases.get_min_version(&info.file_id).max(if info.file_id == *file_id {
+                    self.bases.get_min_version(&info.file_id.to_string()).max(if info.file_id == *file_id {
                         min_version
                     } else {
                         0
@@ -159,9 +159,9 @@ impl PeerView {
         };
         let result = self.run_read(ReadOptions { prefer_pinned, ..ReadOptions::default() }, read).await;
         match &result {
-            Ok(info) => self.raise_min_version(path, &info.file_id, info.version),
+            Ok(info) => self.raise_min_version(path, info.file_id, info.version),
             Err(DriveError::NotFound { version: Some(version), .. }) if *version >= min_version && min_version > 0 => {
-                self.raise_min_version(path, &file_id, *version);
+                self.raise_min_version(path, file_id, *version);
             }
             Err(DriveError::NotFound { .. }) => drop(self.min_versions.lock().remove(&key)),
             Err(_) => {}
@@ -175,7 +175,7 @@ impl PeerView {
         let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
         let info = self.drive.get_info(path, options).await.ok().filter(|info| info.version < min_version)?;
         self.min_versions.lock().remove(&path.fold());
-        self.bases.remove_undone_versions(&info.file_id, info.version);
+        self.bases.remove_undone_versions(&info.file_id.to_string(), info.version);
         Some(info)
     }
 
@@ -206,14 +206,14 @@ impl PeerView {
 
     /// Records a version from a listing or a save. Returns false if the mount has shown a newer one.
     pub fn record_version(&self, info: &VersionInfo) -> bool {
-        self.raise_min_version(&info.path, &info.file_id, info.version);
+        self.raise_min_version(&info.path, info.file_id, info.version);
         self.min_versions.lock().get(&info.path.fold()).is_none_or(|(_, min_version)| *min_version == info.version)
     }
 
-    fn raise_min_version(&self, path: &DrivePath, file_id: &str, version: u64) {
+    fn raise_min_version(&self, path: &DrivePath, file_id: FileId, version: u64) {
         let (key, mut min_versions) = (path.fold(), self.min_versions.lock());
-        if min_versions.get(&key).is_none_or(|(known_id, min_version)| known_id != file_id || *min_version < version) {
-            min_versions.insert(key, (file_id.to_owned(), version));
+        if min_versions.get(&key).is_none_or(|(known_id, min_version)| *known_id != file_id || *min_version < version) {
+            min_versions.insert(key, (file_id, version));
         }
     }
 }

@@ -19,7 +19,7 @@ use aws_lc_rs::digest;
 use futures::TryStreamExt;
 use meshdrive_client::{HttpDrive, find_moved_path};
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::interface::{Attributes, Body, DriveError, VersionInfo};
+use meshdrive_core::interface::{Attributes, Body, DriveError, Etag, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,7 @@ pub struct UnsavedEdit {
     pub failed_ns: i64,
     /// Why the save failed.
     pub reason: String,
-    pub(crate) base_etag: Option<String>,
+    pub(crate) base_etag: Option<Etag>,
     pub(crate) attributes: Attributes,
     /// That of the failed save, which may have been applied after all.
     pub(crate) idempotency_key: String,
@@ -63,7 +63,7 @@ pub struct UnsavedEdit {
     pub(crate) source: Option<VersionInfo>,
     /// Finds the directory of `path` after a move.
     #[serde(default)]
-    pub(crate) file_id: Option<String>,
+    pub(crate) file_id: Option<FileId>,
     /// The shapefile that this edit is one part of.
     #[serde(default)]
     pub(crate) unit: Option<KeptUnit>,
@@ -80,8 +80,8 @@ pub struct UnsavedEdit {
 
 impl UnsavedEdit {
     /// An edit in format 2 names its file only in its source, which may be a temporary file in the same directory.
-    pub(crate) fn get_file_id(&self) -> Option<&String> {
-        self.file_id.as_ref().or(self.source.as_ref().map(|source| &source.file_id))
+    pub(crate) fn get_file_id(&self) -> Option<FileId> {
+        self.file_id.or(self.source.as_ref().map(|source| source.file_id))
     }
 }
 
@@ -238,7 +238,7 @@ impl UnsavedStore {
             ensure!(checksum == *expected_checksum, "the content of the unsaved edit {} is damaged", edit.id);
         }
         if edit.source.is_some() && !edit.missing_ranges.is_empty() {
-            let file_id = edit.get_file_id().cloned();
+            let file_id = edit.get_file_id();
             let mut complete_edit = UnsavedEdit { missing_ranges: Vec::new(), source: None, file_id, ..edit.clone() };
             self.write_record(&mut complete_edit, &content)?;
         }
@@ -262,7 +262,7 @@ impl UnsavedStore {
         for range in request_ranges {
             let mut blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;
             if matches!(blocks, Err(DriveError::NotFound { .. }))
-                && let Some(path) = find_moved_path(&self.drive, &source.file_id, &source.path, self.timeout).await
+                && let Some(path) = find_moved_path(&self.drive, source.file_id, &source.path, self.timeout).await
             {
                 source.path = path;
                 blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;

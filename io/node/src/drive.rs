@@ -8,8 +8,9 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileReader, FileSetPart, HistoryPage,
-    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::BaseRule;
@@ -144,7 +145,7 @@ impl Drive for Node {
         self.finish_read(result).await
     }
 
-    async fn locate_file(&self, file_id: &str, timeout: Duration) -> DriveResult<DrivePath> {
+    async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
         let result = self.namespace.locate_file(file_id, timeout).await;
         self.finish_read(result.inspect(|directory| _ = self.pins.record_observation(directory))).await
     }

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use meshdrive_core::content::StripeSet;
-use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, DirectoryPage, DriveError, DriveResult, PageRequest, parse_file_id,
-};
+use meshdrive_core::interface::{Consistency, DirectoryEntry, DirectoryPage, DriveError, DriveResult, PageRequest};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -24,7 +22,7 @@ impl Node {
         let mut page =
             self.namespace.list_directory(path, &page, ReadPolicy::new(Consistency::Latest, timeout)).await?;
         let find_tree = |listed: &DirectoryEntry| {
-            let file_key = parse_file_id(&listed.file_id).ok()?;
+            let file_key = listed.file_id.0;
             let head = self.heads.get_head(LogId::File(file_key))?;
             let mut entries = head.entry.iter().chain(head.get_intent().map(|intent| &intent.entry));
             Some((file_key, entries.find(|entry| Some(entry.version) == listed.version)?.content.as_ref()?.root))

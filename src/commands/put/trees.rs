@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{FutureExt, StreamExt, stream};
-use meshdrive_client::{advance_base, parse_etag_version, retry_write};
+use meshdrive_client::{advance_base, retry_write};
 use meshdrive_core::interface::{Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
@@ -260,7 +260,7 @@ impl TreeUpload<'_> {
         let Uploader { session, bases, .. } = self.uploader;
         let find_base = |local_path: &PathBuf| bases.get_base(&entry.path, local_path);
         let bases: Vec<_> = entry.recorded_paths.iter().map(find_base).collect::<Result<_>>()?;
-        let mut etag = bases.into_iter().flatten().map(|base| base.etag).max_by_key(|etag| parse_etag_version(etag));
+        let mut etag = bases.into_iter().flatten().map(|base| base.etag).max_by_key(|etag| etag.get_version());
         let refusal = DriveError::StaleVersion(Some(Box::new(current.clone())));
         Ok(etag.as_ref() == Some(&current.etag)
             || advance_base(&session.drive, &mut etag, &refusal, session.timeout).await)

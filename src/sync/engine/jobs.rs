@@ -96,7 +96,7 @@ impl Engine {
                 local_path: self.roots.get_local_path(&self.tree, key),
                 remote_path: self.roots.get_remote_path(&self.tree, key)?,
                 lease_epoch: self.held_leases.get_epoch(key),
-                ancestor: Ancestor::find(&self.roots, &self.tree, key, self.root_entry_id.as_deref())?,
+                ancestor: Ancestor::find(&self.roots, &self.tree, key, self.root_entry_id)?,
             })
         };
         action.get_keys().iter().map(create_part).collect()
@@ -182,7 +182,7 @@ impl Engine {
                 for update in updates {
                     if let Update::Record(key, Some(record)) = &update {
                         if !key.contains('/') {
-                            self.root_entry_id.get_or_insert_with(|| record.remote.file_id.clone());
+                            self.root_entry_id.get_or_insert(record.remote.file_id);
                         }
                         self.move_hints.add_record(record);
                     } else if let Update::MovedRecords(from, to) = &update {

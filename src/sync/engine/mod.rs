@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use meshdrive_client::sync::keys::Key;
 use meshdrive_client::sync::{Schedule, Tree, Update, plan_actions, postpone_moved_deletions};
-use meshdrive_core::interface::{Administration, DriveError, Status, SyncStatus};
+use meshdrive_core::interface::{Administration, DriveError, FileId, Status, SyncStatus};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -64,7 +64,7 @@ pub struct Engine {
     executor: Arc<Executor>,
     tree: Tree,
     /// The `file_id` of an entry directly below the root. It identifies the directory that the records describe.
-    root_entry_id: Option<String>,
+    root_entry_id: Option<FileId>,
     scanner: Scanner,
     watcher: Option<Watcher>,
     /// The file systems in the local directory at the last scan. No notification reports a new one.
@@ -99,8 +99,7 @@ impl Engine {
         let (drive, timeout, records) = (session.drive.clone(), session.timeout, store.load_records()?);
         let excluded_keys =
             Vec::from_iter(records.iter().map(|(key, _)| key).filter(|key| roots.is_excluded(key)).cloned());
-        let root_entry_id =
-            records.iter().find(|(key, _)| !key.contains('/')).map(|(_, record)| record.remote.file_id.clone());
+        let root_entry_id = records.iter().find(|(key, _)| !key.contains('/')).map(|(_, record)| record.remote.file_id);
         let exclusions = Exclusions::new(&roots.excluded_keys, store.load_exclusions()?);
         let mut tree = Tree::new(records);
         store.list_unfinished_pull_keys()?.iter().try_for_each(|key| store.record_unfinished_pull(&mut tree, key))?;
@@ -218,12 +217,7 @@ impl Engine {
             let is_being_saved = |key: &str| self.jobs.busy_keys.contains(key) || self.delays.is_changing(key);
             let open_paths = self.watcher.iter().flat_map(Watcher::take_open_paths);
             self.held_leases.candidate_keys.extend(open_paths.filter_map(|path| self.roots.find_local_key(&path)));
-            self.held_leases.update_leases(
-                &self.tree,
-                self.root_entry_id.as_deref(),
-                &self.locked_keys,
-                is_being_saved,
-            );
+            self.held_leases.update_leases(&self.tree, self.root_entry_id, &self.locked_keys, is_being_saved);
             self.record_loaded_documents();
             self.lease_holders.start_due_queries(&self.tree);
             self.retry_unavailable_files();

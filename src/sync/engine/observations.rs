@@ -9,7 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key};
 use meshdrive_client::sync::{Kind, Record, RemoteEntry, Update, VersionUsage};
 use meshdrive_client::{is_version_undone, retry_write};
-use meshdrive_core::interface::{Consistency, DirectoryEntry, Drive, DriveError, ReadOptions, WriteOptions};
+use meshdrive_core::interface::{
+    Consistency, DirectoryEntry, Drive, DriveError, Etag, FileId, ReadOptions, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -71,7 +73,7 @@ impl MoveHints {
     }
 
     fn hash_ids(&self, entry: &RemoteEntry) -> Vec<u64> {
-        entry.content_id.iter().chain([&entry.file_id]).map(|id| self.hasher.hash_one(id)).collect()
+        entry.content_id.iter().chain([&entry.file_id.to_string()]).map(|id| self.hasher.hash_one(id)).collect()
     }
 
     pub fn add_record(&mut self, record: &Record) {
@@ -107,10 +109,10 @@ async fn list_root(
     executor: &Executor,
     path: DrivePath,
     consistency: Consistency,
-    entry_id: Option<String>,
+    entry_id: Option<FileId>,
 ) -> Result<Vec<DirectoryEntry>> {
     let entries = list_directory(executor, path.clone(), consistency, entry_id.is_none()).await?;
-    if !entries.first().zip(entry_id.as_ref()).is_some_and(|(entry, id)| have_same_directory(&entry.file_id, id)) {
+    if !entries.first().zip(entry_id.as_ref()).is_some_and(|(entry, id)| have_same_directory(entry.file_id, *id)) {
         Ancestor::Root { path, entry_id }.confirm_location(&executor.drive, executor.timeout).await?;
     }
     Ok(entries)
@@ -123,13 +125,13 @@ async fn list_undone_versions(
     executor: &Executor,
     directory: &DrivePath,
     entries: &[DirectoryEntry],
-    mut recorded: HashMap<String, (Key, String)>,
+    mut recorded: HashMap<FileId, (Key, Etag)>,
 ) -> Vec<Update> {
     let start_check = |entry: &DirectoryEntry| {
         let (key, etag) = recorded.remove(&entry.file_id).filter(|(_, etag)| entry.etag.as_ref() != Some(etag))?;
-        let (path, file_id) = (directory.join(&entry.name).ok()?, entry.file_id.clone());
+        let (path, file_id) = (directory.join(&entry.name).ok()?, entry.file_id);
         Some(async move {
-            let is_undone = is_version_undone(&executor.drive, &path, (&file_id, &etag), VERSION_CHECK_TIMEOUT).await;
+            let is_undone = is_version_undone(&executor.drive, &path, (file_id, etag), VERSION_CHECK_TIMEOUT).await;
             is_undone.map(|is_undone| is_undone.then_some(Update::Undone(key, etag)))
         })
     };
@@ -144,10 +146,10 @@ async fn list_undone_versions(
 
 impl Engine {
     /// Returns whether a version with `file_id` at `key` shows that a directory above it was replaced.
-    fn is_in_other_directory(&self, key: &str, file_id: &str) -> bool {
+    fn is_in_other_directory(&self, key: &str, file_id: FileId) -> bool {
         let known_id = self.tree.get_node(key).remote.as_ref().map(|remote| &remote.file_id);
         let known_id = known_id.or(self.root_entry_id.as_ref().filter(|_| !key.contains('/')));
-        known_id.is_some_and(|known_id| !have_same_directory(known_id, file_id))
+        known_id.is_some_and(|known_id| !have_same_directory(*known_id, file_id))
     }
 
     /// Scans the local directory if it or a file system below it is another than before, or if a scan is due.
@@ -236,7 +238,7 @@ impl Engine {
                 if self.lease_holders.holders.contains_key(&key) {
                     self.lease_holders.request_query(key.clone());
                 }
-                if self.is_in_other_directory(&key, &info.file_id) {
+                if self.is_in_other_directory(&key, info.file_id) {
                     self.tree.invalidate_ancestor_listings(&key);
                 }
                 self.tree.apply_update(Update::Version(key.clone(), *info));
@@ -292,13 +294,13 @@ impl Engine {
         for key in Vec::from_iter(unlisted_keys.iter().filter(is_due).take(free_count).cloned()) {
             // A single pass gets no events, so it asks a quorum.
             let consistency = if self.is_single_pass { Consistency::Latest } else { Consistency::Local };
-            let root_entry_id = self.root_entry_id.clone();
+            let root_entry_id = self.root_entry_id;
             let (path, sequence_number) =
                 (self.roots.get_remote_path(&self.tree, &key), self.tree.get_sequence_number());
             let executor = self.executor.clone();
             let describe_record = |key: Key| {
                 let remote = &self.tree.get_node(&key).record.as_ref()?.remote;
-                Some((remote.file_id.clone(), (key, remote.etag.clone())))
+                Some((remote.file_id, (key, remote.etag)))
             };
             let recorded = self.tree.list_children(&key).into_iter().filter_map(describe_record).collect();
             let directory = path.as_ref().ok().cloned();

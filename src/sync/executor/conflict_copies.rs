@@ -12,8 +12,8 @@ use indicatif::ProgressBar;
 use meshdrive_client::compression::GZIP_MAGIC;
 use meshdrive_client::shapefile::PART_COUNT;
 use meshdrive_client::sync::{Kind, Record, ReplacedVersion, VersionUsage, add_replaced_version};
-use meshdrive_client::{ConflictCopy, Verdict, parse_etag_version};
-use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo, parse_file_id};
+use meshdrive_client::{ConflictCopy, Verdict};
+use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo};
 use tokio::io::AsyncWriteExt;
 
 use super::Executor;
@@ -143,7 +143,7 @@ impl Executor {
             // A verdict finds versions only in the history of the path.
             let has_verdict = !is_dataset && version.file_id == record.remote.file_id;
             if has_verdict {
-                if is_possible { &mut possible_etags } else { &mut unlikely_etags }.push(version.etag.clone());
+                if is_possible { &mut possible_etags } else { &mut unlikely_etags }.push(version.etag.to_string());
             }
             if is_used && (!has_verdict || !is_possible && may_exceed_verdict) {
                 row_candidates.push((version, is_possible));
@@ -208,8 +208,8 @@ impl Executor {
 
     async fn download_replaced_version(&self, part: &Part, version: &ReplacedVersion, path: &Path) -> Option<()> {
         let options = ReadOptions {
-            version: Some(parse_etag_version(&version.etag)?),
-            file_key: Some(parse_file_id(&version.file_id).ok()?),
+            version: Some(version.etag.get_version()),
+            file_key: Some(version.file_id.0),
             timeout: self.timeout,
             ..ReadOptions::default()
         };

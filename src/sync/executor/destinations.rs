@@ -4,7 +4,7 @@
 use anyhow::Result;
 use meshdrive_client::sync::{Destination, Kind, Record, Update};
 use meshdrive_core::interface::{
-    Consistency, Drive, MoveTracing, PageRequest, ReadOptions, VersionInfo, format_history_cursor, parse_file_id,
+    Consistency, Drive, FileId, MoveTracing, PageRequest, ReadOptions, VersionInfo, format_history_cursor,
 };
 
 use super::{Effects, Executor};
@@ -12,7 +12,7 @@ use crate::session::allow_missing;
 use crate::sync::Part;
 
 /// Follows the renames in `later_versions`, the traced history after a version of the file `file_id`.
-fn trace_renames(file_id: &str, later_versions: &[VersionInfo]) -> Destination {
+fn trace_renames(file_id: FileId, later_versions: &[VersionInfo]) -> Destination {
     let (mut file_id, mut is_moving) = (file_id, false);
     for version in later_versions {
         if version.moved_from.is_some() != is_moving || !is_moving && version.file_id != file_id {
@@ -21,9 +21,9 @@ fn trace_renames(file_id: &str, later_versions: &[VersionInfo]) -> Destination {
         if version.deleted && version.moved_to.is_none() {
             return Destination::Deleted;
         }
-        (file_id, is_moving) = (&version.file_id, version.deleted);
+        (file_id, is_moving) = (version.file_id, version.deleted);
     }
-    if is_moving { Destination::Deleted } else { Destination::File(file_id.to_owned()) }
+    if is_moving { Destination::Deleted } else { Destination::File(file_id) }
 }
 
 impl Executor {
@@ -34,7 +34,7 @@ impl Executor {
         if remote.kind != Kind::File || remote.file_id == record.remote.file_id {
             return Ok(None);
         }
-        let file_key = parse_file_id(&record.remote.file_id)?;
+        let file_key = record.remote.file_id.0;
         let options = ReadOptions {
             consistency: Consistency::Latest,
             file_key: Some(file_key),
@@ -45,8 +45,8 @@ impl Executor {
         let page = PageRequest { cursor: Some(format_history_cursor(file_key, record.remote.version)), limit: None };
         let history = allow_missing(self.drive.list_history(&from.remote_path, page, options).await)?;
         let destination =
-            history.map_or(Destination::Deleted, |history| trace_renames(&record.remote.file_id, &history.versions));
-        if destination == Destination::File(remote.file_id.clone()) {
+            history.map_or(Destination::Deleted, |history| trace_renames(record.remote.file_id, &history.versions));
+        if destination == Destination::File(remote.file_id) {
             return Ok(None);
         }
         let update = Update::Record(from.key.clone(), Some(Record { destination, ..record.clone() }));

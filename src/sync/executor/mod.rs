@@ -98,7 +98,7 @@ impl Executor {
     async fn confirm_version(&self, part: &Part, consistency: Consistency) -> Result<Option<VersionInfo>> {
         let options = ReadOptions { consistency, timeout: self.timeout, ..ReadOptions::default() };
         let info = allow_missing(self.drive.get_info(&part.remote_path, options).await)?;
-        let is_expected = info.as_ref().map(|info| info.etag.clone()) == part.get_remote_etag();
+        let is_expected = info.as_ref().map(|info| info.etag) == part.get_remote_etag();
         ensure!(is_expected, Interruption::RemoteChange(vec![part.create_observation(info)]));
         Ok(info)
     }

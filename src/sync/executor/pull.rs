@@ -182,8 +182,8 @@ impl Executor {
         let is_superseded = part.node.has_recorded_file_id()
             && part.node.remote.as_ref().is_some_and(|remote| remote.version > base.version);
         let is_missing =
-            self.version_checker.is_version_missing(&part.remote_path, (&base.file_id, &base.etag), is_superseded);
-        Ok(is_missing.await?.then(|| Update::Undone(part.key.clone(), base.etag.clone())))
+            self.version_checker.is_version_missing(&part.remote_path, (base.file_id, base.etag), is_superseded);
+        Ok(is_missing.await?.then(|| Update::Undone(part.key.clone(), base.etag)))
     }
 
     /// Returns the file that the drive has at `part`. A deletion is confirmed by a quorum.

@@ -70,7 +70,7 @@ impl Downloader<'_> {
         local_path: &Path,
     ) -> Result<bool> {
         let base_etag = self.bases.get_base(&listed.path, local_path)?.map(|base| base.etag);
-        let Some(etag) = listed.entry.etag.clone().filter(|etag| Some(etag) != base_etag.as_ref()) else {
+        let Some(etag) = listed.entry.etag.filter(|etag| Some(etag) != base_etag.as_ref()) else {
             return Ok(false);
         };
         let main_hash = self.bases.get_base(&main.path, main_path)?.map(|base| base.content_hash);

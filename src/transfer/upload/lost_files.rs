@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use meshdrive_core::interface::{Administration, DriveResult, PageRequest, VersionInfo};
+use meshdrive_core::interface::{Administration, DriveResult, FileId, PageRequest, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -12,7 +12,7 @@ use crate::session::Session;
 
 /// The file IDs without a replica in each directory, which is listed once.
 #[derive(Default)]
-pub struct LostFiles(Mutex<HashMap<DrivePath, Arc<OnceCell<HashSet<String>>>>>);
+pub struct LostFiles(Mutex<HashMap<DrivePath, Arc<OnceCell<HashSet<FileId>>>>>);
 
 impl LostFiles {
     pub(super) async fn contains_file(&self, session: &Session, info: &VersionInfo) -> DriveResult<bool> {
@@ -22,7 +22,7 @@ impl LostFiles {
     }
 }
 
-async fn list_lost_files(session: &Session, directory: &DrivePath) -> DriveResult<HashSet<String>> {
+async fn list_lost_files(session: &Session, directory: &DrivePath) -> DriveResult<HashSet<FileId>> {
     let (mut file_ids, mut cursor) = (HashSet::new(), None);
     loop {
         let page = session.drive.list_replicas(directory, PageRequest { cursor, limit: None }, session.timeout).await?;

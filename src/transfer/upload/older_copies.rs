@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::Result;
 use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, PartName};
-use meshdrive_client::{ConflictCopy, Verdict, parse_etag_version};
-use meshdrive_core::interface::{FileKind, VersionInfo};
+use meshdrive_client::{ConflictCopy, Verdict};
+use meshdrive_core::interface::{Etag, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
 
@@ -45,7 +45,7 @@ impl Uploader<'_> {
             return Ok(EditOrigin::Base);
         };
         let Some(newest) = self.find_file(remote_path, None).await? else { return Ok(EditOrigin::Base) };
-        let verdict = Verdict::new(newest, Vec::new(), origin.earlier_etags.clone());
+        let verdict = Verdict::new(newest, Vec::new(), origin.earlier_etags.iter().map(Etag::to_string).collect());
         let (drive, mut body) = (&self.session.drive, content.create_body(&ProgressBar::hidden()));
         if verdict.plan_conflict_copy(drive, remote_path, &mut body, self.session.timeout).await?.is_none() {
             return Ok(EditOrigin::Base);
@@ -54,7 +54,7 @@ impl Uploader<'_> {
             return Ok(EditOrigin::EarlierCopy);
         }
         // The exact bytes of an earlier version are no edit of it, but a request to restore it.
-        for version in origin.earlier_etags.iter().filter_map(|etag| parse_etag_version(etag)) {
+        for version in origin.earlier_etags.iter().map(|etag| etag.get_version()) {
             if let Some(earlier) = self.find_file(remote_path, Some(version)).await?
                 && self.has_content(&earlier, digest).await.is_ok_and(|is_equal| is_equal)
             {

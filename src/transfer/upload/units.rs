@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, JOURNAL_MAGIC, LOG_MAGIC, Sidecar, has_sidecar_prefix};
-use meshdrive_core::interface::{DriveError, FileKind, VersionInfo};
+use meshdrive_core::interface::{DriveError, Etag, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::{BasePolicy, Upload, Uploader};
@@ -21,7 +21,7 @@ use crate::transfer::units::group_by_unit;
 /// A spatial index of a shapefile is obsolete in the same way.
 pub(super) struct ObsoleteSidecar {
     pub path: DrivePath,
-    pub base_etag: Option<String>,
+    pub base_etag: Option<Etag>,
 }
 
 /// Groups `items` into units. The main file is the first of each group.
@@ -46,7 +46,7 @@ impl Uploader<'_> {
         let mut parts = Vec::new();
         for (index, (equal_version, mut upload)) in uploads.into_iter().enumerate() {
             if let Some(current) = equal_version {
-                upload.options.base_etag = Some(current.etag.clone());
+                upload.options.base_etag = Some(current.etag);
                 if index > 0 || !is_changed {
                     outcomes.push(self.save_mode_if_changed(&upload, &current, false).await?);
                     continue;

@@ -114,7 +114,7 @@ impl User {
         }
         let call = self.client.build_call::<Version>(Method::POST, &format!("/v1/restores/{path}"));
         // A call without a reply may have restored it too.
-        let result = call.with_version(newest.version - 1).with_base(&newest.etag).await;
+        let result = call.with_version(newest.version - 1).with_base(&newest.etag.to_string()).await;
         let is_refused = result.is_err_and(|error| matches!(error.get_code(), Some("stale_version" | "lease_held")));
         let (start, end) = (Timestamp(newest.saved_ns.cast_unsigned() / 1000), Timestamp::now());
         let (peer, format) = (self.peer.clone(), self.document.format);

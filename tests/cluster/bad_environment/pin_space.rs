@@ -112,7 +112,7 @@ async fn pin_completes_a_file_set_that_fits_only_once() -> Result<()> {
 async fn renamed_file_and_directory_keep_their_pinned_version_if_the_newest_does_not_fit() -> Result<()> {
     let (fleet, writer, laptop) = launch_pin(1_000_000).await?;
     let base = writer.get_info(&"job/first".parse()?, ReadOptions::default()).await?;
-    fleet.peers[0].client.overwrite("job/first", &base.etag, generate_bytes(3 * LARGE_FILE_BYTES)).await?;
+    fleet.peers[0].client.overwrite("job/first", &base.etag.to_string(), generate_bytes(3 * LARGE_FILE_BYTES)).await?;
     retry_until_ok(LONG_TIMEOUT, async || laptop.list_pins().await?.remove(0).problem.context("the pin fits")).await?;
     move_path(&writer, "job/first", "job/second").await?;
     move_path(&writer, "job", "done").await?;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use meshdrive_core::interface::{
-    Attributes, Body, Consistency, Drive, DriveError, DriveResult, FileSetPart, MoveRequest, ReadOptions, VersionInfo,
-    WriteMode, WriteOptions,
+    Attributes, Body, Consistency, Drive, DriveError, DriveResult, Etag, FileSetPart, MoveRequest, ReadOptions,
+    VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::{DrivePath, MAX_NAME_BYTES};
 
@@ -123,8 +123,8 @@ impl ConflictCopy {
         moved: &VersionInfo,
         timeout: Duration,
     ) -> DriveResult<VersionInfo> {
-        let create_options = |base_etag: &Option<String>, lease_epoch| WriteOptions {
-            base_etag: base_etag.clone(),
+        let create_options = |base_etag: &Option<Etag>, lease_epoch| WriteOptions {
+            base_etag: *base_etag,
             lease_epoch,
             timeout,
             ..WriteOptions::default()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, VersionInfo};
+use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::comparison::{Ancestry, infer_ancestry};
@@ -64,12 +64,13 @@ impl FileBases {
                 let is_other_file = |removed: &VersionInfo| {
                     self.program.iterate_etags().chain(&self.program.removed_etag).next().is_none()
                         && self.user.removed_etag.as_ref().is_some_and(|own_etag| {
-                            *own_etag != removed.etag
+                            *own_etag != removed.etag.to_string()
                                 && known_etags().all(|etag| parse_etag_version(etag) <= parse_etag_version(own_etag))
                         })
                 };
-                let is_displaced =
-                    |removed: &VersionInfo| known_etags().any(|etag| *etag != removed.etag) && !is_other_file(removed);
+                let is_displaced = |removed: &VersionInfo| {
+                    known_etags().any(|etag| *etag != removed.etag.to_string()) && !is_other_file(removed)
+                };
                 source.find_removed_version().await?.filter(is_displaced)
             }
             _ => current.cloned(),
@@ -89,7 +90,7 @@ impl FileBases {
             parse_etag_version(etag).is_some_and(|version| version + MAX_SUPERSEDED_DISTANCE >= displaced.version)
         };
         unlikely_etags.extend(self.user.superseded_etag.clone().filter(is_recent));
-        let is_replacement = current.is_some() || self.user.removed_etag.as_ref() == Some(&displaced.etag);
+        let is_replacement = current.is_some() || self.user.removed_etag.as_ref() == Some(&displaced.etag.to_string());
         Ok(Verdict {
             programs_etag: self
                 .program
@@ -109,7 +110,8 @@ impl FileBases {
     /// Judges changes by a program that has read `current` under its lease. It may have read only a header, and then
     /// written an older copy over the rest.
     pub fn judge_update(&self, current: &VersionInfo) -> Verdict {
-        let first_own_version = self.user.own_changes.as_ref().filter(|(_, last_etag)| *last_etag == current.etag);
+        let first_own_version =
+            self.user.own_changes.as_ref().filter(|(_, last_etag)| *last_etag == current.etag.to_string());
         let end_version =
             first_own_version.and_then(|(first_etag, _)| parse_etag_version(first_etag)).unwrap_or(current.version);
         let etags: BTreeSet<_> =
@@ -124,7 +126,7 @@ impl FileBases {
         current: &VersionInfo,
         timeout: Duration,
     ) -> DriveResult<()> {
-        if self.is_stale(|etag| *etag == current.etag) {
+        if self.is_stale(|etag| *etag == current.etag.to_string()) {
             self.judge_save(drive, &current.path, Some(current), timeout).await?;
         }
         Ok(())
@@ -152,7 +154,7 @@ impl FileBases {
 
     /// Returns the known etags that lack a colleague's change, or for which the history cannot be read.
     async fn list_older_etags(&self, source: VersionSource<'_>, current: &VersionInfo) -> Vec<String> {
-        let etags: BTreeSet<&String> = self.iterate_etags().filter(|etag| **etag != current.etag).collect();
+        let etags: BTreeSet<&String> = self.iterate_etags().filter(|etag| **etag != current.etag.to_string()).collect();
         let mut own_changes = self.user.own_changes.as_ref().filter(|_| !etags.is_empty());
         if let Some((_, last_etag)) = own_changes
             && source.has_same_content(last_etag, current).await != Ok(true)
@@ -211,7 +213,7 @@ impl Verdict {
     /// Adds the evidence that the saving program has loaded the version with `etag` as a document, and not merely read it.
     ///
     /// If that is the displaced version, the edit is presumed to rest on it, and may rewrite the colleague's changes.
-    pub fn record_load(&mut self, etag: &str) {
+    pub fn record_load(&mut self, etag: Etag) {
         if self.displaced.as_ref().is_some_and(|displaced| displaced.etag == etag) {
             self.unlikely_etags.append(&mut self.possible_etags);
             self.is_loaded = true;
@@ -242,7 +244,9 @@ impl Verdict {
         let Some(displaced) = self.displaced.as_ref().filter(|_| has_older_content) else { return Ok(None) };
         let source = VersionSource { drive, path, timeout };
         let contents = match peek_body(body, timeout).await? {
-            Some(new_content) => read_content(source, &displaced.etag).await.map(|content| (content, new_content)),
+            Some(new_content) => {
+                read_content(source, &displaced.etag.to_string()).await.map(|content| (content, new_content))
+            }
             None => None,
         };
         // A shell writes a file again that another program has read. An editor that has stayed open does the same, and

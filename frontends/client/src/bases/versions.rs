@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use meshdrive_core::interface::{
-    Consistency, Drive, DriveError, DriveResult, DriveStream, FileKind, ReadOptions, VersionInfo, WriteOptions,
-    parse_file_id,
+    Consistency, Drive, DriveError, DriveResult, DriveStream, Etag, FileId, FileKind, ReadOptions, VersionInfo,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -25,16 +25,16 @@ pub fn parse_etag_version(etag: &str) -> Option<u64> {
 /// So a colleague's change of attributes makes no edit stale.
 pub async fn advance_base(
     drive: &dyn Drive,
-    base_etag: &mut Option<String>,
+    base_etag: &mut Option<Etag>,
     error: &DriveError,
     timeout: Duration,
 ) -> bool {
     let (Some(etag), DriveError::StaleVersion(Some(current))) = (base_etag, error) else { return false };
     let is_other_file = *etag != current.etag && current.kind == FileKind::File && !current.deleted;
     let source = VersionSource { drive, path: &current.path, timeout };
-    let is_same = is_other_file && source.has_same_content(etag, current).await == Ok(true);
+    let is_same = is_other_file && source.has_same_content(&etag.to_string(), current).await == Ok(true);
     if is_same {
-        etag.clone_from(&current.etag);
+        *etag = current.etag;
     }
     is_same
 }
@@ -96,22 +96,24 @@ impl VersionSource<'_> {
     pub async fn find_version(self, etag: &str) -> DriveResult<Option<VersionInfo>> {
         let (file_id, etag) = etag.split_at(etag.find('"').unwrap_or(0));
         let Some(version) = parse_etag_version(etag) else { return Ok(None) };
-        let options = ReadOptions { file_key: parse_file_id(file_id).ok(), ..self.select_version(version) };
+        let file_key =
+            file_id.parse::<FileId>().ok().filter(|file_id| *file_id != FileId::NONE).map(|file_id| file_id.0);
+        let options = ReadOptions { file_key, ..self.select_version(version) };
         match self.drive.get_info(self.path, options).await {
             Err(DriveError::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result?).filter(|info| info.etag == etag && info.kind == FileKind::File)),
+            result => Ok(Some(result?).filter(|info| info.etag == etag.into() && info.kind == FileKind::File)),
         }
     }
 
     pub async fn has_same_content(self, etag: &str, current: &VersionInfo) -> DriveResult<bool> {
-        if etag == current.etag {
+        if current.etag == etag.into() {
             return Ok(true);
         }
         let is_comparable = |info: &VersionInfo| (info.size, info.symlink) == (current.size, current.symlink);
         let Some(other) = self.find_version(etag).await?.filter(is_comparable) else { return Ok(false) };
         // A version that was built from a directory listing has no content ID.
         let current = match current.content_id {
-            None => self.find_version(&current.etag).await?,
+            None => self.find_version(&current.etag.to_string()).await?,
             Some(_) => Some(current.clone()),
         };
         let Some(current) = current else { return Ok(false) };
@@ -135,8 +137,10 @@ impl VersionSource<'_> {
     }
 
     pub async fn open_stream(self, version: &VersionInfo, offset: u64, length: u64) -> DriveResult<DriveStream<Bytes>> {
-        let options =
-            ReadOptions { file_key: parse_file_id(&version.file_id).ok(), ..self.select_version(version.version) };
+        let options = ReadOptions {
+            file_key: Some(version.file_id.0).filter(|_| version.file_id != FileId::NONE),
+            ..self.select_version(version.version)
+        };
         let reader = self.drive.open_file(self.path, options).await?;
         if reader.get_info().etag != version.etag {
             return Err(DriveError::StaleVersion(None));

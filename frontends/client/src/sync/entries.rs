@@ -1,6 +1,6 @@
 //! What is known of one path.
 
-use meshdrive_core::interface::{DirectoryEntry, FileKind, VersionInfo};
+use meshdrive_core::interface::{DirectoryEntry, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
 
@@ -75,9 +75,9 @@ pub struct LocalEntry {
 pub struct RemoteEntry {
     pub name: String,
     pub kind: Kind,
-    pub file_id: String,
+    pub file_id: FileId,
     pub version: u64,
-    pub etag: String,
+    pub etag: Etag,
     pub size: u64,
     pub modified_ns: i64,
     pub mode: u32,
@@ -157,9 +157,9 @@ impl From<DirectoryEntry> for RemoteEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplacedVersion {
     /// The file that has the version. It differs from the record's after a rename.
-    pub file_id: String,
+    pub file_id: FileId,
     /// Identifies the version. It is empty for a refused creation, which rests on none.
-    pub etag: String,
+    pub etag: Etag,
     /// Its content.
     pub hash: ContentHash,
     /// What programs on this machine did with it.
@@ -219,7 +219,7 @@ pub enum Destination {
     #[default]
     Unknown,
     /// Renames lead to the file with this ID.
-    File(String),
+    File(FileId),
     /// No rename leads to an existing file.
     Deleted,
 }

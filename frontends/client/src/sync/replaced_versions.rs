@@ -15,7 +15,7 @@ impl Record {
             unread_accessed_ns if unread_accessed_ns == accessed_ns => VersionUsage::Unused,
             Some(_) => VersionUsage::Read,
         };
-        ReplacedVersion { file_id: self.remote.file_id.clone(), etag: self.remote.etag.clone(), hash: self.hash, usage }
+        ReplacedVersion { file_id: self.remote.file_id, etag: self.remote.etag, hash: self.hash, usage }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 
-use meshdrive_core::interface::VersionInfo;
+use meshdrive_core::interface::{Etag, FileId, VersionInfo};
 
 use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
 use crate::sync::names::is_conflict_name;
@@ -19,9 +19,9 @@ pub enum Update {
     /// The drive has, or had, this version or deletion.
     Version(Key, VersionInfo),
     /// A quorum has confirmed that the path does not exist. It outdates the version with this etag.
-    Absence(Key, String),
+    Absence(Key, Etag),
     /// A restore has undone the version with this etag. If it is the record's, the local entry counts as new.
-    Undone(Key, String),
+    Undone(Key, Etag),
     /// Replaces or removes the record.
     Record(Key, Option<Record>),
     /// Moves the records below the first directory to the second.
@@ -31,7 +31,7 @@ pub enum Update {
 /// The last version or deletion that was observed outside a listing.
 struct Mark {
     sequence_number: u64,
-    file_id: String,
+    file_id: FileId,
     version: u64,
 }
 
@@ -198,7 +198,7 @@ impl Tree {
                 let has_parent = parent.is_empty() || self.get_node(parent).match_kind(Kind::Directory)[2];
                 if has_parent && !self.is_outdated(&key, &entry) {
                     self.sequence_number += 1;
-                    let (sequence_number, file_id) = (self.sequence_number, entry.file_id.clone());
+                    let (sequence_number, file_id) = (self.sequence_number, entry.file_id);
                     self.marks.insert(key.clone(), Mark { sequence_number, file_id, version: entry.version });
                     self.set_remote(&key, (!is_deleted).then_some(entry));
                 }

@@ -112,7 +112,7 @@ async fn read_last_deletion(
 ) -> DriveResult<Vec<(String, String)>> {
     let versions = stream_history(drive, path.clone(), ReadOptions { newest_first: true, ..options });
     let tombstone = versions.try_filter(|info| future::ready(info.deleted)).try_next().await?;
-    Ok(Vec::from_iter(tombstone.map(|info| (path.fold(), hash_deletion(&info.file_id, Some(info.version))))))
+    Ok(Vec::from_iter(tombstone.map(|info| (path.fold(), hash_deletion(info.file_id, Some(info.version))))))
 }
 
 /// Returns each of the folded `paths` that is deleted in `directory`, with the fingerprint of that deletion.
@@ -126,7 +126,7 @@ async fn list_deletions(
     let mut deletions = Vec::new();
     while let Some(item) = items.try_next().await? {
         if item.entry.deleted && paths.contains(&item.path.fold()) {
-            deletions.push((item.path.fold(), hash_deletion(&item.entry.file_id, item.entry.version)));
+            deletions.push((item.path.fold(), hash_deletion(item.entry.file_id, item.entry.version)));
         }
     }
     Ok(deletions)

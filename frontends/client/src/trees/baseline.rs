@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use meshdrive_core::interface::{DirectoryEntry, FileKind};
+use meshdrive_core::interface::{DirectoryEntry, Etag, FileId, FileKind};
 
 use crate::trees::StartTime;
 
 /// Hexadecimal digits of a fingerprint.
 const FINGERPRINT_LENGTH: usize = 14;
-/// No version has it, so a write on it is refused.
-const UNMATCHED_ETAG: &str = "\"0-unplanned\"";
 
 /// The state of a tree that an operation applies to.
 #[derive(Clone)]
@@ -39,7 +37,7 @@ impl Baseline {
         };
         if is_later {
             // Without an etag, a write to a file is refused, but a directory is removed.
-            entry.etag = (entry.kind == FileKind::Directory).then(|| UNMATCHED_ETAG.to_owned());
+            entry.etag = (entry.kind == FileKind::Directory).then_some(Etag::UNMATCHED);
         }
     }
 }
@@ -49,8 +47,8 @@ pub(super) fn compute_fingerprint(entry: &DirectoryEntry) -> Option<String> {
     if entry.version.is_none() {
         return Some(hash_description(entry));
     }
-    let etag = entry.etag.as_ref()?;
-    Some(hash_identity(entry.directory_id.as_ref().filter(|_| entry.kind == FileKind::Directory).unwrap_or(etag)))
+    let etag = entry.etag?.to_string();
+    Some(hash_identity(entry.directory_id.as_ref().filter(|_| entry.kind == FileKind::Directory).unwrap_or(&etag)))
 }
 
 /// Identifies a version by what a listing shows of it while it is unavailable, which excludes its etag.
@@ -60,7 +58,7 @@ fn hash_description(entry: &DirectoryEntry) -> String {
 }
 
 /// Identifies the tombstone `version` of the log `file_id`.
-pub(super) fn hash_deletion(file_id: &str, version: Option<u64>) -> String {
+pub(super) fn hash_deletion(file_id: FileId, version: Option<u64>) -> String {
     hash_identity(&format!("deletion {file_id} {}", version.unwrap_or(0)))
 }
 
@@ -77,7 +75,7 @@ mod tests {
         let unavailable = DirectoryEntry { saved_ns: 1, manifest_size: Some(5), ..DirectoryEntry::default() };
         let baseline = Baseline::Plan(compute_fingerprint(&unavailable).into_iter().collect());
         for saved_ns in [1, 2] {
-            let (version, size, etag) = (Some(1), Some(5), Some("etag".to_owned()));
+            let (version, size, etag) = (Some(1), Some(5), Some(Etag::new(1, [1; 8])));
             let mut entry = DirectoryEntry { saved_ns, version, size, etag, ..unavailable.clone() };
             baseline.protect_entry(&mut entry);
             assert_eq!(entry.etag.is_some(), saved_ns == 1);

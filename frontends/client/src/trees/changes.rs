@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo, parse_file_id,
+    Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -61,13 +61,13 @@ pub async fn list_changes(
     options: ReadOptions,
 ) -> DriveResult<Vec<VersionInfo>> {
     let options = ReadOptions { deleted: true, moves: MoveTracing::Link, newest_first: true, ..options };
-    let list_versions = |path, file_id: String| async move {
+    let list_versions = |path, file_id: FileId| async move {
         let is_selected = |info: &VersionInfo| {
             filter.matches_version(info)
                 && options.at.is_none_or(|time_ns| info.saved_ns <= time_ns)
                 && !info.moved_to.as_ref().is_some_and(|destination| destination.starts_with(root))
         };
-        stream_history(drive, path, ReadOptions { file_key: Some(parse_file_id(&file_id)?), ..options })
+        stream_history(drive, path, ReadOptions { file_key: Some(file_id.0), ..options })
             .try_take_while(|info| future::ok(filter.is_recent(info.saved_ns)))
             .try_filter(|info| future::ready(is_selected(info)))
             .take(limit)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo, parse_file_id,
+    Consistency, DirectoryEntry, Drive, DriveError, DriveResult, FileReader, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -45,11 +45,7 @@ pub(crate) async fn is_encrypted_again(
     options: ReadOptions,
 ) -> DriveResult<bool> {
     let select_version = |entry: &DirectoryEntry| {
-        DriveResult::Ok(ReadOptions {
-            file_key: Some(parse_file_id(&entry.file_id)?),
-            version: entry.version,
-            ..options
-        })
+        DriveResult::Ok(ReadOptions { file_key: Some(entry.file_id.0), version: entry.version, ..options })
     };
     let (past, current) = (select_version(past)?, select_version(current)?);
     let (past, current) = future::try_join(drive.open_file(path, past), drive.open_file(path, current)).await?;
@@ -91,7 +87,7 @@ pub async fn list_earlier_encryptions(
     };
     let comparisons = history.iter().filter(is_candidate).map(|info| async move {
         let comparison = async {
-            let file_key = Some(parse_file_id(&info.file_id)?);
+            let file_key = Some(info.file_id.0);
             let open_version =
                 |version| drive.open_file(path, ReadOptions { file_key, version: Some(version), ..options });
             let (earlier, later) = future::try_join(open_version(info.version), open_version(version)).await?;

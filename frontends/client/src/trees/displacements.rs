@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    DirectoryEntry, Drive, DriveError, DriveResult, FileKind, MoveRequest, ReadOptions, WriteOptions, parse_file_id,
+    DirectoryEntry, Drive, DriveError, DriveResult, Etag, FileKind, MoveRequest, ReadOptions, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -23,11 +23,11 @@ const MAX_CONCURRENT_CHECKS: usize = 32;
 /// The rename of one current entry.
 pub(super) struct Displacement {
     path: DrivePath,
-    etag: Option<String>,
+    etag: Option<Etag>,
     /// The past files at or below `path`.
     blocked_files: Vec<(DrivePath, DirectoryEntry)>,
     /// The etag at the new path, once the entry is there.
-    new_etag: OnceLock<String>,
+    new_etag: OnceLock<Etag>,
 }
 
 /// Gives a displacement to each change at or below a path that has both a deletion and a restore.
@@ -38,7 +38,7 @@ pub(super) fn plan_displacements(changes: &mut [TreeChange]) {
     let mut displacements = HashMap::new();
     for (path, _) in restores() {
         if let Some(deletion) = deletions.get(&path.fold()) {
-            let (etag, blocked_files, new_etag) = (deletion.base_etag.clone(), Vec::new(), OnceLock::new());
+            let (etag, blocked_files, new_etag) = (deletion.base_etag, Vec::new(), OnceLock::new());
             displacements
                 .insert(path.fold(), Displacement { path: deletion.path.clone(), etag, blocked_files, new_etag });
         }
@@ -84,7 +84,7 @@ impl Displacement {
         let request = MoveRequest {
             from: self.path.clone(),
             to: self.translate_path(&self.path)?,
-            from_etag: self.etag.clone(),
+            from_etag: self.etag,
             from_lease_epoch: options.lease_epoch,
             ..MoveRequest::default()
         };
@@ -95,7 +95,7 @@ impl Displacement {
     }
 
     /// Returns the etag that the rename has given to the entry, if that was at `path`.
-    pub fn get_new_etag(&self, path: &DrivePath) -> Option<String> {
+    pub fn get_new_etag(&self, path: &DrivePath) -> Option<Etag> {
         self.new_etag.get().filter(|_| *path == self.path).cloned()
     }
 
@@ -107,14 +107,14 @@ impl Displacement {
         Ok(names.try_fold(new_path, |path, name| path.join(name))?)
     }
 
-    fn get_label(&self) -> &str {
-        self.etag.as_deref().unwrap_or_default().trim_matches('"')
+    fn get_label(&self) -> String {
+        self.etag.unwrap_or_default().to_string().replace('"', "")
     }
 }
 
 /// Fails if the content of `past` cannot be fetched, as after its retention period.
 async fn check_file(drive: &dyn Drive, path: &DrivePath, past: &DirectoryEntry, timeout: Duration) -> DriveResult<()> {
-    let (file_key, version) = (Some(parse_file_id(&past.file_id)?), Some(get_version(past)?));
+    let (file_key, version) = (Some(past.file_id.0), Some(get_version(past)?));
     let reader = drive.open_file(path, ReadOptions { file_key, version, ..build_quorum_options(timeout) }).await?;
     reader.read_range(0..1, timeout).await.map(drop)
 }

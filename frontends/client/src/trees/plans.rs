@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt};
 use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{DirectoryEntry, FileKind};
+use meshdrive_core::interface::{DirectoryEntry, Etag, FileKind};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -65,7 +65,7 @@ pub struct TreeChange {
     pub(super) past: Option<Box<DirectoryEntry>>,
     /// The version that the plan saw. The write is refused if there is a later one.
     #[serde(skip)]
-    pub(super) base_etag: Option<String>,
+    pub(super) base_etag: Option<Etag>,
     /// The `content_id` of the file that a restore overwrites.
     #[serde(skip)]
     pub(super) replaced_content_id: Option<String>,
@@ -90,7 +90,7 @@ impl TreeChange {
             action: TreeAction::Restore,
             kind: past.kind,
             past: Some(Box::new(past)),
-            base_etag: current.and_then(|current| current.etag.clone()),
+            base_etag: current.and_then(|current| current.etag),
             replaced_content_id: current.and_then(|current| current.content_id.clone()),
             fingerprint: current.and_then(compute_fingerprint),
             deletion_fingerprint: None,
@@ -106,7 +106,7 @@ impl TreeChange {
             kind: current.kind,
             past: None,
             fingerprint: compute_fingerprint(&current),
-            deletion_fingerprint: current.version.map(|version| hash_deletion(&current.file_id, Some(version + 1))),
+            deletion_fingerprint: current.version.map(|version| hash_deletion(current.file_id, Some(version + 1))),
             base_etag: current.etag,
             replaced_content_id: None,
             is_creation: false,

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
     Attributes, DirectoryEntry, Drive, DriveError, DriveResult, FileKind, FileSetPart, MoveRequest, PartChange,
-    VersionInfo, WriteOptions, parse_file_id,
+    VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -53,9 +53,9 @@ impl TreeStep {
     /// concurrent runs of one request need an idempotency key in common.
     pub fn compute_creation_id(&self) -> Option<String> {
         let describe_change = |change: &TreeChange| {
-            let source = change.past.as_ref().map(|past| (past.file_id.as_str(), past.version.unwrap_or(0)));
+            let source = change.past.as_ref().map(|past| (past.file_id, past.version.unwrap_or(0)));
             let (file_id, version) = source.unwrap_or_default();
-            format!("{}\0{file_id} {version} {}\0", change.path.fold(), change.base_etag.as_deref().unwrap_or_default())
+            format!("{}\0{file_id} {version} {}\0", change.path.fold(), change.base_etag.unwrap_or_default())
         };
         let creates_path = self.changes.iter().any(|change| change.is_creation);
         creates_path.then(|| hash_identity(&String::from_iter(self.changes.iter().map(describe_change))))
@@ -80,8 +80,7 @@ impl TreeStep {
         let options = WriteOptions { parent_id, ..options };
         let saved = match (&self.changes[..], &parts[..]) {
             ([change], [part]) => {
-                let options =
-                    WriteOptions { base_etag: part.base_etag.clone(), lease_epoch: part.lease_epoch, ..options };
+                let options = WriteOptions { base_etag: part.base_etag, lease_epoch: part.lease_epoch, ..options };
                 vec![change.write_alone(drive, &part.path.clone(), options).await?]
             }
             _ => drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await?,
@@ -120,8 +119,7 @@ impl TreeStep {
 impl TreeChange {
     /// Frees the path of a restore, and returns the write as a part of a file set.
     async fn prepare_part(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<FileSetPart> {
-        let (mut path, mut base_etag, mut lease_epoch) =
-            (self.path.clone(), self.base_etag.clone(), options.lease_epoch);
+        let (mut path, mut base_etag, mut lease_epoch) = (self.path.clone(), self.base_etag, options.lease_epoch);
         let attributes = options.attributes;
         match (&self.displacement, self.action) {
             (None, _) => {}
@@ -135,7 +133,7 @@ impl TreeChange {
         }
         let change = match &self.past {
             Some(past) if self.kind == FileKind::File => {
-                PartChange::Copy { file_id: past.file_id.clone(), version: get_version(past)? }
+                PartChange::Copy { file_id: past.file_id, version: get_version(past)? }
             }
             Some(_) => PartChange::Replace,
             None => PartChange::Delete,
@@ -153,9 +151,7 @@ impl TreeChange {
         match (&self.past, self.kind) {
             (None, FileKind::File) => drive.delete_file(path, options).await,
             (None, FileKind::Directory) => drive.remove_directory(path, options).await,
-            (Some(past), FileKind::File) => {
-                drive.copy_version(path, parse_file_id(&past.file_id)?, get_version(past)?, options).await
-            }
+            (Some(past), FileKind::File) => drive.copy_version(path, past.file_id.0, get_version(past)?, options).await,
             (Some(past), FileKind::Directory) => {
                 let idempotency_key = options.idempotency_key.filter(|_| self.is_creation);
                 restore_directory(drive, path, past, WriteOptions { idempotency_key, ..options }).await

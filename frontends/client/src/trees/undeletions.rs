@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, parse_file_id,
+    Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -59,7 +59,7 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     if root.is_root() || !newest.deleted && newest.kind == FileKind::File {
         return Err(build_error());
     }
-    let deletion = find_deletion(drive, newest.path, &newest.file_id, i64::MIN..i64::MAX, options).await?;
+    let deletion = find_deletion(drive, newest.path, newest.file_id, i64::MIN..i64::MAX, options).await?;
     let deletion = deletion.filter(|deletion| newest.deleted || deletion.is_directory_restored());
     let deletion = deletion.ok_or_else(build_error)?;
     if deletion.is_move() && deletion.removed.kind == FileKind::Directory {
@@ -74,7 +74,7 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     let mut directory_ids = HashSet::from([deletion.removed.directory_id.clone().unwrap_or_default()]);
     let mut versions = Vec::from_iter(newest.deleted.then_some(deletion.removed));
     for Deletion { tombstone, removed, successor, .. } in deletions {
-        let directory_id = parse_file_id(&removed.file_id)?.directory.to_string();
+        let directory_id = removed.file_id.get_directory().to_string();
         if tombstone.saved_ns >= start_ns && tombstone.moved_to.is_none() && directory_ids.contains(&directory_id) {
             directory_ids.extend(removed.directory_id.clone());
             versions.extend(successor.is_none().then_some(removed));
@@ -105,7 +105,7 @@ fn plan_creations(versions: Vec<VersionInfo>) -> TreePlan {
 pub async fn plan_rest_of_undeletion(
     drive: &dyn Drive,
     root: &DrivePath,
-    (file_id, version): (&str, u64),
+    (file_id, version): (FileId, u64),
     baseline: Baseline,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
@@ -139,7 +139,7 @@ async fn list_removed_ancestors(
         if !newest.deleted {
             break;
         }
-        let deletion = find_deletion(drive, newest.path, &newest.file_id, i64::MIN..i64::MAX, options).await?;
+        let deletion = find_deletion(drive, newest.path, newest.file_id, i64::MIN..i64::MAX, options).await?;
         let is_removal = |deletion: &Deletion| !deletion.is_move() && deletion.removed.kind == FileKind::Directory;
         ancestors.extend(deletion.filter(is_removal).map(|deletion| deletion.removed));
         path = parent;
@@ -171,11 +171,11 @@ async fn plan_before_move(
 async fn find_deletion(
     drive: &dyn Drive,
     path: DrivePath,
-    file_id: &str,
+    file_id: FileId,
     period_ns: Range<i64>,
     options: ReadOptions,
 ) -> DriveResult<Option<Deletion>> {
-    let file_key = Some(parse_file_id(file_id)?);
+    let file_key = Some(file_id.0);
     let options = ReadOptions { file_key, moves: MoveTracing::Link, newest_first: true, ..options };
     let (mut versions, mut successor) = (stream_history(drive, path, options), None);
     while let Some(version) = versions.try_next().await?.filter(|version| version.saved_ns >= period_ns.start) {
@@ -206,10 +206,10 @@ async fn list_deletions(
         async move {
             let items: Vec<TreeEntry> = list_tree(drive, path, false, options).try_collect().await?;
             // The listing also has the entries of other directories that were at this path.
-            let items = items.iter().filter(|item| item.entry.file_id.starts_with(&directory_id));
+            let items = items.iter().filter(|item| item.entry.file_id.get_directory().to_string() == directory_id);
             let searches =
                 Vec::from_iter(items.filter(|item| item.entry.saved_ns >= period_ns.start).map(|item| {
-                    find_deletion(drive, item.path.clone(), &item.entry.file_id, period_ns.clone(), options)
+                    find_deletion(drive, item.path.clone(), item.entry.file_id, period_ns.clone(), options)
                 }));
             let deletions: Vec<_> =
                 stream::iter(searches).buffer_unordered(MAX_CONCURRENT_HISTORIES).try_collect().await?;

@@ -28,7 +28,7 @@ impl TreeEntry {
     /// Fails unless this is an entry of the directory `parent_id`. A listing by path returns those of another directory
     /// if a move has replaced it.
     pub fn check_parent(&self, parent_id: &str) -> DriveResult<()> {
-        if self.entry.file_id.starts_with(parent_id) {
+        if self.entry.file_id.get_directory().to_string() == parent_id {
             return Ok(());
         }
         let (parent, _) = self.path.split_last().unwrap_or_default();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{Attributes, DriveError, DriveResult, WriteOptions};
+use meshdrive_core::interface::{Attributes, DriveError, DriveResult, Etag, WriteOptions};
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue, IF_MATCH};
 use utoipa::IntoParams;
 
@@ -32,7 +32,7 @@ const MAX_MODE: u32 = 0o7777;
 pub struct WriteHeaders {
     /// The etag of the version that the change is based on.
     #[param(rename = "If-Match", nullable = false)]
-    pub base_etag: Option<String>,
+    pub base_etag: Option<Etag>,
     /// The epoch of the lease that the client holds.
     #[param(rename = "Meshdrive-Lease-Epoch", nullable = false)]
     pub lease_epoch: Option<u64>,
@@ -78,7 +78,7 @@ impl WriteHeaders {
     /// Returns the headers to send.
     pub fn encode(self) -> DriveResult<HeaderMap> {
         let values = [
-            (IF_MATCH, self.base_etag),
+            (IF_MATCH, self.base_etag.map(String::from)),
             (LEASE_EPOCH_HEADER, self.lease_epoch.map(|epoch| epoch.to_string())),
             (RELEASE_LEASE_HEADER, self.releases_lease.map(|releases_lease| releases_lease.to_string())),
             (PARENT_ID_HEADER, self.parent_id.map(|id| id.to_string())),
@@ -128,9 +128,9 @@ impl From<WriteOptions> for WriteHeaders {
 }
 
 /// Restores the quotes that a shell removes. `*` is refused, since it would overwrite a version that was never seen.
-fn parse_etag(text: &str) -> Option<String> {
+fn parse_etag(text: &str) -> Option<Etag> {
     (!matches!(text, "" | "*") && !text.starts_with("W/") && !text.contains(','))
-        .then(|| format!("\"{}\"", text.trim_matches('"')))
+        .then(|| format!("\"{}\"", text.trim_matches('"')).into())
 }
 
 /// Parses the header `name`, which may occur at most once. `expected` describes a valid value.
@@ -158,7 +158,7 @@ mod tests {
     #[test]
     fn decoding_inverts_encoding() {
         let headers = WriteHeaders {
-            base_etag: Some("\"abc\"".into()),
+            base_etag: Some(Etag::new(1, [7; 8])),
             lease_epoch: Some(3),
             releases_lease: Some(true),
             parent_id: Some(DirectoryId::ROOT),

@@ -1,8 +1,8 @@
 //! Query strings, and the JSON bodies that have no counterpart in the Drive interface.
 
 use meshdrive_core::interface::{
-    Attributes, Consistency, LeaseHolder, MemberInfo, MoveTracing, PartChange, PeerInfo, PinStatus, Role, SyncStatus,
-    VersionInfo,
+    Attributes, Consistency, Etag, FileId, LeaseHolder, MemberInfo, MoveTracing, PartChange, PeerInfo, PinStatus, Role,
+    SyncStatus, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,7 @@ pub struct ReadQuery {
     /// Lists and describes deleted entries too.
     pub deleted: Option<bool>,
     /// With `version`, and for a history, reads this file, whichever one the path leads to. A listing refuses it.
-    pub file_id: Option<String>,
+    pub file_id: Option<FileId>,
     /// What a history says about moves. Default: `ignore`.
     #[param(inline)]
     pub moves: Option<MoveTracing>,
@@ -98,7 +98,7 @@ pub struct VersionQuery {
     /// A version from the file's history.
     pub version: u64,
     /// The file that has this version. Default: the one at the path.
-    pub file_id: Option<String>,
+    pub file_id: Option<FileId>,
 }
 
 /// The terms of a new lease.
@@ -138,7 +138,7 @@ pub struct PartHeader {
     /// How many bytes of content follow the line.
     pub size: u64,
     /// The version that the file replaces; needed if it exists.
-    pub base_etag: Option<String>,
+    pub base_etag: Option<Etag>,
     /// The epoch of the lease that the client holds on `path`.
     pub lease_epoch: Option<u64>,
     /// Metadata of the new version.

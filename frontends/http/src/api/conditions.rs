@@ -18,7 +18,7 @@ pub fn check_write_conditions(headers: &HeaderMap, current: Option<&VersionInfo>
 
 /// Checks `If-Match` and `If-Unmodified-Since`. Returns whether `If-None-Match` covers `current`.
 pub(crate) fn check_conditions(headers: &HeaderMap, current: Option<&VersionInfo>) -> DriveResult<bool> {
-    let etag = current.and_then(|current| current.etag.parse::<ETag>().ok());
+    let etag = current.and_then(|current| current.etag.to_string().parse::<ETag>().ok());
     let is_expected = match (parse_etags::<IfMatch>(headers)?, headers.typed_get::<IfUnmodifiedSince>().zip(current)) {
         (Some(etags), _) => etag.as_ref().is_some_and(|etag| etags.precondition_passes(etag)),
         (None, Some((date, current))) => {

@@ -15,10 +15,10 @@ pub fn respond_with_headers(info: &VersionInfo, request_headers: &HeaderMap) -> 
 
 pub fn create_content_headers(info: &VersionInfo, content_length: u64) -> impl IntoResponseParts + use<> {
     [
-        (header::ETAG, info.etag.clone()),
+        (header::ETAG, info.etag.to_string()),
         (VERSION_HEADER, info.version.to_string()),
         (KEY_VERSION_HEADER, info.key_version.to_string()),
-        (FILE_ID_HEADER, info.file_id.clone()),
+        (FILE_ID_HEADER, info.file_id.to_string()),
         (MODIFIED_HEADER, info.modified_ns.to_string()),
         (header::CONTENT_LENGTH, content_length.to_string()),
         (header::ACCEPT_RANGES, "bytes".to_owned()),

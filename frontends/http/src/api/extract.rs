@@ -9,7 +9,7 @@ use axum::http::{Method, StatusCode, header};
 use futures::StreamExt;
 use meshdrive_client::wire::{PageQuery, ReadQuery, TimeoutQuery, WriteHeaders, decode_path, parse_header};
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, PageRequest, ReadOptions, WriteOptions, parse_file_id,
+    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, PageRequest, ReadOptions, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde::de::DeserializeOwned;
@@ -63,7 +63,7 @@ impl FromHead for ReadOptions {
             prefer_pinned: query.prefer_pinned.unwrap_or(false),
             at: query.at.as_deref().map(|text| parse_time("at", text)).transpose()?,
             deleted: query.deleted.unwrap_or(false),
-            file_key: query.file_id.as_deref().map(parse_file_id).transpose()?,
+            file_key: query.file_id.map(|file_id| file_id.0),
             moves: query.moves.unwrap_or_default(),
             newest_first: query.newest_first.unwrap_or(false),
             timeout: Duration::from_head(head)?,

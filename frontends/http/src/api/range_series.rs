@@ -10,7 +10,7 @@ use std::time::Duration;
 use meshdrive_core::codec::hash_value;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table};
-use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, FileId, VersionInfo};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ const SERIES_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
 const MAX_SERIES_PER_PERIOD: usize = 16_384;
 
 /// Maps the hash of a folded path and a version to a file ID.
-type FileIds = HashMap<Vec<u8>, String>;
+type FileIds = HashMap<Vec<u8>, FileId>;
 
 /// The series of this process.
 pub(super) static RANGE_SERIES: LazyLock<RangeSeries> = LazyLock::new(RangeSeries::default);
@@ -50,7 +50,7 @@ impl RangeSeries {
     /// Loads the series of earlier starts from `database`, and stores the later ones there.
     fn attach_store(&self, database: Arc<dyn Database>, key: SecretKey) {
         let (mut periods, now) = (self.periods.lock(), jiff::Timestamp::now().as_second());
-        for (key, (file_id, time)) in database.iterate_prefix::<(String, i64)>(STORED_SERIES, Vec::new()) {
+        for (key, (file_id, time)) in database.iterate_prefix::<(FileId, i64)>(STORED_SERIES, Vec::new()) {
             match now.abs_diff(time) < SERIES_TIMEOUT.as_secs() * 2 {
                 true => drop(periods.previous.insert(key, file_id)),
                 false => database.delete_value(STORED_SERIES, key),
@@ -100,7 +100,7 @@ impl RangeSeries {
                 info.file_id
             )));
         }
-        let is_new = periods.current.insert(key.clone(), info.file_id.clone()).is_none();
+        let is_new = periods.current.insert(key.clone(), info.file_id).is_none();
         if let Some(database) = database.filter(|_| is_new) {
             database.put_value(STORED_SERIES, key, &(&info.file_id, jiff::Timestamp::now().as_second()));
         }
@@ -110,13 +110,16 @@ impl RangeSeries {
 
 #[cfg(test)]
 mod tests {
+    use meshdrive_core::ids::FileKey;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn range_of_another_file_is_refused_until_the_series_has_ended() {
         let series = RangeSeries::default();
-        let check_file = |file_id: &str, version| {
-            series.record_file(&VersionInfo { file_id: file_id.to_owned(), version, ..VersionInfo::default() }).is_ok()
+        let check_file = |name: &str, version| {
+            let file_id = FileId(FileKey::from_bytes([name.as_bytes()[0]; 32]));
+            series.record_file(&VersionInfo { file_id, version, ..VersionInfo::default() }).is_ok()
         };
         assert!(check_file("old", 1) && check_file("old", 1) && check_file("new", 2));
         tokio::time::advance(SERIES_TIMEOUT).await;

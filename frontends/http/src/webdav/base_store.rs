@@ -14,7 +14,7 @@ use meshdrive_client::{Bases, FileBases};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table};
-use meshdrive_core::interface::DriveResult;
+use meshdrive_core::interface::{DriveResult, FileId};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -99,7 +99,7 @@ pub(crate) struct PendingSave {
 struct Row {
     bases: Bases,
     /// The file at the path when the row was written, if it is known.
-    file_id: Option<String>,
+    file_id: Option<FileId>,
     is_reported_missing: bool,
     pending_save: Option<PendingSave>,
     last_save: Option<LastSave>,
@@ -139,24 +139,24 @@ impl BaseStore {
     }
 
     /// `file_id` is that of the file at `path`, if there is one.
-    pub(crate) fn get_bases(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> ClientBases {
+    pub(crate) fn get_bases(&self, client: &Client, path: &DrivePath, file_id: Option<FileId>) -> ClientBases {
         merge_rows(&self.load_rows(client, path, file_id))
     }
 
     /// As [`Self::get_bases`], as if only the program on the client's machine had this user name.
-    pub(crate) fn get_host_bases(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> ClientBases {
+    pub(crate) fn get_host_bases(&self, client: &Client, path: &DrivePath, file_id: Option<FileId>) -> ClientBases {
         convert_host_row(&self.load_host_row(client, path, file_id))
     }
 
-    fn load_host_row(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> Row {
+    fn load_host_row(&self, client: &Client, path: &DrivePath, file_id: Option<FileId>) -> Row {
         self.select_row(self.table.get_row(path, &client.host_id), client.host_id, file_id)
     }
 
     /// Returns the row of `reader_id` for the file with `file_id`, unless `path_row` describes another file.
-    fn select_row(&self, path_row: Option<Row>, reader_id: [u8; 9], file_id: Option<&str>) -> Row {
-        let is_other_file = path_row.as_ref().is_some_and(|row| {
-            row.bases != Bases::default() && row.file_id.is_some() && row.file_id.as_deref() != file_id
-        });
+    fn select_row(&self, path_row: Option<Row>, reader_id: [u8; 9], file_id: Option<FileId>) -> Row {
+        let is_other_file = path_row
+            .as_ref()
+            .is_some_and(|row| row.bases != Bases::default() && row.file_id.is_some() && row.file_id != file_id);
         let load_file_row = |file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, reader_id));
         let mut row = file_id.filter(|_| !is_other_file).and_then(load_file_row).or(path_row).unwrap_or_default();
         if is_other_file
@@ -164,13 +164,15 @@ impl BaseStore {
             && let Some(old_file_id) = &row.file_id
         {
             // The versions are in another history than the file's.
-            row.bases = FileBases { program: row.bases, ..FileBases::default() }.qualify_etags(old_file_id).program;
+            row.bases = FileBases { program: row.bases, ..FileBases::default() }
+                .qualify_etags(&old_file_id.to_string())
+                .program;
         }
         row
     }
 
     /// Returns the rows of the user and of the program.
-    fn load_rows(&self, client: &Client, path: &DrivePath, file_id: Option<&str>) -> [Row; 2] {
+    fn load_rows(&self, client: &Client, path: &DrivePath, file_id: Option<FileId>) -> [Row; 2] {
         let convert_version_1 = || self.table.get_row(path, &client.version_1_id).map(OpenedVersionV1::convert_row);
         let [old_user_id, old_program_id] = &client.version_2_ids;
         let convert_user_row = || self.table.get_row(path, old_user_id).map(|bases| Row { bases, ..Row::default() });
@@ -190,13 +192,13 @@ impl BaseStore {
         &self,
         client: &Client,
         path: &DrivePath,
-        file_id: Option<&str>,
+        file_id: Option<FileId>,
         update: impl Fn(&mut ClientBases),
     ) -> bool {
         let _guard = self.update_lock.lock();
         let ([user_row, program_row], host_row) =
             (self.load_rows(client, path, file_id), self.load_host_row(client, path, file_id));
-        let old_file_ids = [&user_row, &program_row, &host_row].map(|row| row.file_id.clone());
+        let old_file_ids = [&user_row, &program_row, &host_row].map(|row| row.file_id);
         let old_bases = [merge_rows(&[user_row, program_row]), convert_host_row(&host_row)];
         let mut new_bases = old_bases.clone();
         new_bases.iter_mut().for_each(update);
@@ -217,7 +219,7 @@ impl BaseStore {
             });
         let rows = [(client.user_id, user_row), (client.program_id, program_row), (client.host_id, host_row)];
         for ((id, row), old_file_id) in rows.into_iter().zip(old_file_ids) {
-            let row = Row { file_id: file_id.map(str::to_owned).or(old_file_id), ..row };
+            let row = Row { file_id: file_id.or(old_file_id), ..row };
             self.table.put_row(path, &id, &row);
             if let Some(file_id) = file_id {
                 self.table.put_row(&DrivePath::ROOT, &build_file_suffix(file_id, id), &row);
@@ -258,7 +260,7 @@ fn convert_host_row(row: &Row) -> ClientBases {
 }
 
 /// The rows by file ID belong to the root, which has no others.
-fn build_file_suffix(file_id: &str, reader_id: [u8; 9]) -> [u8; 11] {
+fn build_file_suffix(file_id: FileId, reader_id: [u8; 9]) -> [u8; 11] {
     truncate_hash(hash_value("webdav file row", &(file_id, reader_id)))
 }
 
@@ -289,7 +291,7 @@ mod tests {
         bases.record_read("1");
         store.table.put_row(&path, &client.version_2_ids[0], &bases.user);
         store.table.put_row(&path, &client.version_2_ids[1], &(&bases.program, false));
-        assert_eq!(store.get_bases(&client, &path, Some("file")).bases, bases);
+        assert_eq!(store.get_bases(&client, &path, Some(FileId::NONE)).bases, bases);
     }
 
     #[test]

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use meshdrive_client::read_at_least;
-use meshdrive_core::interface::{DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{
+    DriveError, DriveResult, Etag, FileId, FileKind, ReadOptions, VersionInfo, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::api::check_write_conditions;
@@ -44,12 +46,12 @@ impl Resource {
         if self.info.is_some() { StatusCode::NO_CONTENT } else { StatusCode::CREATED }
     }
 
-    pub(crate) fn get_file_id(&self) -> Option<&str> {
-        self.info.as_ref().map(|info| info.file_id.as_str())
+    pub(crate) fn get_file_id(&self) -> Option<FileId> {
+        self.info.as_ref().map(|info| info.file_id)
     }
 
-    pub(crate) fn get_etag(&self) -> Option<&str> {
-        self.info.as_ref().map(|info| info.etag.as_str())
+    pub(crate) fn get_etag(&self) -> Option<Etag> {
+        self.info.as_ref().map(|info| info.etag)
     }
 }
 
@@ -112,7 +114,7 @@ impl WebDav {
 
     fn evaluate_condition(&self, condition: &Condition, resource: &Resource) -> bool {
         let is_match = match &condition.operand {
-            Operand::Etag(etag) => resource.get_etag() == Some(etag),
+            Operand::Etag(etag) => resource.get_etag() == Some(etag.as_str().into()),
             Operand::LockToken(token) => self.locks.list_locks(&resource.path).iter().any(|lock| lock.token == *token),
         };
         is_match != condition.is_negated
@@ -140,7 +142,7 @@ impl WebDav {
         let mut locks = self.locks.list_locks(&resource.path).into_iter();
         let lease_epoch =
             locks.find_map(|lock| lock.get_lease_epoch().filter(|_| request.if_header.contains_token(&lock.token)));
-        WriteOptions { base_etag: resource.get_etag().map(str::to_owned), lease_epoch, ..WriteOptions::default() }
+        WriteOptions { base_etag: resource.get_etag(), lease_epoch, ..WriteOptions::default() }
     }
 }
 

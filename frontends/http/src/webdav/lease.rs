@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meshdrive_client::{Lease, find_moved_path};
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_LEASE_TTL, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, LeaseGrant, ReadOptions,
+    Consistency, DEFAULT_LEASE_TTL, DEFAULT_TIMEOUT, Drive, DriveError, DriveResult, FileId, LeaseGrant, ReadOptions,
 };
 use meshdrive_core::path::DrivePath;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,7 +20,7 @@ const REACQUISITION_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct LockLease {
     /// The version of the file when it was locked.
     pub(crate) version: u64,
-    pub(crate) file_id: String,
+    pub(crate) file_id: FileId,
     drive: Arc<dyn Drive>,
     epoch: Arc<AtomicU64>,
     renewal_task: AbortOnDropHandle<()>,
@@ -47,7 +47,7 @@ impl LockLease {
             Err(DriveError::NotFound { .. }) => {}
             _ => return None,
         }
-        find_moved_path(&*self.drive, &self.file_id, path, DEFAULT_TIMEOUT).await
+        find_moved_path(&*self.drive, self.file_id, path, DEFAULT_TIMEOUT).await
     }
 
     /// Releases the lease of the file that was last seen at `path`.
@@ -79,7 +79,7 @@ async fn keep_lease(drive: Arc<dyn Drive>, mut lease: Lease, epoch: Arc<AtomicU6
 /// Acquires a lease of the same file as `lost_lease`, whose directory may have been moved or removed.
 async fn reacquire_lease(drive: &dyn Drive, lost_lease: &Lease) -> DriveResult<Lease> {
     let (file_id, (_, name)) = (&lost_lease.grant.file_id, lost_lease.path.split_last().unwrap_or_default());
-    let directory = drive.locate_file(file_id, DEFAULT_TIMEOUT).await?;
+    let directory = drive.locate_file(*file_id, DEFAULT_TIMEOUT).await?;
     // An acquisition would create a missing directory.
     drive.get_info(&directory, ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() }).await?;
     let lease = Lease::acquire(drive, &directory.join(name)?, DEFAULT_LEASE_TTL, DEFAULT_TIMEOUT).await?;

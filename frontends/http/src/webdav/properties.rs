@@ -47,7 +47,10 @@ impl WebDav {
         let live_properties = [
             ("resourcetype", Some(if is_file { "" } else { "<D:collection/>" }.to_owned())),
             ("getcontentlength", entry.size.filter(|_| is_file).map(|size| size.to_string())),
-            ("getetag", entry.etag.as_ref().filter(|_| is_file).map(|etag| encode_text(etag).into_owned())),
+            (
+                "getetag",
+                entry.etag.as_ref().filter(|_| is_file).map(|etag| encode_text(&etag.to_string()).into_owned()),
+            ),
             ("getlastmodified", Some(format_http_date(entry.modified_ns))),
             ("supportedlock", Some(["exclusive", "shared"].map(format_lock_entry).concat())),
             ("lockdiscovery", Some(self.locks.list_locks(path).iter().map(|lock| format_lock(lock)).collect())),

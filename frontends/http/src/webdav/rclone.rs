@@ -12,8 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, header};
-use meshdrive_client::parse_etag_version;
-use meshdrive_core::interface::{DriveError, DriveResult, FileKind, FileReader, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, Etag, FileKind, FileReader, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::unicode::normalize_text;
 use parking_lot::Mutex;
@@ -46,10 +45,10 @@ enum View {
 }
 
 /// The etag and the size that rclone last received for a file. An unfinished upload or an alias does not change them.
-type ListedVersion = Option<(String, u64)>;
+type ListedVersion = Option<(Etag, u64)>;
 /// The version of a file that rclone has read last, and the highest offset at which a range of it has ended.
 /// The end of the file counts as `u64::MAX`, which no range continues.
-type OpenRange = Option<(String, u64)>;
+type OpenRange = Option<(Etag, u64)>;
 type ViewTable = HashMap<[u8; 16], (View, ListedVersion, OpenRange)>;
 
 /// What a `DELETE` may remove.
@@ -94,26 +93,26 @@ impl RcloneViews {
     }
 
     /// Records that the client is told of a version of the file at `path`. `etag` is empty if that is unavailable.
-    pub(crate) fn record_version(&self, request: &DavRequest, path: &DrivePath, etag: &str, size: u64) {
+    pub(crate) fn record_version(&self, request: &DavRequest, path: &DrivePath, etag: Etag, size: u64) {
         if request.client.is_rclone {
             let view = match self.get_view(request, path) {
                 // Another command, or a mount, may read the file or list its directory during an upload.
                 Some(view @ View::Upload { is_saved }) if !is_saved || *path != request.path => view,
                 _ => View::File,
             };
-            self.set_view(request, path, view, Some((etag.to_owned(), size)));
+            self.set_view(request, path, view, Some((etag, size)));
         }
     }
 
     /// Records that the client receives content of `info`, in a response with `headers`.
     pub(crate) fn record_content(&self, request: &DavRequest, info: &VersionInfo, headers: &HeaderMap) {
-        self.record_version(request, &request.path, &info.etag, info.size);
+        self.record_version(request, &request.path, info.etag, info.size);
         let range = headers.get(header::CONTENT_RANGE).and_then(|value| parse_content_range(value.to_str().ok()?));
         if let Some((.., open_range)) = self.generations.lock()[0].get_mut(&request.client.hash_path(&request.path)) {
             // The ranges of a parallel download arrive in any order.
             let earlier_end = open_range.take().filter(|(etag, _)| *etag == info.etag).map_or(0, |(_, end)| end);
             let end = range.map(|range| range.end).filter(|end| *end < info.size).unwrap_or(u64::MAX);
-            *open_range = Some((info.etag.clone(), end.max(earlier_end)));
+            *open_range = Some((info.etag, end.max(earlier_end)));
         }
     }
 
@@ -135,7 +134,7 @@ impl RcloneViews {
 
     /// Records that the client has looked up the file `info`.
     pub(crate) fn record_lookup(&self, request: &DavRequest, info: &VersionInfo) {
-        self.record_version(request, &request.path, &info.etag, info.size);
+        self.record_version(request, &request.path, info.etag, info.size);
         if !has_same_name(&request.path, &info.path)
             && matches!(self.get_view(request, &request.path), Some(View::File))
         {
@@ -178,13 +177,16 @@ impl WebDav {
         }
         let (info, is_first_range) = (newest.get_existing()?, range.as_bytes().starts_with(b"bytes=0-"));
         let expected_etag = match self.rclone_views.get_listed_version(request) {
-            Some((etag, size)) if size == info.size && etag.is_empty() => None,
+            Some((etag, size)) if size == info.size && etag == Etag::NONE => None,
             Some((etag, _)) => Some(etag),
             _ if is_first_range && ends_with_file(range.as_bytes(), info.size) => None,
-            _ => self.load_bases(request, newest).bases.program.get_last_etag().cloned(),
+            _ => self.load_bases(request, newest).bases.program.get_last_etag().map(|etag| etag.as_str().into()),
         };
         let Some(expected_etag) = expected_etag.filter(|etag| *etag != info.etag) else { return Ok(None) };
-        let options = ReadOptions { version: parse_etag_version(&expected_etag), ..ReadOptions::default() };
+        let options = ReadOptions {
+            version: Some(expected_etag.get_version()).filter(|version| *version > 0),
+            ..ReadOptions::default()
+        };
         match self.drive.open_file(&request.path, options).await {
             Ok(reader) if reader.get_info().etag == expected_etag => Ok(Some(reader)),
             Ok(_) | Err(DriveError::NotFound { .. }) => Err(DriveError::StaleVersion(Some(Box::new(info.clone())))),

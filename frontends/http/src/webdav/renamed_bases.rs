@@ -20,8 +20,8 @@ impl WebDav {
         let Some(current) = file.info.as_ref().filter(|_| known.last_save.is_none()) else { return Ok(known) };
         let Some(earlier) = self.find_renamed_bases(request, current).await? else { return Ok(known) };
         // They are stored, because a save may begin with the removal of the file.
-        self.bases.update_bases(&request.client, &file.path, Some(&current.file_id), |known| {
-            known.bases.inherit_bases(earlier.clone(), &current.file_id);
+        self.bases.update_bases(&request.client, &file.path, Some(current.file_id), |known| {
+            known.bases.inherit_bases(earlier.clone(), &current.file_id.to_string());
         });
         let mut known = self.load_bases(request, file);
         // The program may have read the file under both names.
@@ -42,10 +42,13 @@ impl WebDav {
                 Err(error) => return Err(error),
             };
             if version.file_id != current.file_id {
-                let bases = self.bases.get_bases(&request.client, &version.path, Some(&version.file_id)).bases;
+                let bases = self.bases.get_bases(&request.client, &version.path, Some(version.file_id)).bases;
                 // A reader that has gone on to a later file at that name, as after a save with a backup, has left this one.
-                if [&bases.user, &bases.program].iter().any(|reader| reader.get_last_etag() == Some(&version.etag)) {
-                    return Ok(Some(bases.qualify_etags(&version.file_id)));
+                if [&bases.user, &bases.program]
+                    .iter()
+                    .any(|reader| reader.get_last_etag() == Some(&version.etag.to_string()))
+                {
+                    return Ok(Some(bases.qualify_etags(&version.file_id.to_string())));
                 }
             } else if version.deleted {
                 return Ok(None);

@@ -5,9 +5,8 @@ use std::net::SocketAddr;
 use axum::extract::{ConnectInfo, FromRequest, Request};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
-use meshdrive_client::parse_etag_version;
 use meshdrive_client::wire::parse_header;
-use meshdrive_core::interface::{Body, DriveError, DriveResult};
+use meshdrive_core::interface::{Body, DriveError, DriveResult, Etag};
 use meshdrive_core::path::DrivePath;
 
 use crate::api::Upload;
@@ -92,7 +91,7 @@ impl DavRequest {
     pub(crate) fn get_min_version(&self) -> u64 {
         let values = ["if-match", "if-none-match", "if-range"].into_iter().flat_map(|name| self.headers.get_all(name));
         let etags = values.flat_map(|value| value.to_str().unwrap_or_default().split(','));
-        etags.filter_map(|etag| parse_etag_version(etag.trim().trim_start_matches("W/"))).max().unwrap_or(0)
+        etags.map(|etag| Etag::from(etag.trim().trim_start_matches("W/")).get_version()).max().unwrap_or(0)
     }
 
     /// Returns whether a `COPY` or `LOCK` includes the members of a directory.

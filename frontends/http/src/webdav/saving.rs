@@ -60,7 +60,7 @@ impl WebDav {
     /// timeout, it becomes the base.
     pub(crate) fn load_bases(&self, request: &DavRequest, resource: &Resource) -> ClientBases {
         if let Some(current) = &resource.info {
-            self.bases.update_bases(&request.client, &resource.path, Some(&current.file_id), |known| {
+            self.bases.update_bases(&request.client, &resource.path, Some(current.file_id), |known| {
                 let is_own_save = known.pending_save.as_ref().is_some_and(|pending| {
                     pending.modified_ns == current.modified_ns
                         && pending.base_version.is_none_or(|version| version + 1 == current.version)
@@ -165,7 +165,7 @@ impl WebDav {
     async fn judge_unrecorded_bases(&self, known: &ClientBases, current: &VersionInfo) -> DriveResult<Verdict> {
         let now_ns = Timestamp::now().as_nanosecond() as i64;
         if let Some(LastSave { etag, time_ns, abandoned_etag: Some(abandoned_etag) }) = &known.last_save
-            && *etag == current.etag
+            && *etag == current.etag.to_string()
             && now_ns - time_ns < MAX_REQUEST_DELAY_NS
         {
             return Ok(Verdict::new(current.clone(), Vec::new(), vec![abandoned_etag.clone()]));
@@ -180,11 +180,11 @@ impl WebDav {
         let options = ReadOptions { version: Some(current.version - 1), ..ReadOptions::default() };
         let previous_etag = match self.drive.get_info(&current.path, options).await {
             Err(DriveError::NotFound { .. }) => UNKNOWN_ETAG.to_owned(),
-            result => result?.etag,
+            result => result?.etag.to_string(),
         };
         let mut verdict = Verdict::new(current.clone(), vec![previous_etag], Vec::new());
-        if known.bases.is_known_to_program(&current.etag) {
-            verdict.record_load(&current.etag);
+        if known.bases.is_known_to_program(&current.etag.to_string()) {
+            verdict.record_load(current.etag);
         }
         Ok(verdict)
     }
@@ -219,8 +219,8 @@ impl WebDav {
 
     /// Durably records that the client is about to receive the version `info`.
     pub(crate) async fn record_read(&self, request: &DavRequest, info: &VersionInfo) -> DriveResult<()> {
-        let is_changed = self.bases.update_bases(&request.client, &request.path, Some(&info.file_id), |known| {
-            known.bases.record_read(&info.etag);
+        let is_changed = self.bases.update_bases(&request.client, &request.path, Some(info.file_id), |known| {
+            known.bases.record_read(&info.etag.to_string());
             known.is_reported_missing = false;
         });
         if is_changed { self.bases.sync_rows().await } else { Ok(()) }
@@ -246,7 +246,7 @@ impl WebDav {
         info: &VersionInfo,
         update: impl Fn(&mut ClientBases),
     ) {
-        if self.bases.update_bases(&request.client, &info.path, Some(&info.file_id), update) {
+        if self.bases.update_bases(&request.client, &info.path, Some(info.file_id), update) {
             self.sync_bases().await;
         }
     }
@@ -260,8 +260,8 @@ impl WebDav {
 
     /// Records that the client has deleted the version `removed` or moved it away, perhaps as the first step of a save.
     pub(crate) fn record_removal(&self, request: &DavRequest, removed: &VersionInfo) {
-        self.bases.update_bases(&request.client, &removed.path, Some(&removed.file_id), |known| {
-            known.bases.record_removal(&removed.etag);
+        self.bases.update_bases(&request.client, &removed.path, Some(removed.file_id), |known| {
+            known.bases.record_removal(&removed.etag.to_string());
             known.is_reported_missing = true;
         });
     }
@@ -269,7 +269,7 @@ impl WebDav {
     /// Records that the client is told of a colleague's version, if `error` names one.
     pub(crate) fn record_refusal(&self, request: &DavRequest, error: &DriveError) {
         if let DriveError::StaleVersion(Some(current)) = error {
-            let file_id = Some(current.file_id.as_str());
+            let file_id = Some(current.file_id);
             self.bases.update_bases(&request.client, &current.path, file_id, |known| known.bases.record_refusal());
         }
     }
@@ -288,12 +288,13 @@ impl WebDav {
 /// Call it before the bases are updated. `replaced` is `None` if a conflict copy keeps that version.
 pub(crate) fn record_last_save(known: &mut ClientBases, replaced: Option<&VersionInfo>, saved: &VersionInfo) {
     let program_bases = FileBases { program: known.bases.program.clone(), ..FileBases::default() };
-    let abandoned_etag = replaced.and_then(|replaced| program_bases.find_older_base(&replaced.etag)).cloned();
+    let abandoned_etag =
+        replaced.and_then(|replaced| program_bases.find_older_base(&replaced.etag.to_string())).cloned();
     let time_ns = Timestamp::now().as_nanosecond() as i64;
-    known.last_save = Some(LastSave { etag: saved.etag.clone(), time_ns, abandoned_etag });
+    known.last_save = Some(LastSave { etag: saved.etag.to_string(), time_ns, abandoned_etag });
 }
 
 pub(crate) fn record_own_save(known: &mut ClientBases, saved: &VersionInfo) {
-    known.bases.record_save(Some(&saved.etag), &saved.etag);
+    known.bases.record_save(Some(&saved.etag.to_string()), &saved.etag.to_string());
     (known.is_reported_missing, known.pending_save) = (false, None);
 }

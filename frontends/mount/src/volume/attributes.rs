@@ -84,11 +84,11 @@ impl Volume {
             let mut writer = Writer::new(self.create_draft(metadata.size)?);
             self.save_with_draft(identify_caller(thread_id).await, inode, &mut writer, changes).await
         } else {
-            let (mut path, file_id) = (path, saved.as_ref().map(|saved| saved.file_id.clone()));
+            let (mut path, file_id) = (path, saved.as_ref().map(|saved| saved.file_id));
             loop {
                 match self.save_mode_and_time(&path, saved.as_deref(), None, changes).await {
                     Err(DriveError::NotFound { .. } | DriveError::StaleVersion(_))
-                        if self.follow_move(&mut path, file_id.clone()).await =>
+                        if self.follow_move(&mut path, file_id).await =>
                     {
                         self.update_path(inode, path.clone());
                     }

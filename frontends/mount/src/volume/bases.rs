@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::{ConflictCopy, FileBases};
-use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode};
+use meshdrive_core::interface::{
+    Body, Drive, DriveError, DriveResult, Etag, FileId, ReadOptions, VersionInfo, WriteMode,
+};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
@@ -27,21 +29,21 @@ impl Volume {
             && let Some(version) = file.inode.get_saved_version()
         {
             self.begin_partial_read(file, &version);
-            self.update_file_bases(file.opener, &version, |bases| bases.record_read(&version.etag));
+            self.update_file_bases(file.opener, &version, |bases| bases.record_read(&version.etag.to_string()));
             self.record_part_read(file.opener, &version);
         }
     }
 
     /// Returns the bases by which a replacement or a removal of `current` by `caller` is judged.
     pub(super) fn get_judged_bases(&self, caller: Caller, current: &VersionInfo) -> FileBases {
-        self.get_inherited_bases(caller, &current.path, &current.file_id, Some(&current.etag))
+        self.get_inherited_bases(caller, &current.path, &current.file_id.to_string(), Some(&current.etag.to_string()))
     }
 
     /// Returns whether `file` may be read from the kernel's cache, which hides its reads from the mount.
     pub fn may_keep_cache(&self, file: &OpenFile) -> bool {
         let is_recorded = |version: Arc<VersionInfo>| {
-            let FileBases { user, program } = self.bases.get_bases(file.opener.process, &version.file_id);
-            user.has_read_version(&version.etag) && program.has_read_version(&version.etag)
+            let FileBases { user, program } = self.bases.get_bases(file.opener.process, &version.file_id.to_string());
+            user.has_read_version(&version.etag.to_string()) && program.has_read_version(&version.etag.to_string())
         };
         file.inode.is_sidecar()
             || !file.flags.contains(OFlags::RDWR)
@@ -112,8 +114,8 @@ impl Volume {
         }
         self.check_sidecar_base(caller, path, content).await?;
         OptionFuture::from(current.map(|current| self.inherit_renamed_bases(caller, current))).await.transpose()?;
-        let removed_file_id = || self.removed_files.lock().get(&path.fold()).map(|removal| removal.file_id.clone());
-        let file_id = match current.map(|current| current.file_id.clone()).or_else(removed_file_id) {
+        let removed_file_id = || self.removed_files.lock().get(&path.fold()).map(|removal| removal.file_id);
+        let file_id = match current.map(|current| current.file_id).or_else(removed_file_id) {
             Some(file_id) => file_id,
             // A colleague may have removed a file that this user has read.
             None => match self
@@ -125,7 +127,7 @@ impl Volume {
                 result => result?.file_id,
             },
         };
-        match self.plan_conflict_copy(caller, path, &file_id, current, content).await? {
+        match self.plan_conflict_copy(caller, path, file_id, current, content).await? {
             Some(_) if current.is_none() && self.copy_removed_shapefile(path, path).await? => Ok(None),
             copy => Ok(copy),
         }
@@ -136,17 +138,24 @@ impl Volume {
         &self,
         caller: Caller,
         path: &DrivePath,
-        file_id: &str,
+        file_id: FileId,
         current: Option<&VersionInfo>,
         content: &NewContent,
     ) -> DriveResult<Option<ConflictCopy>> {
-        let bases = self.get_inherited_bases(caller, path, file_id, current.map(|current| &*current.etag));
+        let bases = self.get_inherited_bases(
+            caller,
+            path,
+            &file_id.to_string(),
+            current.map(|current| current.etag.to_string()).as_deref(),
+        );
         let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
         if self.has_only_partial_read(&bases) {
             verdict.record_partial_read();
         }
-        if let Some(etag) = self.get_loaded_etag(caller, file_id).filter(|etag| bases.is_known_to_program(etag)) {
-            verdict.record_load(&etag);
+        if let Some(etag) =
+            self.get_loaded_etag(caller, file_id).filter(|etag| bases.is_known_to_program(&etag.to_string()))
+        {
+            verdict.record_load(etag);
         }
         let body = &mut self.create_whole_body(content.clone());
         verdict.plan_conflict_copy(&self.drive, path, body, self.timeout).await
@@ -159,7 +168,7 @@ impl Volume {
         current: &VersionInfo,
         content: &NewContent,
     ) -> DriveResult<Option<ConflictCopy>> {
-        let verdict = self.bases.get_bases(caller.process, &current.file_id).judge_update(current);
+        let verdict = self.bases.get_bases(caller.process, &current.file_id.to_string()).judge_update(current);
         let body = &mut self.create_whole_body(content.clone());
         verdict.plan_conflict_copy(&self.drive, &current.path, body, self.timeout).await
     }
@@ -173,7 +182,7 @@ impl Volume {
         draft: &Draft,
         content: &NewContent,
     ) -> DriveResult<Option<ConflictCopy>> {
-        let key = (caller.process, current.file_id.clone());
+        let key = (caller.process, current.file_id);
         if current.size > 0 {
             let mut verdicts = self.truncation_verdicts.lock();
             verdicts.remove(&key);
@@ -189,9 +198,9 @@ impl Volume {
 
     /// Returns the base with which a failed replacement of `current` is kept. If it may rest on an older version, a retry
     /// must be refused.
-    pub(super) fn select_kept_base(&self, caller: Caller, current: &VersionInfo) -> String {
+    pub(super) fn select_kept_base(&self, caller: Caller, current: &VersionInfo) -> Etag {
         let bases = self.get_judged_bases(caller, current);
-        bases.find_older_base(&current.etag).unwrap_or(&current.etag).clone()
+        bases.find_older_base(&current.etag.to_string()).map_or(current.etag, |etag| etag.as_str().into())
     }
 
     /// Records that `caller` saved `version` in place of `replaced`. An append to unread content is only a change.
@@ -203,27 +212,25 @@ impl Volume {
         is_replacement: bool,
     ) {
         self.record_document_save(caller, version);
-        let replaced_etag = replaced.map(|replaced| replaced.etag.as_str());
+        let replaced_etag = replaced.map(|replaced| replaced.etag);
         self.update_bases_for_save(caller, replaced, version, |bases| {
-            if is_replacement || replaced_etag.is_none_or(|etag| bases.is_known_to_program(etag)) {
-                bases.record_save(replaced_etag, &version.etag);
+            if is_replacement || replaced_etag.is_none_or(|etag| bases.is_known_to_program(&etag.to_string())) {
+                bases.record_save(replaced_etag.map(String::from).as_deref(), &version.etag.to_string());
             }
         });
     }
 
     /// Records that `caller` deleted `version` or renamed it away.
     pub(super) fn record_removal(&self, caller: Caller, version: &VersionInfo) {
-        self.bases.update_bases(caller.process, &version.file_id, |bases| bases.record_removal(&version.etag));
-        let removal = Removal {
-            file_id: version.file_id.clone(),
-            etag: version.etag.clone(),
-            process: caller.process,
-            time: Instant::now(),
-        };
+        self.bases.update_bases(caller.process, &version.file_id.to_string(), |bases| {
+            bases.record_removal(&version.etag.to_string())
+        });
+        let removal =
+            Removal { file_id: version.file_id, etag: version.etag, process: caller.process, time: Instant::now() };
         self.removed_files.lock().insert(version.path.fold(), removal);
         let document = find_locked_path(&version.path).and_then(|path| self.inodes.lock().find_inode(&path));
         if let Some(document) = document.and_then(|inode| inode.get_saved_version()) {
-            self.bases.update_bases(caller.process, &document.file_id, FileBases::record_unlock);
+            self.bases.update_bases(caller.process, &document.file_id.to_string(), FileBases::record_unlock);
         }
     }
 
@@ -236,16 +243,21 @@ impl Volume {
         version: &VersionInfo,
     ) {
         if moved.file_id == version.file_id {
-            return self
-                .bases
-                .update_user_bases(&moved.file_id, |bases| bases.record_own_change(&moved.etag, &version.etag));
+            return self.bases.update_user_bases(&moved.file_id.to_string(), |bases| {
+                bases.record_own_change(&moved.etag.to_string(), &version.etag.to_string())
+            });
         }
         let source_bases = self.get_judged_bases(caller, moved);
         let has_older_base = source_bases.has_older_base(&self.drive, moved, self.timeout).await;
         self.record_removal(caller, moved);
         self.update_bases_for_save(caller, replaced, version, |bases| match has_older_base {
-            true => bases.record_stale_move(source_bases.qualify_etags(&moved.file_id), &version.etag),
-            false => bases.record_move(&source_bases, replaced.map(|replaced| replaced.etag.as_str()), &version.etag),
+            true => bases
+                .record_stale_move(source_bases.qualify_etags(&moved.file_id.to_string()), &version.etag.to_string()),
+            false => bases.record_move(
+                &source_bases,
+                replaced.map(|replaced| replaced.etag.to_string()).as_deref(),
+                &version.etag.to_string(),
+            ),
         });
     }
 

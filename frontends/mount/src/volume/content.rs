@@ -80,7 +80,7 @@ impl Volume {
         loop {
             match self.blocks.read_range(&version, range.clone()).await {
                 Err(DriveError::NotFound { .. })
-                    if self.follow_move(&mut version.path, Some(version.file_id.clone())).await =>
+                    if self.follow_move(&mut version.path, Some(version.file_id)).await =>
                 {
                     saved.as_ref().inspect(|_| self.update_path(inode, version.path.clone()));
                 }

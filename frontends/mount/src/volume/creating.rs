@@ -190,7 +190,7 @@ impl Volume {
             }
             None => return Err(self.begin_acquisition(thread_id, opener, directory, path, rename_guard)),
         };
-        if !lease.grant.file_id.starts_with(&directory.get_directory_id().unwrap_or_default()) {
+        if directory.get_directory_id().is_some_and(|id| id != lease.grant.file_id.get_directory().to_string()) {
             lease.release_lease().await;
             return Err(Errno::ESTALE.into());
         }

@@ -26,7 +26,7 @@ impl Volume {
             update(bases);
         });
         if replaced.is_none() && earlier.has_ever_read() && !earlier.has_removed_last_version() {
-            self.bases.update_user_bases(&create_row_key(&version.file_id), |row| row.user = earlier);
+            self.bases.update_user_bases(&create_row_key(&version.file_id.to_string()), |row| row.user = earlier);
         }
     }
 

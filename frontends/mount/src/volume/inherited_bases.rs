@@ -109,10 +109,10 @@ impl Volume {
 
     pub(super) fn update_file_bases(&self, caller: Caller, version: &VersionInfo, update: impl FnOnce(&mut FileBases)) {
         let (path_bases, mut updated_bases) = (self.get_path_bases(caller, &version.path), FileBases::default());
-        self.bases.update_bases(caller.process, &version.file_id, |bases| {
-            bases.inherit_bases(path_bases, &version.file_id);
+        self.bases.update_bases(caller.process, &version.file_id.to_string(), |bases| {
+            bases.inherit_bases(path_bases, &version.file_id.to_string());
             update(bases);
-            updated_bases = bases.qualify_etags(&version.file_id);
+            updated_bases = bases.qualify_etags(&version.file_id.to_string());
         });
         if updated_bases.user.get_last_etag().is_some() {
             let (key, _) = self.create_path_key(&version.path);
@@ -133,18 +133,19 @@ impl Volume {
         let sources = versions.iter().take_while(is_same_file).filter(|version| version.file_id != current.file_id);
         let source_bases = sources.filter(|version| !version.deleted).find_map(|version| {
             let candidates = [
-                (self.bases.get_bases(caller.process, &version.file_id), false),
-                (self.get_removed_file_bases(&version.file_id), true),
+                (self.bases.get_bases(caller.process, &version.file_id.to_string()), false),
+                (self.get_removed_file_bases(&version.file_id.to_string()), true),
             ];
-            let (bases, is_erased) = candidates.into_iter().find(|(bases, _)| bases.is_known_to_user(&version.etag))?;
-            Some((bases.qualify_etags(&version.file_id), is_erased))
+            let (bases, is_erased) =
+                candidates.into_iter().find(|(bases, _)| bases.is_known_to_user(&version.etag.to_string()))?;
+            Some((bases.qualify_etags(&version.file_id.to_string()), is_erased))
         });
-        self.traced_etags.lock().insert(current.etag.clone(), ());
+        self.traced_etags.lock().insert(current.etag, ());
         if let Some((source_bases, is_erased)) = source_bases {
             self.update_file_bases(caller, current, |bases| {
-                bases.merge_bases(source_bases, &current.file_id);
+                bases.merge_bases(source_bases, &current.file_id.to_string());
                 if is_erased {
-                    bases.add_possible_base(&current.etag);
+                    bases.add_possible_base(&current.etag.to_string());
                 }
             });
         }
@@ -159,17 +160,19 @@ impl Volume {
         moved: &VersionInfo,
         replaced: &VersionInfo,
     ) -> DriveResult<()> {
-        let remove_bases = |bases: &mut FileBases| bases.remove_inherited_bases(&moved.file_id, &replaced.etag);
+        let remove_bases = |bases: &mut FileBases| {
+            bases.remove_inherited_bases(&moved.file_id.to_string(), &replaced.etag.to_string())
+        };
         let bases = self.get_judged_bases(caller, replaced);
         let mut remaining_bases = bases.clone();
         remove_bases(&mut remaining_bases);
         let is_inherited = remaining_bases != bases;
         // The user's save under the old name has erased their reads of it.
-        let may_be_erased =
-            !bases.user.has_save_or_inherited_base() && self.bases.get_user_bases(&moved.file_id).has_ever_read();
+        let may_be_erased = !bases.user.has_save_or_inherited_base()
+            && self.bases.get_user_bases(&moved.file_id.to_string()).has_ever_read();
         // Users who take turns each rename the other's version over their own earlier backup.
         let may_be_backup =
-            moved.peer != self.lease_records.own_peer && bases.find_older_base(&replaced.etag).is_some();
+            moved.peer != self.lease_records.own_peer && bases.find_older_base(&replaced.etag.to_string()).is_some();
         if !is_inherited && !may_be_erased && !may_be_backup {
             return Ok(());
         }
@@ -183,12 +186,12 @@ impl Volume {
         let is_edited = versions.windows(2).take_while(|pair| !is_arrival(&pair[0])).any(is_colleagues_edit);
         let arrival = versions.iter().find(|version| is_arrival(version));
         self.update_file_bases(caller, replaced, |bases| match (is_edited, arrival) {
-            (true, _) if is_inherited => bases.add_possible_base(&replaced.etag),
+            (true, _) if is_inherited => bases.add_possible_base(&replaced.etag.to_string()),
             (true, Some(arrival)) if may_be_erased => {
-                bases.user.record_read(&arrival.etag);
-                bases.add_possible_base(&replaced.etag);
+                bases.user.record_read(&arrival.etag.to_string());
+                bases.add_possible_base(&replaced.etag.to_string());
             }
-            (false, Some(_)) if may_be_backup && !is_inherited => bases.add_possible_base(&replaced.etag),
+            (false, Some(_)) if may_be_backup && !is_inherited => bases.add_possible_base(&replaced.etag.to_string()),
             (false, _) => remove_bases(bases),
             (true, _) => {}
         });
@@ -204,8 +207,8 @@ impl Volume {
         replaced: &VersionInfo,
     ) -> DriveResult<bool> {
         let bases = self.get_judged_bases(caller, replaced);
-        let has_other_base =
-            bases.has_saved_other_version(&replaced.etag) || bases.find_older_base(&replaced.etag).is_some();
+        let has_other_base = bases.has_saved_other_version(&replaced.etag.to_string())
+            || bases.find_older_base(&replaced.etag.to_string()).is_some();
         if !has_other_base || moved.peer == self.lease_records.own_peer {
             return Ok(false);
         }

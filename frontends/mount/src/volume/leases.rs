@@ -1,7 +1,7 @@
 //! The lease of a [`Writer`]: acquiring it, getting it back after an expiry, and following a moved directory.
 
 use meshdrive_client::{Lease, find_moved_path};
-use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,7 +27,7 @@ impl Writer {
     }
 
     /// Returns the ID of the file, whose version is `base`. For a new file only the lease has it.
-    pub fn get_file_id(&self, base: Option<&VersionInfo>) -> Option<String> {
+    pub fn get_file_id(&self, base: Option<&VersionInfo>) -> Option<FileId> {
         base.map(|base| &base.file_id).or(self.lease.as_ref().map(|(lease, _)| &lease.grant.file_id)).cloned()
     }
 
@@ -134,9 +134,9 @@ impl Volume {
     }
 
     /// Updates `path`, and returns true, if a directory above the file with `file_id` was moved.
-    pub(super) async fn follow_move(&self, path: &mut DrivePath, file_id: Option<String>) -> bool {
+    pub(super) async fn follow_move(&self, path: &mut DrivePath, file_id: Option<FileId>) -> bool {
         let Some(file_id) = file_id else { return false };
-        let lookup = find_moved_path(&self.drive, &file_id, path, self.timeout);
+        let lookup = find_moved_path(&self.drive, file_id, path, self.timeout);
         let new_path = self.peer_view.run_unless_offline(lookup).await.flatten();
         new_path.map(|new_path| *path = new_path).is_some()
     }

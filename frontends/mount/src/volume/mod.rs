@@ -35,7 +35,7 @@ use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use hashlink::LruCache;
 use meshdrive_client::shapefile::PartName;
 use meshdrive_client::{FileBases, HttpDrive, Verdict};
-use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -151,8 +151,8 @@ type OpenFiles = HashMap<FileHandle, Arc<OpenFile>>;
 /// The deletion of a file or its rename to another path, which may be the first step of a save.
 #[derive(Clone)]
 struct Removal {
-    file_id: String,
-    etag: String,
+    file_id: FileId,
+    etag: Etag,
     process: ProcessKey,
     time: Instant,
 }
@@ -176,15 +176,15 @@ pub struct Volume {
     /// The last removal by this mount, by folded path.
     removed_files: Mutex<LruCache<String, Removal>>,
     /// The versions whose history has been searched for a rename.
-    traced_etags: Mutex<LruCache<String, ()>>,
+    traced_etags: Mutex<LruCache<Etag, ()>>,
     /// When each directory was found to have left or reached a folded path by a colleague's rename.
     directory_move_times: Mutex<LruCache<String, Instant>>,
     /// For the next save of a file that a process has emptied, by file ID.
-    truncation_verdicts: Mutex<LruCache<(ProcessKey, String), Verdict>>,
+    truncation_verdicts: Mutex<LruCache<(ProcessKey, FileId), Verdict>>,
     /// By thread and path.
     first_serial_numbers: Mutex<LruCache<(u32, DrivePath), INodeNo>>,
     /// The state of its shapefile at the user's last read of each part, by file ID.
-    read_shapefile_states: Mutex<LruCache<String, PartVersions>>,
+    read_shapefile_states: Mutex<LruCache<FileId, PartVersions>>,
     pub listed_versions: Mutex<ListedVersions>,
     /// It is locked after `inodes`.
     pub metadata_cache: Mutex<MetadataCache>,
@@ -207,13 +207,13 @@ pub struct Volume {
     /// The reason for keeping each file that a process created last before a refusal, in case it deletes that file.
     refused_creations: Mutex<LruCache<(ProcessKey, DrivePath), String>>,
     /// What the user has read of each partly read version, by etag.
-    read_ranges: Mutex<LruCache<String, RangeSet<u64>>>,
+    read_ranges: Mutex<LruCache<Etag, RangeSet<u64>>>,
     /// When each process last failed to find, open or read a file because the drive was unreachable.
     read_failure_times: Mutex<LruCache<ProcessKey, Instant>>,
     /// The database that each thread used last at each path.
     database_threads: Mutex<LruCache<(u32, DrivePath), Weak<Database>>>,
     /// The etag of the project or layer that a QGIS process has in memory, by file ID.
-    loaded_documents: Mutex<LruCache<(ProcessKey, String), String>>,
+    loaded_documents: Mutex<LruCache<(ProcessKey, FileId), Etag>>,
     shapefile_edits: ShapefileEdits,
     /// By [`PartName::key`].
     removed_shapefiles: Mutex<LruCache<String, RemovedShapefile>>,
@@ -388,7 +388,7 @@ impl Volume {
         if inode.has_unleased_changes()
             && let Ok(newest) = self.peer_view.find_info(&inode.get_path()).await
             && inode.has_unleased_changes()
-            && newest.map(|newest| newest.etag) != inode.get_saved_version().map(|saved| saved.etag.clone())
+            && newest.map(|newest| newest.etag) != inode.get_saved_version().map(|saved| saved.etag)
         {
             self.inodes.lock().unlink_path(inode);
         }
@@ -400,7 +400,7 @@ impl Volume {
     }
 
     fn create_write_options(&self, base: Option<&VersionInfo>) -> WriteOptions {
-        WriteOptions { base_etag: base.map(|base| base.etag.clone()), timeout: self.timeout, ..WriteOptions::default() }
+        WriteOptions { base_etag: base.map(|base| base.etag), timeout: self.timeout, ..WriteOptions::default() }
     }
 
     fn allocate_handle(&self) -> FileHandle {
@@ -421,8 +421,10 @@ impl Volume {
 
     fn record_own_version(&self, inode: &Inode, version: &VersionInfo) {
         if let Some(old_version) = inode.get_saved_version().filter(|_| version.kind == FileKind::File) {
-            let record_change = |bases: &mut FileBases| bases.record_own_change(&old_version.etag, &version.etag);
-            self.bases.update_user_bases(&version.file_id, record_change);
+            let record_change = |bases: &mut FileBases| {
+                bases.record_own_change(&old_version.etag.to_string(), &version.etag.to_string())
+            };
+            self.bases.update_user_bases(&version.file_id.to_string(), record_change);
         }
         self.listed_versions.lock().invalidate_all();
         self.invalidate_listing_of(&version.path);

@@ -64,7 +64,7 @@ impl Volume {
             let path = directory.get_path();
             let result = self.peer_view.list_directory(&path, request.clone()).await;
             let first_entry = result.as_ref().ok().and_then(|page| page.entries.first());
-            let is_own_page = first_entry.map(|entry| entry.file_id.starts_with(&directory_id));
+            let is_own_page = first_entry.map(|entry| entry.file_id.get_directory().to_string() == directory_id);
             let is_other_error = result.as_ref().is_err_and(|error| !is_missing(error));
             if is_own_page == Some(true)
                 || is_other_error
@@ -141,8 +141,8 @@ impl Volume {
     /// until another entry takes it.
     pub(super) async fn locate_directory(&self, directory: &Arc<Inode>, old_path: &DrivePath) -> MountResult<()> {
         // A file ID is a directory ID and a name hash of the same length. The file need not exist.
-        let file_id = directory.get_directory_id().unwrap_or_default().repeat(2);
-        let path = match self.peer_view.run_online(self.drive.locate_file(&file_id, self.timeout)).await {
+        let file_id = directory.get_directory_id().unwrap_or_default().repeat(2).parse()?;
+        let path = match self.peer_view.run_online(self.drive.locate_file(file_id, self.timeout)).await {
             Err(DriveError::NotFound { .. }) => return Err(Errno::ESTALE.into()),
             result => result?,
         };

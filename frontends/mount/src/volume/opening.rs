@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo};
 use meshdrive_client::shapefile::{MAIN_PART, PartName};
-use meshdrive_core::interface::DriveError;
+use meshdrive_core::interface::{DriveError, FileId};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
@@ -50,7 +50,7 @@ impl Volume {
     /// that it finds, or keeps `lease`, so that even a file that changes constantly can be opened.
     pub(super) fn request_reopening(&self, thread_id: u32, lease: Option<RecordedLease>) -> MountError {
         self.listed_versions.lock().invalidate_all();
-        if let Some(epoch) = lease.as_ref().map(|lease| (lease.grant.file_id.clone(), lease.grant.lease_epoch)) {
+        if let Some(epoch) = lease.as_ref().map(|lease| (lease.grant.file_id, lease.grant.lease_epoch)) {
             tokio::spawn(self.get_shared().release_unclaimed_lease(thread_id, epoch));
         }
         self.reopening_threads.lock().insert(thread_id, Reopening { lease, current_inode: None });
@@ -58,7 +58,7 @@ impl Volume {
     }
 
     /// The kernel repeats no `open` if its lookup fails, and the lease with `epoch` would then block colleagues.
-    async fn release_unclaimed_lease(self: Arc<Self>, thread_id: u32, (file_id, epoch): (String, u64)) {
+    async fn release_unclaimed_lease(self: Arc<Self>, thread_id: u32, (file_id, epoch): (FileId, u64)) {
         tokio::time::sleep(MAX_REOPENING_DELAY).await;
         if let Some(reopening) = self.reopening_threads.lock().peek_mut(&thread_id) {
             reopening.lease.take_if(|lease| lease.grant.file_id == file_id && lease.grant.lease_epoch == epoch);

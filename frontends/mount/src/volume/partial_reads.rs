@@ -22,10 +22,15 @@ impl Volume {
     /// Prepares the first read of `version` through `file`, before that read is added to the bases.
     pub(super) fn begin_partial_read(&self, file: &OpenFile, version: &VersionInfo) {
         let bases = self.get_judged_bases(file.opener, version);
-        if version.size > 0 && bases.has_saved_other_version(&version.etag) && !bases.is_known_to_user(&version.etag) {
-            self.bases.update_user_bases(&create_row_key(&version.etag), |bases| bases.user.record_read(&version.etag));
+        if version.size > 0
+            && bases.has_saved_other_version(&version.etag.to_string())
+            && !bases.is_known_to_user(&version.etag.to_string())
+        {
+            self.bases.update_user_bases(&create_row_key(&version.etag.to_string()), |bases| {
+                bases.user.record_read(&version.etag.to_string())
+            });
         }
-        file.is_counting_reads.store(self.is_partly_read(&version.etag), Ordering::Relaxed);
+        file.is_counting_reads.store(self.is_partly_read(&version.etag.to_string()), Ordering::Relaxed);
     }
 
     /// Records that the bytes in `range` were read through `file`.
@@ -36,11 +41,11 @@ impl Volume {
         let mut ranges = read_ranges.remove(&version.etag).unwrap_or_default();
         ranges.insert(range);
         if ranges.gaps(&(0..version.size)).next().is_some() {
-            read_ranges.insert(version.etag.clone(), ranges);
+            read_ranges.insert(version.etag, ranges);
             return;
         }
         file.is_counting_reads.store(false, Ordering::Relaxed);
-        self.bases.update_user_bases(&create_row_key(&version.etag), |bases| bases.user = Bases::default());
+        self.bases.update_user_bases(&create_row_key(&version.etag.to_string()), |bases| bases.user = Bases::default());
     }
 
     /// Returns whether the user's last read is incomplete, and was not made by the program in `bases`.

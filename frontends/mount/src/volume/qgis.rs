@@ -10,7 +10,7 @@ use std::time::Instant;
 use futures::FutureExt;
 use meshdrive_client::{Verdict, advance_base, retry_write};
 use meshdrive_core::interface::{
-    DEFAULT_LEASE_TTL, Drive, DriveError, DriveResult, VersionInfo, WriteMode, WriteOptions,
+    DEFAULT_LEASE_TTL, Drive, DriveError, DriveResult, Etag, FileId, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
@@ -62,7 +62,7 @@ impl Volume {
             && !self.open_files.lock().values().any(shows_earlier_load)
             && let Some(version) = file.inode.get_saved_version()
         {
-            self.loaded_documents.lock().insert((process, version.file_id.clone()), version.etag.clone());
+            self.loaded_documents.lock().insert((process, version.file_id), version.etag);
         }
     }
 
@@ -74,18 +74,18 @@ impl Volume {
         {
             self.update_file_bases(caller, &current, |bases| {
                 bases.record_refusal();
-                bases.record_read(&current.etag);
+                bases.record_read(&current.etag.to_string());
             });
         }
     }
 
     /// Returns the etag of the version of a document that `caller` has loaded or saved last.
-    pub(super) fn get_loaded_etag(&self, caller: Caller, file_id: &str) -> Option<String> {
-        self.loaded_documents.lock().get(&(caller.process, file_id.to_owned())).cloned()
+    pub(super) fn get_loaded_etag(&self, caller: Caller, file_id: FileId) -> Option<Etag> {
+        self.loaded_documents.lock().get(&(caller.process, file_id)).cloned()
     }
 
     pub(super) fn record_document_save(&self, caller: Caller, version: &VersionInfo) {
-        if let Some(etag) = self.loaded_documents.lock().get_mut(&(caller.process, version.file_id.clone())) {
+        if let Some(etag) = self.loaded_documents.lock().get_mut(&(caller.process, version.file_id)) {
             etag.clone_from(&version.etag);
         }
     }
@@ -100,7 +100,7 @@ impl Volume {
         let deadline = Instant::now() + DEFAULT_LEASE_TTL + self.timeout;
         let content = NewContent { draft: Some(writer.draft.clone()), saved: state.saved.clone() };
         let (mut current, mut base_etag) =
-            (state.saved.as_deref().cloned(), state.saved.as_ref().map(|saved| saved.etag.clone()));
+            (state.saved.as_deref().cloned(), state.saved.as_ref().map(|saved| saved.etag));
         while Instant::now() < deadline {
             advance_base(&self.drive, &mut base_etag, &error, self.timeout).await;
             match error {
@@ -112,8 +112,8 @@ impl Volume {
                 error => return Err(error),
             }
             let verdict = current.clone().map_or_else(Verdict::default, |current| {
-                let older_etag = base_etag.clone().filter(|etag| *etag != current.etag);
-                Verdict::new(current, Vec::from_iter(older_etag), Vec::new())
+                let older_etag = base_etag.filter(|etag| *etag != current.etag);
+                Verdict::new(current, Vec::from_iter(older_etag.map(String::from)), Vec::new())
             });
             let create_body = || self.create_whole_body(content.clone());
             let copy = verdict.plan_conflict_copy(&self.drive, &state.path, &mut create_body(), self.timeout).await?;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use fuser::Errno;
 use futures::future::OptionFuture;
 use meshdrive_client::{generate_idempotency_key, retry_write};
-use meshdrive_core::interface::{Attributes, Drive, DriveError, FileKind, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{
+    Attributes, Drive, DriveError, Etag, FileKind, MoveRequest, VersionInfo, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::RwLockWriteGuard;
 
@@ -185,8 +187,8 @@ impl Volume {
         let request = MoveRequest {
             from: source.get_path(),
             to: to.clone(),
-            from_etag: Some(moved.etag.clone()),
-            to_etag: replaced.as_ref().map(|replaced| replaced.etag.clone()),
+            from_etag: Some(moved.etag),
+            to_etag: replaced.as_ref().map(|replaced| replaced.etag),
             from_lease_epoch: source_slot.as_ref().and_then(|writer| writer.get_lease_epoch()),
             to_lease_epoch: target_writer.as_ref().and_then(|writer| writer.get_lease_epoch()),
         };
@@ -237,8 +239,9 @@ impl Volume {
                 return self.commit_move(new_parent, request).await;
             }
         } else if let Some(Removal { file_id, etag, .. }) = self.removed_files.lock().get(&request.to.fold()) {
-            self.bases
-                .update_bases(caller.process, file_id, |bases| bases.remove_inherited_bases(&moved.file_id, etag));
+            self.bases.update_bases(caller.process, &file_id.to_string(), |bases| {
+                bases.remove_inherited_bases(&moved.file_id.to_string(), &etag.to_string())
+            });
         }
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
         match self.judge_save(caller, &request.to, replaced, &content).await? {
@@ -252,7 +255,7 @@ impl Volume {
         &self,
         caller: Caller,
         source: &Arc<Inode>,
-        etag: String,
+        etag: Etag,
         new_parent: &Inode,
         to: DrivePath,
     ) -> MountResult<()> {
@@ -273,7 +276,7 @@ impl Volume {
             if request.from.fold() != request.to.fold() {
                 self.clear_removals(&request.to);
             }
-            self.record_directory_move(&request.from, &request.to, &version.etag);
+            self.record_directory_move(&request.from, &request.to, &version.etag.to_string());
             source.set_saved_version(version);
             let mut inodes = self.inodes.lock();
             inodes.move_tree(source, &request.to);
@@ -340,15 +343,14 @@ impl Volume {
         error: &dyn Display,
     ) -> MountResult<()> {
         let state = temporary_file.get_state();
-        let kept_etag =
-            state.kept_copy.as_ref().and_then(|edit| edit.source.as_ref()).map(|source| source.etag.clone());
+        let kept_etag = state.kept_copy.as_ref().and_then(|edit| edit.source.as_ref()).map(|source| source.etag);
         let Some(content) = state.saved.clone().filter(|saved| kept_etag.as_ref() != Some(&saved.etag)) else {
             return Ok(());
         };
         let reason = format!("{error} (written as {})", state.path);
         let edit = describe_edit(state, generate_idempotency_key(), reason);
         let base_etag = Some(self.select_kept_base(caller, original));
-        let file_id = Some(original.file_id.clone());
+        let file_id = Some(original.file_id);
         let edit = UnsavedEdit { path: original.path.clone(), file_id, base_etag, size: content.size, ..edit };
         let recent_draft = self.recent_drafts.remove_draft(temporary_file.number);
         self.keep_edit(&edit, &recent_draft.map_or_else(|| self.create_draft(content.size), Ok)?)?;

@@ -37,9 +37,9 @@ impl Volume {
         let find_candidate = |(relative_path, removal): (String, Removal)| {
             let [source_path, path] =
                 [from, to].map(|directory| format!("{directory}/{relative_path}").parse::<DrivePath>().ok());
-            let bases = self.bases.get_bases(caller.process, &removal.file_id);
-            let has_other_base =
-                bases.has_saved_other_version(&removal.etag) || bases.find_older_base(&removal.etag).is_some();
+            let bases = self.bases.get_bases(caller.process, &removal.file_id.to_string());
+            let has_other_base = bases.has_saved_other_version(&removal.etag.to_string())
+                || bases.find_older_base(&removal.etag.to_string()).is_some();
             Some((source_path?, path.filter(|path| has_other_base && !is_repository_path(path))?, removal))
         };
         let candidates = Vec::from_iter(removals.into_iter().filter_map(find_candidate));
@@ -85,7 +85,7 @@ impl Volume {
         }
         let _permit = byte_budget.acquire_many(source.size.min(MAX_CONCURRENT_BYTES / 2) as u32).await;
         let content = NewContent { draft: None, saved: Some(Arc::clone(&source)) };
-        let copy = self.plan_conflict_copy(caller, path, &removal.file_id, None, &content).await?;
+        let copy = self.plan_conflict_copy(caller, path, removal.file_id, None, &content).await?;
         let version = copy.as_ref().map(ConflictCopy::get_version).filter(|copied| copied.etag == removal.etag);
         Ok(version.map(|version| VersionInfo { path: source.path.clone(), ..version.clone() }))
     }

@@ -174,7 +174,7 @@ impl Volume {
         let Ok(writer_slot) = inode.writer.try_read() else { return false };
         let inodes = self.inodes.lock();
         let cache = self.metadata_cache.lock();
-        let is_current = |saved: &VersionInfo| cache.is_current(&saved.path, &saved.file_id, saved.version);
+        let is_current = |saved: &VersionInfo| cache.is_current(&saved.path, saved.file_id, saved.version);
         let is_granted = self.watch.can_expire_entries.load(Ordering::Relaxed)
             && inodes.get_inode_count() >= MIN_CACHED_NAME_COUNT
             && epoch.is_some()

@@ -10,8 +10,8 @@ use futures::stream::BoxStream;
 
 use crate::ids::FileKey;
 use crate::interface::{
-    Body, DirectoryPage, DriveResult, DriveSpace, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest,
-    PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Body, DirectoryPage, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder,
+    MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
 
@@ -85,7 +85,7 @@ pub trait Drive: Send + Sync {
     -> DriveResult<HistoryPage>;
 
     /// Asks a quorum for the path that the directory of `file_id` has now. That file need not have a version.
-    async fn locate_file(&self, file_id: &str, timeout: Duration) -> DriveResult<DrivePath>;
+    async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath>;
 
     /// Acquires the write lease of `path` for `ttl`, also where no file exists yet.
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant>;

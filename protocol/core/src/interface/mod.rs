@@ -10,6 +10,7 @@ mod replies;
 mod requests;
 mod settings;
 mod syncs;
+mod version_ids;
 
 pub use self::administration::*;
 pub use self::connectivity::*;
@@ -19,3 +20,4 @@ pub use self::replies::*;
 pub use self::requests::*;
 pub use self::settings::*;
 pub use self::syncs::*;
+pub use self::version_ids::*;

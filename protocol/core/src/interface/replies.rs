@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::interface::Problem;
+use crate::interface::{Etag, FileId, Problem};
 use crate::path::DrivePath;
 
 /// Whether a path is a file or a directory.
@@ -23,11 +23,11 @@ pub struct VersionInfo {
     /// The path, as it was spelled when it was created.
     pub path: DrivePath,
     /// Versions compare within one `file_id`. It changes only when a directory above the path is moved.
-    pub file_id: String,
+    pub file_id: FileId,
     /// Starts at 1 and rises by 1 with each write or delete.
     pub version: u64,
     /// Unique to this version, with its quotes.
-    pub etag: String,
+    pub etag: Etag,
     /// Length in bytes.
     pub size: u64,
     /// Versions with one `content_id` have the same bytes, as after a change of attributes. Null if there are no bytes.
@@ -85,7 +85,7 @@ pub struct DirectoryEntry {
     #[serde(skip)]
     pub manifest_size: Option<u64>,
     /// Versions compare within one `file_id`.
-    pub file_id: String,
+    pub file_id: FileId,
     /// As in a version object.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub content_id: Option<String>,
@@ -97,7 +97,7 @@ pub struct DirectoryEntry {
     pub version: Option<u64>,
     /// The etag of that version.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub etag: Option<String>,
+    pub etag: Option<Etag>,
     /// The member who saved it.
     pub member: String,
     /// The peer on which it was saved.
@@ -137,7 +137,7 @@ pub struct HistoryPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LeaseGrant {
     /// The file that the path leads to.
-    pub file_id: String,
+    pub file_id: FileId,
     /// The fencing token to send with writes, renewals and the release.
     pub lease_epoch: u64,
     /// The lifetime after the acquisition and after each renewal.
@@ -145,7 +145,7 @@ pub struct LeaseGrant {
     /// The newest version of the path; 0 if it was never written.
     pub version: u64,
     /// The etag of that version; null if no file exists.
-    pub etag: Option<String>,
+    pub etag: Option<Etag>,
 }
 
 /// A live lease.

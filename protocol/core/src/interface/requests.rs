@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::ids::{DirectoryId, FileKey};
-use crate::interface::{DriveError, DriveResult, DriveStream};
+use crate::interface::{DriveStream, Etag, FileId};
 use crate::path::DrivePath;
 
 /// The longest wait without progress, unless a call names its own.
@@ -88,12 +88,6 @@ impl Default for ReadOptions {
     }
 }
 
-/// Parses the `file_id` of a version object.
-pub fn parse_file_id(file_id: &str) -> DriveResult<FileKey> {
-    let build_error = |_| DriveError::InvalidRequest(format!("{file_id:?} is not a file ID"));
-    hex::FromHex::from_hex(file_id).map(FileKey::from_bytes).map_err(build_error)
-}
-
 /// Returns the cursor of the page that follows `version` in the history of `file_key`.
 pub fn format_history_cursor(file_key: FileKey, version: u64) -> String {
     format!("{}-{version}", file_key.directory)
@@ -113,8 +107,8 @@ pub struct Attributes {
 /// The preconditions and metadata of a write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteOptions {
-    /// The etag, with its quotes, of the version that the client's change is based on.
-    pub base_etag: Option<String>,
+    /// The etag of the version that the client's change is based on.
+    pub base_etag: Option<Etag>,
     /// The epoch of the lease that the client holds.
     pub lease_epoch: Option<u64>,
     /// Whether the save or deletion of a file also ends that lease, in the same commit. In a file set it ends the lease
@@ -210,7 +204,7 @@ pub enum PartChange {
     /// Saves a past version of any file again, with its attributes. It needs an empty body.
     Copy {
         /// The file that has the version.
-        file_id: String,
+        file_id: FileId,
         /// The version to copy.
         version: u64,
     },
@@ -221,7 +215,7 @@ pub struct FileSetPart {
     /// Where to save it.
     pub path: DrivePath,
     /// The version that it replaces; needed if the file exists.
-    pub base_etag: Option<String>,
+    pub base_etag: Option<Etag>,
     /// The epoch of the lease that the client holds on `path`.
     pub lease_epoch: Option<u64>,
     /// Metadata of the new version.
@@ -241,9 +235,9 @@ pub struct MoveRequest {
     /// Its new path. Missing parent directories are created.
     pub to: DrivePath,
     /// The etag of `from`. A move without it is refused.
-    pub from_etag: Option<String>,
+    pub from_etag: Option<Etag>,
     /// The etag of the file that the move replaces.
-    pub to_etag: Option<String>,
+    pub to_etag: Option<Etag>,
     /// The epoch of the lease that the client holds on `from`.
     pub from_lease_epoch: Option<u64>,
     /// The epoch of the lease that the client holds on `to`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey, PathHash, Version};
 use meshdrive_core::interface::{
-    Consistency, DirectoryPage, DriveError, DriveResult, FileReader, PageRequest, ReadOptions, VersionInfo,
+    Consistency, DirectoryPage, DriveError, DriveResult, FileId, FileReader, PageRequest, ReadOptions, VersionInfo,
 };
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
@@ -152,16 +152,16 @@ impl Pins {
             return self.record_reply(path, result);
         }
         for version in result.iter().flat_map(list_versions) {
-            self.record_past_version(path, &version.file_id, version.directory_id.as_deref());
+            self.record_past_version(path, version.file_id, version.directory_id.as_deref());
         }
     }
 
     /// Calls [`Self::record_observation`] if `path` now leads to the log `file_id`, and to `directory_id` if that is given.
-    fn record_past_version(&self, path: &DrivePath, file_id: &str, directory_id: Option<&str>) {
+    fn record_past_version(&self, path: &DrivePath, file_id: FileId, directory_id: Option<&str>) {
         if self.list_overlapping_pins(path).is_empty() || self.preserve_trees().is_empty() {
             return;
         }
-        let Some(link) = self.list_local_links(path).pop().filter(|link| link.to_string() == file_id) else { return };
+        let Some(link) = self.list_local_links(path).pop().filter(|link| *link == file_id.0) else { return };
         let current_id = self.get_newest_entry(link).as_ref().and_then(get_directory_id).map(|id| id.to_string());
         if directory_id.is_none() || directory_id == current_id.as_deref() {
             self.record_observation(path);
@@ -252,7 +252,7 @@ impl Services {
         if options.at.is_some() {
             for entry in result.iter().flat_map(|listing| &listing.entries) {
                 let Ok(child) = path.join(&entry.name) else { continue };
-                self.pins.record_past_version(&child, &entry.file_id, entry.directory_id.as_deref());
+                self.pins.record_past_version(&child, entry.file_id, entry.directory_id.as_deref());
             }
             return result;
         }

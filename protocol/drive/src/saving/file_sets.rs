@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use meshdrive_core::interface::{
     DriveError, DriveResult, DriveStream, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionInfo, WriteMode,
-    WriteOptions, parse_file_id,
+    WriteOptions,
 };
 use meshdrive_metadata::namespace::BaseRule;
 
@@ -31,14 +31,14 @@ impl FileSaver {
             let FileSetPart { path, base_etag, lease_epoch, attributes, change, body } = part;
             let (base_etag, lease_epoch) = match writes.is_empty() {
                 true => (
-                    merge_precondition("base_etag", base_etag, options.base_etag.clone())?,
+                    merge_precondition("base_etag", base_etag, options.base_etag)?,
                     merge_precondition("lease_epoch", lease_epoch, options.lease_epoch)?,
                 ),
                 false => (base_etag, lease_epoch),
             };
             let is_deletion = change == PartChange::Delete;
             let source = match &change {
-                PartChange::Copy { file_id, version } => Some((parse_file_id(file_id)?, *version)),
+                PartChange::Copy { file_id, version } => Some((file_id.0, *version)),
                 _ => None,
             };
             if (is_deletion || source.is_some()) && body.length != Some(0) {

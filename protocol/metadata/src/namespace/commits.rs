@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshdrive_consensus::paxos::{Commit, CommitRequest, Committed, Draft, QueueWait, Step};
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{Slot, Version};
-use meshdrive_core::interface::{Attributes, DriveResult, VersionInfo};
+use meshdrive_core::interface::{Attributes, DriveResult, Etag, VersionInfo};
 use meshdrive_core::record::LogId;
 
 use crate::namespace::versions::{LogState, NewVersion};
@@ -188,7 +188,6 @@ impl PendingWrite<'_> {
         if self.is_creation() {
             return Some(self.get_local_version());
         }
-        // An etag begins with its version: see `FileVersion::get_etag`.
-        self.options.base_etag.as_ref()?.strip_prefix('"')?.split_once('-')?.0.parse().ok()
+        self.options.base_etag.map(Etag::get_version).filter(|version| *version > 0)
     }
 }

@@ -33,12 +33,7 @@ impl Namespace {
         if options.replaced_tree_ns.is_some() && from.starts_with(&to) {
             return Err(build_conflict(&from, "cannot replace itself or a directory above it"));
         }
-        let operation = Operation::Move {
-            from: from.clone(),
-            to: to.clone(),
-            from_etag: from_etag.clone(),
-            to_etag: to_etag.clone(),
-        };
+        let operation = Operation::Move { from: from.clone(), to: to.clone(), from_etag, to_etag };
         let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
         let WriteOptions { idempotency_key, parent_id, replaced_tree_ns, .. } = options;

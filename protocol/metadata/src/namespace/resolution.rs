@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{DirectoryId, FileKey, Version};
-use meshdrive_core::interface::{Consistency, DriveError, DriveResult, parse_file_id};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, FileId};
 use meshdrive_core::path::{DrivePath, MAX_PATH_BYTES, derive_file_key};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::PeerKind;
@@ -146,8 +146,8 @@ impl Namespace {
     }
 
     /// Returns the path that the directory of `file_id` has at a quorum, whether or not that file has a version.
-    pub async fn locate_file(&self, file_id: &str, timeout: Duration) -> DriveResult<DrivePath> {
-        let directory_id = parse_file_id(file_id)?.directory;
+    pub async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
+        let directory_id = file_id.0.directory;
         let policy = ReadPolicy::new(Consistency::Latest, timeout);
         // The directories are read one after another, so the path is resolved again to rule out a move in between.
         for _ in 0..MAX_LOCATION_ATTEMPTS {

@@ -7,7 +7,7 @@ use meshdrive_core::content::Content;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{Entry, EntryKind, Manifest, RequestFingerprint};
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
-use meshdrive_core::interface::{Attributes, DriveError, DriveResult, FileKind, VersionInfo};
+use meshdrive_core::interface::{Attributes, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use crate::namespace::Namespace;
@@ -49,9 +49,9 @@ pub struct FileVersion {
 }
 
 impl FileVersion {
-    /// Returns the etag, with its quotes.
-    pub fn get_etag(&self) -> String {
-        format!("\"{}-{}\"", self.entry.version, hex::encode(&self.entry.manifest.salt[..8]))
+    /// Returns the etag.
+    pub fn get_etag(&self) -> Etag {
+        Etag::new(self.entry.version, std::array::from_fn(|index| self.entry.manifest.salt[index]))
     }
 
     /// Returns whether this version is a file.
@@ -244,7 +244,7 @@ impl Namespace {
         VersionInfo {
             // Only a directory move can push a stored path past the length limit. Such a path is shown by its name.
             path: parent.join(&manifest.name).or_else(|_| manifest.name.parse()).unwrap_or_default(),
-            file_id: file_key.to_string(),
+            file_id: FileId(*file_key),
             version: entry.version,
             etag: version.get_etag(),
             size: manifest.size,

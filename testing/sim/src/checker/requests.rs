@@ -111,7 +111,7 @@ impl Model {
 
     /// Returns the decided version that a successful write described as `info`.
     pub fn find_saved_entry(&self, info: &VersionInfo) -> Result<(FileKey, Entry), Violation> {
-        let file_key = self.files.keys().copied().find(|file_key| file_key.to_string() == info.file_id);
+        let file_key = self.files.keys().copied().find(|file_key| *file_key == info.file_id.0);
         let saved = file_key.and_then(|file_key| Some((file_key, self.get_entry(file_key, info.version)?.clone())));
         saved.ok_or_else(|| {
             Violation::new(Rule::OnlyDecidedRecordsAreUsed, format!("{info:?} is saved but not decided"))

@@ -385,7 +385,7 @@ fn save_returns_only_with_holders_that_outlived_its_wait_for_a_quorum() {
     };
     let change_mode = async {
         let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
-        let options = WriteOptions { base_etag: Some(saved.etag.clone()), attributes, ..WriteOptions::default() };
+        let options = WriteOptions { base_etag: Some(saved.etag), attributes, ..WriteOptions::default() };
         writer.namespace.begin_write(&path, BaseRule::Required, options).await?.commit_attributes().await
     };
     let replicas = simulation.block_on(join(crash_holder, change_mode)).1.unwrap().replicas;
@@ -406,7 +406,7 @@ fn retry_gets_its_result_after_its_content_has_expired() {
     // An attribute change is decided with receipts, and not with votes in their place.
     let change_mode = || {
         let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
-        let (base_etag, idempotency_key) = (base_etag.clone(), Some("key".to_owned()));
+        let (base_etag, idempotency_key) = (base_etag, Some("key".to_owned()));
         let options = WriteOptions { base_etag, idempotency_key, attributes, ..WriteOptions::default() };
         simulation.block_on(async {
             writer.namespace.begin_write(&path, BaseRule::Required, options).await?.commit_attributes().await
@@ -415,7 +415,7 @@ fn retry_gets_its_result_after_its_content_has_expired() {
     let changed = change_mode().unwrap();
     let file_key = cluster.checker.lock_model().list_file_keys()[0];
     let root = writer.heads.get_head(LogId::File(file_key)).unwrap().entry.clone().unwrap().content.unwrap().root;
-    save_file(Some(changed.etag.clone()));
+    save_file(Some(changed.etag));
     simulation.run_for(DEFAULT_TIMEOUT * 12);
     assert!(!simulation.block_on(writer.block_service.is_retained_by_servers(file_key, root)));
     // No server can fetch the tree from a cache either.
@@ -436,7 +436,7 @@ fn retry_of_a_fast_commit_gets_its_result_after_its_content_has_expired() {
     let file_key = cluster.checker.lock_model().list_file_keys()[0];
     let content = writer.heads.get_head(LogId::File(file_key)).unwrap().entry.clone().unwrap().content.unwrap();
     assert!(content.is_held_by_voters());
-    save_file(b"second", Some(first_etag.clone()), "second").unwrap();
+    save_file(b"second", Some(first_etag), "second").unwrap();
     simulation.run_for(DEFAULT_TIMEOUT * 12);
     assert!(!simulation.block_on(writer.block_service.is_retained_by_servers(file_key, content.root)));
     // No server can fetch the tree from a cache either.

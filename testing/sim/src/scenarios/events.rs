@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshdrive_core::interface::{DriveStream, parse_file_id};
+use meshdrive_core::interface::{DriveStream, Etag};
 
 use super::*;
 
@@ -12,7 +12,7 @@ const SEEDS: std::ops::Range<u64> = 0..4;
 
 struct Subscriber {
     events: DriveStream<VersionInfo>,
-    etags: BTreeSet<String>,
+    etags: BTreeSet<Etag>,
     has_ended: bool,
 }
 
@@ -159,7 +159,7 @@ fn check_version_that_overtakes_a_move(mover: PeerId, skewed_peer: PeerId, clock
     let versions = simulation.block_on(append_files(&cluster, "inbox/new"))?;
     let [writer, reader] = [SERVER, SUBSCRIBING_SERVER].map(|peer| cluster.get_services(peer).unwrap());
     for version in &versions {
-        reader.heads.add_verified_record(writer.heads.get_head(LogId::File(parse_file_id(&version.file_id)?)).unwrap());
+        reader.heads.add_verified_record(writer.heads.get_head(LogId::File(version.file_id.0)).unwrap());
     }
     simulation.run_for(DEFAULT_TIMEOUT / 2);
     simulation.heal_network();

@@ -122,7 +122,7 @@ fn move_that_changes_only_the_spelling_checks_the_epoch_of_either_end() -> Drive
     simulation.block_on(async {
         let from_etag = Some(append_body(&cluster, LAPTOP, "a", WriteOptions::default()).await?.etag);
         let rename = |epoch| {
-            let (from, to, from_etag) = (parse_path("a"), parse_path("A"), from_etag.clone());
+            let (from, to, from_etag) = (parse_path("a"), parse_path("A"), from_etag);
             let request = MoveRequest { from, to, from_etag, to_lease_epoch: Some(epoch), ..MoveRequest::default() };
             namespace.move_entry(request, WriteOptions::default())
         };

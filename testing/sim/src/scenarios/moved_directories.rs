@@ -2,7 +2,7 @@
 
 use meshdrive_consensus::paxos::messages::{FastAccept, ReadLog};
 use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{Attributes, FileSetPart, PageRequest, PartChange};
+use meshdrive_core::interface::{Attributes, Etag, FileSetPart, PageRequest, PartChange};
 
 use super::*;
 use crate::Services;
@@ -10,7 +10,7 @@ use crate::Services;
 const STALE_SERVER: PeerId = PeerId(3);
 
 fn build_keyed_options(base: Option<&VersionInfo>) -> WriteOptions {
-    let base_etag = base.map(|base| base.etag.clone());
+    let base_etag = base.map(|base| base.etag);
     WriteOptions { base_etag, idempotency_key: Some("key".to_owned()), ..WriteOptions::default() }
 }
 
@@ -19,7 +19,7 @@ async fn read_latest(cluster: &Cluster, peer: PeerId, path: &str) -> DriveResult
     cluster.get_services(peer).unwrap().namespace.get_info(&parse_path(path), None, policy).await
 }
 
-async fn list_etags(cluster: &Cluster, path: &str) -> Vec<(String, Option<String>)> {
+async fn list_etags(cluster: &Cluster, path: &str) -> Vec<(String, Option<Etag>)> {
     let (services, policy) =
         (cluster.get_services(SERVER).unwrap(), ReadPolicy::new(Consistency::Latest, DEFAULT_TIMEOUT));
     let page = services.namespace.list_directory(&parse_path(path), &PageRequest::default(), policy).await.unwrap();
@@ -36,7 +36,7 @@ async fn save_set(
     let parts = paths.iter().enumerate().map(|(index, path)| {
         Ok(FileSetPart {
             path: parse_path(path),
-            base_etag: bases.get(index).map(|base| base.etag.clone()),
+            base_etag: bases.get(index).map(|base| base.etag),
             lease_epoch: None,
             attributes: Attributes::default(),
             change: PartChange::Replace,
@@ -49,11 +49,11 @@ async fn save_set(
 /// Makes the write with `index` below `job`, where `old` is the version that `job/f` had before the move.
 async fn run_write(services: &Services, index: usize, old: &VersionInfo) -> DriveResult<()> {
     let (namespace, path) = (&services.namespace, parse_path("job/f"));
-    let options = WriteOptions { base_etag: Some(old.etag.clone()), ..WriteOptions::default() };
+    let options = WriteOptions { base_etag: Some(old.etag), ..WriteOptions::default() };
     let save_file = async |path, mode, options| {
         services.saver.save_file(&parse_path(path), mode, Bytes::from("x").into(), options).await.map(drop)
     };
-    let request = MoveRequest { from: path.clone(), from_etag: options.base_etag.clone(), ..MoveRequest::default() };
+    let request = MoveRequest { from: path.clone(), from_etag: options.base_etag, ..MoveRequest::default() };
     match index {
         0 => save_file("job/f", WriteMode::Replace, options).await,
         1 => save_file("job/f", WriteMode::Restore { version: 1 }, options).await,
@@ -267,7 +267,7 @@ fn retry_of_a_saved_write_does_not_create_its_removed_directory_again() -> Drive
     let namespace = &cluster.get_services(SERVER).unwrap().namespace;
     simulation.block_on(async {
         let saved = append_with_key(&cluster, LAPTOP, "x/f").await?;
-        let options = WriteOptions { base_etag: Some(saved.etag.clone()), ..WriteOptions::default() };
+        let options = WriteOptions { base_etag: Some(saved.etag), ..WriteOptions::default() };
         namespace.begin_write(&saved.path, BaseRule::Required, options).await?.commit_deletion().await?;
         namespace.remove_directory(&parse_path("x"), WriteOptions::default()).await?;
         simulation.sleep(DEFAULT_TIMEOUT).await;
@@ -400,7 +400,7 @@ fn restore_saves_no_version_of_the_directory_that_had_its_path_before() -> Drive
         let old = append_body(&cluster, LAPTOP, "job/f", WriteOptions::default()).await?;
         move_directory(&cluster, SERVER, "job", "archive").await?;
         let write = namespace.begin_write(&old.path, BaseRule::RequiredIfExists, WriteOptions::default()).await?;
-        let result = write.check_restore_source(meshdrive_core::interface::parse_file_id(&old.file_id)?).await;
+        let result = write.check_restore_source(old.file_id.0).await;
         assert!(matches!(result, Err(DriveError::Unavailable(_))), "{result:?}");
         Ok(())
     })
@@ -465,7 +465,7 @@ fn retry_finds_its_result_after_a_file_has_replaced_a_directory_above_it() -> Dr
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);
     simulation.block_on(async {
-        let mut first_etag = String::new();
+        let mut first_etag = Etag::NONE;
         for index in 0..5 {
             let options = if index == 4 { build_keyed_options(None) } else { WriteOptions::default() };
             first_etag = append_body(&cluster, LAPTOP, "x/y/f", options).await?.etag;

@@ -5,7 +5,7 @@ use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Draft, LeaseClaim}
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, SealedManifest};
 use meshdrive_core::ids::{FileKey, NameHash, RequestId};
-use meshdrive_core::interface::{PageRequest, parse_file_id};
+use meshdrive_core::interface::PageRequest;
 use meshdrive_metadata::namespace::{FileVersion, VersionRetainer};
 
 use super::*;
@@ -67,7 +67,7 @@ fn move_into_itself_through_an_old_path(has_resolved_source: bool) {
         Some(simulation.block_on(laptop.namespace.create_directory(&from, WriteOptions::default())).unwrap().etag);
     // The parent is renamed after the move has begun, and before it resolves its destination.
     let parent = simulation.block_on(laptop.namespace.create_directory(&parse_path("old"), WriteOptions::default()));
-    let parent_log = LogId::File(parse_file_id(&parent.unwrap().file_id).unwrap());
+    let parent_log = LogId::File(parent.unwrap().file_id.0);
     simulation.set_message_filter(move |message| {
         let request = message.decode_request::<Envelope<ReadLog>>().filter(|_| message.source == LAPTOP);
         let is_held = match has_resolved_source {
@@ -102,7 +102,7 @@ fn move_into_a_directory_that_has_just_moved_below_it_is_refused() {
     let (source, _) = (create_directory("x"), create_directory("a/y"));
     simulation.run_for(DEFAULT_TIMEOUT);
     // The destination is moved after the move has resolved both paths.
-    let source_log = LogId::File(parse_file_id(&source.file_id).unwrap());
+    let source_log = LogId::File(source.file_id.0);
     simulation.set_message_filter(move |message| {
         let request = message.decode_request::<Envelope<ReadLog>>().filter(|_| message.source == LAPTOP);
         let is_probe = request.is_some_and(|request| request.body.log == source_log);
@@ -177,8 +177,8 @@ fn damaged_manifest_affects_only_its_own_version() {
         assert!(matches!(&read, Err(DriveError::Unavailable(detail)) if detail.contains(&etag)), "{read:?}");
         assert!(matches!(write_file("d/replaced", WriteMode::Append, None).await, Err(DriveError::Unavailable(_))));
 
-        write_file("d/replaced", WriteMode::Replace, Some(etag.clone())).await.unwrap();
-        let options = WriteOptions { base_etag: Some(etag), ..WriteOptions::default() };
+        write_file("d/replaced", WriteMode::Replace, Some(etag.as_str().into())).await.unwrap();
+        let options = WriteOptions { base_etag: Some(etag.as_str().into()), ..WriteOptions::default() };
         let deletion = namespace.begin_write(&parse_path("d/deleted"), BaseRule::Required, options).await.unwrap();
         deletion.commit_deletion().await.unwrap();
         assert_eq!(list_entries().await, ["intact", "replaced"].map(|name| (name.to_owned(), true)));
@@ -205,7 +205,7 @@ fn entry_without_a_readable_name_is_listed_and_deleted_under_a_placeholder_name(
         let path = parse_path(&format!("d/{}", entries[0].name.to_uppercase()));
         let read = namespace.get_info(&path, None, policy).await;
         assert!(matches!(&read, Err(DriveError::Unavailable(detail)) if detail.contains(&etag)), "{read:?}");
-        let options = WriteOptions { base_etag: Some(etag), ..WriteOptions::default() };
+        let options = WriteOptions { base_etag: Some(etag.as_str().into()), ..WriteOptions::default() };
         namespace.begin_write(&path, BaseRule::Required, options).await.unwrap().commit_deletion().await.unwrap();
         assert_eq!(list_entries().await, entries[1..]);
     });

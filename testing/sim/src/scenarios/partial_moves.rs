@@ -1,6 +1,6 @@
 //! Listings on a peer that has received only some records of a file's moves.
 
-use meshdrive_core::interface::{PageRequest, parse_file_id};
+use meshdrive_core::interface::{FileId, PageRequest};
 
 use super::*;
 
@@ -34,12 +34,12 @@ fn cut_off_server_never_lists_a_moved_file_under_two_names() -> DriveResult<()> 
         let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
         simulation.block_on(reader.namespace.get_info(&file.path, None, policy))?;
         simulation.isolate_peer(READER);
-        let mut logs = vec![LogId::File(parse_file_id(&file.file_id)?)];
+        let mut logs = vec![LogId::File(file.file_id.0)];
         for name in &NAMES[1..] {
             let request =
                 MoveRequest { from: file.path, to: parse_path(name), from_etag: Some(file.etag), ..Default::default() };
             file = simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default()))?;
-            logs.push(LogId::File(parse_file_id(&file.file_id)?));
+            logs.push(LogId::File(file.file_id.0));
         }
         simulation.run_for(DEFAULT_TIMEOUT);
         for (_, &log) in logs.iter().enumerate().filter(|(index, _)| arrivals >> index & 1 == 1) {
@@ -74,7 +74,7 @@ fn cut_off_server_lists_a_moved_and_changed_file_once() {
     let (from_etag, to_etag) = (Some(source.etag), Some(destination.etag));
     let request = MoveRequest { from: source.path, to: destination.path, from_etag, to_etag, ..MoveRequest::default() };
     simulation.block_on(writer.namespace.move_entry(request, WriteOptions::default())).unwrap();
-    let log = LogId::File(parse_file_id(&append("d/b").file_id).unwrap());
+    let log = LogId::File(append("d/b").file_id.0);
     reader.heads.add_verified_record(writer.heads.get_head(log).unwrap());
     let page = simulation.block_on(reader.namespace.list_directory(&parse_path("d"), &PageRequest::default(), policy));
     assert!(page.map_or(0, |page| page.entries.len()) <= 1, "the file is listed under two names");
@@ -122,10 +122,10 @@ fn move_files(simulation: &Simulation, cluster: &Cluster, moves: &[(&str, &str)]
 }
 
 /// Gives the isolated reader the newest record of `file_id`, and returns the names that it then lists in `d`.
-fn list_after_arrival(simulation: &Simulation, cluster: &Cluster, file_id: &str) -> DriveResult<Vec<String>> {
+fn list_after_arrival(simulation: &Simulation, cluster: &Cluster, file_id: FileId) -> DriveResult<Vec<String>> {
     let [writer, reader] = [SERVER, READER].map(|peer| cluster.get_services(peer).unwrap());
     simulation.run_for(DEFAULT_TIMEOUT);
-    reader.heads.add_verified_record(writer.heads.get_head(LogId::File(parse_file_id(file_id)?)).unwrap());
+    reader.heads.add_verified_record(writer.heads.get_head(LogId::File(file_id.0)).unwrap());
     let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
     let page =
         simulation.block_on(reader.namespace.list_directory(&parse_path("d"), &PageRequest::default(), policy))?;
@@ -151,7 +151,7 @@ fn list_after_partial_departure(misses_arrival: bool) -> DriveResult<Vec<String>
     simulation.run_for(DEFAULT_TIMEOUT);
     simulation.isolate_peer(READER);
     move_files(&simulation, &cluster, &[("d/scan", "done/second")])?;
-    list_after_arrival(&simulation, &cluster, &old.file_id)
+    list_after_arrival(&simulation, &cluster, old.file_id)
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn cut_off_server_lists_a_file_once_that_was_moved_to_a_deleted_name_and_changed
     simulation.run_for(DEFAULT_TIMEOUT);
     simulation.isolate_peer(READER);
     move_files(&simulation, &cluster, &[("d/a", "d/b")])?;
-    assert_eq!(list_after_arrival(&simulation, &cluster, &append("d/b")?.file_id)?, ["a"]);
+    assert_eq!(list_after_arrival(&simulation, &cluster, append("d/b")?.file_id)?, ["a"]);
     Ok(())
 }
 
@@ -233,11 +233,6 @@ fn laptop_lists_no_directory_for_many_saves_from_two_temporary_names() -> DriveR
     simulation.run_for(DEFAULT_TIMEOUT);
     let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
     assert_eq!(Some(simulation.block_on(reader.namespace.get_info(&path, None, policy))?.etag), etag);
-    assert!(
-        reader
-            .heads
-            .get_head(meshdrive_core::record::LogId::File(meshdrive_core::interface::parse_file_id(&other_id)?))
-            .is_none()
-    );
+    assert!(reader.heads.get_head(meshdrive_core::record::LogId::File(other_id.0)).is_none());
     Ok(())
 }

@@ -8,7 +8,8 @@ use futures::{StreamExt, stream};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::ids::{FileKey, LeaseEpoch, RequestId, Version};
 use meshdrive_core::interface::{
-    Attributes, DriveError, DriveResult, FileSetPart, MoveRequest, PartChange, VersionInfo, WriteMode, WriteOptions,
+    Attributes, DriveError, DriveResult, Etag, FileSetPart, MoveRequest, PartChange, VersionInfo, WriteMode,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::BaseRule;
@@ -30,7 +31,7 @@ const REPEAT_PROBABILITY: f64 = 0.1;
 pub struct Target {
     pub path: DrivePath,
     /// The log, the version and its etag.
-    pub base: Option<(FileKey, Version, String)>,
+    pub base: Option<(FileKey, Version, Etag)>,
     /// The size of `base`.
     pub size: u64,
     pub lease_epoch: Option<LeaseEpoch>,
@@ -48,8 +49,8 @@ impl Target {
         }
     }
 
-    fn get_etag(&self) -> Option<String> {
-        self.base.as_ref().map(|(.., etag)| etag.clone())
+    fn get_etag(&self) -> Option<Etag> {
+        self.base.map(|(.., etag)| etag)
     }
 
     fn get_base_version(&self) -> Option<(FileKey, Version)> {

@@ -139,7 +139,7 @@ pub async fn describe_file(
 
 /// `If-Range` lets a client read several ranges without mixing two versions.
 fn select_requested_range(headers: &HeaderMap, info: &VersionInfo) -> DriveResult<RangeSelection> {
-    let is_expected_version = headers.get(header::IF_RANGE).is_none_or(|etag| *etag == info.etag);
+    let is_expected_version = headers.get(header::IF_RANGE).is_none_or(|etag| *etag == info.etag.to_string());
     match parse_header(headers, &header::RANGE, "bytes=FIRST-LAST", Some)? {
         Some(range) if is_expected_version => select_range(range, info.size),
         _ => Ok(RangeSelection::Whole),
@@ -189,5 +189,5 @@ pub async fn locate_file(
     Name(file_id): Name,
     Parsed(timeout): Parsed<Duration>,
 ) -> ApiResult<Json<FileLocation>> {
-    Ok(Json(FileLocation { directory: backend.drive.locate_file(&file_id, timeout).await? }))
+    Ok(Json(FileLocation { directory: backend.drive.locate_file(file_id.parse()?, timeout).await? }))
 }

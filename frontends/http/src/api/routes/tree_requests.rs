@@ -9,7 +9,7 @@ use std::fmt::Display;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::trees::{Baseline, StartTime, TreePlan, TreeStep, stream_history};
 use meshdrive_core::interface::{
-    Consistency, DriveError, DriveResult, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
+    Consistency, DriveError, DriveResult, FileId, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ struct Note {
     operation: TreeOperation,
     start_time: StartTime,
     /// The file ID and the version of the path before the first call, if it had one.
-    root: Option<(String, u64)>,
+    root: Option<(FileId, u64)>,
     report: Option<Value>,
     /// Format 4 stored none.
     #[serde(default)]
@@ -118,9 +118,9 @@ impl<'a> TreeRequest<'a> {
     }
 
     /// In a retry, returns the file ID and the version that the path had before the first call.
-    pub fn get_first_root(&self) -> Option<(&str, u64)> {
+    pub fn get_first_root(&self) -> Option<(FileId, u64)> {
         let (file_id, version) = self.note.root.as_ref().filter(|_| self.is_retry && !self.path.is_root())?;
-        Some((file_id, *version))
+        Some((*file_id, *version))
     }
 
     /// Returns the report of an earlier call that has succeeded whole.
@@ -134,7 +134,7 @@ impl<'a> TreeRequest<'a> {
             return Ok(());
         }
         let Some(root) = self.find_root().await? else { return Ok(()) };
-        let (file_id, version) = self.note.root.clone().unwrap_or((root.file_id.clone(), 0));
+        let (file_id, version) = self.note.root.unwrap_or((root.file_id, 0));
         let options = ReadOptions { moves: MoveTracing::Link, newest_first: true, ..self.build_read_options() };
         let mut later_versions = stream_history(&*self.backend.drive, self.path.clone(), options);
         let mut is_replaced = file_id != root.file_id;

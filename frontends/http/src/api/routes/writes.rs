@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
 use meshdrive_core::interface::{
-    Attributes, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteMode, WriteOptions, parse_file_id,
+    Attributes, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteMode, WriteOptions,
 };
 use utoipa::IntoResponses;
 
@@ -40,7 +40,7 @@ impl IntoResponse for Saved {
             Self::Updated(info) => (StatusCode::OK, info),
             Self::Created(info) => (StatusCode::CREATED, info),
         };
-        let headers = [(header::ETAG, info.etag.clone()), (VERSION_HEADER, info.version.to_string())];
+        let headers = [(header::ETAG, info.etag.to_string()), (VERSION_HEADER, info.version.to_string())];
         (status, headers, Json(info)).into_response()
     }
 }
@@ -141,7 +141,7 @@ pub async fn restore_file(
     Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Saved> {
     let restore = match file_id {
-        Some(file_id) => backend.drive.copy_version(&path, parse_file_id(&file_id)?, version, options),
+        Some(file_id) => backend.drive.copy_version(&path, file_id.0, version, options),
         None => backend.drive.write_file(&path, WriteMode::Restore { version }, Bytes::new().into(), options),
     };
     Ok(restore.await?.into())
@@ -225,7 +225,7 @@ pub async fn move_entry(
     // No precondition in a header is ignored.
     let build_error = |name| DriveError::InvalidRequest(format!("the header {name} matches neither end of the move"));
     if let Some(etag) = options.base_etag.as_ref().filter(|&etag| request.to_etag.as_ref() != Some(etag))
-        && request.from_etag.get_or_insert_with(|| etag.clone()) != etag
+        && request.from_etag.get_or_insert(*etag) != etag
     {
         return Err(build_error("If-Match").into());
     }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use meshdrive_client::Verdict;
-use meshdrive_core::interface::{DEFAULT_TIMEOUT, ReadOptions};
+use meshdrive_core::interface::{DEFAULT_TIMEOUT, Etag, ReadOptions};
 use serde::Deserialize;
 
 use crate::api::Backend;
@@ -15,7 +15,7 @@ pub struct ComparisonQuery {
     /// The version that the upload would replace.
     version: u64,
     /// An earlier version, of which the user may still have a copy.
-    older_etag: String,
+    older_etag: Etag,
 }
 
 /// Returns whether the body is an edit of `older_etag` that undoes the changes up to `version`. It saves nothing.
@@ -26,6 +26,6 @@ pub async fn compare_upload(
     Upload(mut body): Upload,
 ) -> ApiResult<Json<bool>> {
     let displaced = backend.drive.get_info(&path, ReadOptions { version: Some(version), ..Default::default() }).await?;
-    let verdict = Verdict::new(displaced, Vec::new(), vec![older_etag]);
+    let verdict = Verdict::new(displaced, Vec::new(), vec![older_etag.to_string()]);
     Ok(Json(verdict.plan_conflict_copy(&*backend.drive, &path, &mut body, DEFAULT_TIMEOUT).await?.is_some()))
 }

@@ -13,7 +13,6 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use meshdrive_client::wire::{FILE_ID_HEADER, ProblemDetails, VersionQuery, encode_path};
 use meshdrive_core::ids::FileKey;
-use meshdrive_core::interface::parse_file_id;
 use meshdrive_core::path::DrivePath;
 use tokio::time::Instant;
 
@@ -73,10 +72,10 @@ pub async fn create_download_link(
                 let detail = format!("cannot read version {version} of {:?}", path.as_str());
                 return Ok(respond_with_problem(ProblemDetails::from_status(response.status(), detail)));
             };
-            file_id.to_owned()
+            file_id.parse()?
         }
     };
-    Ok(Json(signer.sign_link(&path, version, parse_file_id(&file_id)?)).into_response())
+    Ok(Json(signer.sign_link(&path, version, file_id.0)).into_response())
 }
 
 #[cfg(test)]

@@ -62,7 +62,7 @@ impl WebDav {
         let saved = self.save_body(request, &target, body, options).await?;
         self.rclone_views.record_upload(request, true);
         let time_header = modified_ns.map(|_| [(MODIFIED_TIME_HEADER, "accepted")]);
-        Ok((target.get_write_status(), [(header::ETAG, saved.etag)], time_header, ()).into_response())
+        Ok((target.get_write_status(), [(header::ETAG, saved.etag.to_string())], time_header, ()).into_response())
     }
 
     pub(crate) async fn create_directory(&self, request: &DavRequest, body: Body) -> DavResult<Response> {

@@ -48,7 +48,7 @@ impl WebDav {
         };
         // The locked version becomes the base only if the client has none from an earlier name.
         self.load_traced_bases(request, &file).await?;
-        self.record_change(request, info, |bases| bases.record_lock(&info.etag)).await;
+        self.record_change(request, info, |bases| bases.record_lock(&info.etag.to_string())).await;
         Ok(StatusCode::OK)
     }
 
@@ -67,7 +67,7 @@ impl WebDav {
             return Err(DavError::new(StatusCode::CONFLICT, format!("/{} has no lock {token}", request.path)));
         };
         self.locks.remove_lock(&lock).await;
-        let file_id = lock.lease.as_ref().map(|lease| lease.file_id.as_str());
+        let file_id = lock.lease.as_ref().map(|lease| lease.file_id);
         self.bases.update_bases(&request.client, &lock.get_path(), file_id, |known| known.bases.record_unlock());
         Ok(StatusCode::NO_CONTENT.into_response())
     }

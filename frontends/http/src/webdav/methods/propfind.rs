@@ -87,7 +87,7 @@ impl WebDav {
             let entry = entry?;
             let path = path.join(&entry.name)?;
             if let (FileKind::File, Some(size)) = (entry.kind, entry.size) {
-                self.rclone_views.record_version(&request, &path, entry.etag.as_deref().unwrap_or_default(), size);
+                self.rclone_views.record_version(&request, &path, entry.etag.unwrap_or_default(), size);
             }
             Ok(format_response(&path, entry.kind, selection.select_properties(self.collect_properties(&path, &entry))))
         });

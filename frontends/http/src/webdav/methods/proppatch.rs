@@ -71,7 +71,10 @@ impl WebDav {
             let options = WriteOptions { attributes, ..self.create_write_options(request, target) };
             let saved = self.drive.set_attributes(&target.path, options).await?;
             if let Some(replaced) = target.info.as_ref().filter(|_| !target.is_directory()) {
-                self.record_change(request, &saved, |bases| bases.record_own_change(&replaced.etag, &saved.etag)).await;
+                self.record_change(request, &saved, |bases| {
+                    bases.record_own_change(&replaced.etag.to_string(), &saved.etag.to_string())
+                })
+                .await;
             }
         }
         self.store_dead_properties(&target.path, &properties);

@@ -111,7 +111,7 @@ impl WebDav {
         if saved.deleted {
             files.get(&saved.path.fold()).inspect(|file| self.record_member_removal(request, file));
         } else if saved.kind == FileKind::File {
-            self.bases.update_bases(&request.client, &saved.path, Some(&saved.file_id), |known| {
+            self.bases.update_bases(&request.client, &saved.path, Some(saved.file_id), |known| {
                 record_last_save(known, None, saved);
                 record_own_save(known, saved);
             });

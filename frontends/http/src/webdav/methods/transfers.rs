@@ -104,10 +104,10 @@ impl WebDav {
                 known.is_reported_missing = false;
                 if is_new_file(source, destination) {
                     record_last_save(known, destination.info.as_ref(), saved);
-                    known.bases.record_move(&source_bases, Some(&saved.etag), &saved.etag);
+                    known.bases.record_move(&source_bases, Some(&saved.etag.to_string()), &saved.etag.to_string());
                 } else {
                     known.bases = source_bases.clone();
-                    known.bases.record_own_change(&moved.etag, &saved.etag);
+                    known.bases.record_own_change(&moved.etag.to_string(), &saved.etag.to_string());
                 }
             })
             .await;

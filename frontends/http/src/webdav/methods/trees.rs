@@ -64,7 +64,7 @@ impl WebDav {
                 listing.directories.push(path);
             } else {
                 // Without an etag, the deletion of this file is refused.
-                let etag = entry.etag.clone().filter(|_| !start_time.precedes_save(&entry));
+                let etag = entry.etag.filter(|_| !start_time.precedes_save(&entry));
                 let describe =
                     |etag| VersionInfo { path: path.clone(), file_id: entry.file_id, etag, ..Default::default() };
                 listing.files.push(Resource::new(&path, etag.map(describe)));

@@ -266,7 +266,7 @@ impl Volume {
         let earlier_bases = main
             .get_saved_version()
             .filter(|_| is_logged_commit)
-            .map(|saved| self.bases.get_user_bases(&saved.file_id));
+            .map(|saved| self.bases.get_user_bases(&saved.file_id.to_string()));
         let result =
             if is_diverged { Err(Errno::ESTALE.into()) } else { self.save_or_keep(caller, main, writer).await };
         if result.is_err() {

@@ -31,7 +31,7 @@ impl Volume {
     pub(in crate::volume) async fn check_other_parts(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
         let Some(name) = PartName::parse(&current.path) else { return Ok(()) };
         let bases = self.get_judged_bases(caller, current);
-        if bases.is_known_to_program(&current.etag) {
+        if bases.is_known_to_program(&current.etag.to_string()) {
             return Ok(());
         }
         let versions = self.read_part_versions(&name).await?;
@@ -40,7 +40,7 @@ impl Volume {
         for part in parts.filter(|part| part.file_id != current.file_id) {
             let is_later =
                 part.saved_ns > current.saved_ns && !read_state.iter().flatten().any(|read| read.etag == part.etag);
-            if !bases.is_known_to_user(&current.etag) || is_later {
+            if !bases.is_known_to_user(&current.etag.to_string()) || is_later {
                 self.check_replacement(caller, part).await?;
             }
         }
@@ -53,7 +53,7 @@ impl Volume {
         let state =
             self.shapefile_snapshots.lock().peek(&(caller.process, name.key)).map(|snapshot| snapshot.versions.clone());
         if let Some(state) = state {
-            self.read_shapefile_states.lock().insert(version.file_id.clone(), state);
+            self.read_shapefile_states.lock().insert(version.file_id, state);
         }
     }
 

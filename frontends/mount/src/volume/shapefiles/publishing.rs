@@ -83,7 +83,7 @@ impl PartUpdate {
             }
             _ => (PartChange::Delete, Attributes::default(), Bytes::new().into()),
         };
-        let (path, base_etag) = (self.create_path(main_path)?, self.base.as_ref().map(|base| base.etag.clone()));
+        let (path, base_etag) = (self.create_path(main_path)?, self.base.as_ref().map(|base| base.etag));
         let lease_epoch = lease_epoch.filter(|_| self.index == MAIN_PART);
         Ok(FileSetPart { path, base_etag, lease_epoch, attributes, change, body })
     }
@@ -338,7 +338,9 @@ impl Volume {
                 linked_inode.inspect(|inode| self.inodes.lock().detach_inode(inode));
             }
             (_, Some(base)) => {
-                self.bases.update_user_bases(&base.file_id, |bases| bases.record_own_change(&base.etag, &version.etag));
+                self.bases.update_user_bases(&base.file_id.to_string(), |bases| {
+                    bases.record_own_change(&base.etag.to_string(), &version.etag.to_string())
+                });
                 self.listed_versions.lock().invalidate_all();
                 linked_inode.inspect(|inode| self.inodes.lock().unlink_path(inode));
             }
@@ -370,8 +372,8 @@ impl Volume {
                 (_, Some(base)) => (InodeState::from(base.clone()), self.create_draft(base.size)?, None),
                 (_, None) => continue,
             };
-            let base_etag = base
-                .map(|base| replacing_caller.map_or(base.etag.clone(), |caller| self.select_kept_base(caller, base)));
+            let base_etag =
+                base.map(|base| replacing_caller.map_or(base.etag, |caller| self.select_kept_base(caller, base)));
             let (unit, file_id) = (Some(unit.clone()), edit.lease_holder.get_file_id(edit.bases[MAIN_PART].as_ref()));
             let kept_edit = describe_edit(state, idempotency_key.clone(), error.to_string());
             self.keep_edit(&UnsavedEdit { base_etag, unit, file_id, ..kept_edit }, &draft)?;

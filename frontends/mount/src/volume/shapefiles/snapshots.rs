@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use fuser::Errno;
 use futures::future::try_join_all;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, HEADER_BYTES, MAIN_PART, PART_COUNT, PartName};
-use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::PartVersions;
@@ -27,8 +27,8 @@ pub struct Snapshot {
     last_use_time: Instant,
 }
 
-fn get_etag(version: Option<&VersionInfo>) -> Option<&String> {
-    version.map(|version| &version.etag)
+fn get_etag(version: Option<&VersionInfo>) -> Option<Etag> {
+    version.map(|version| version.etag)
 }
 
 impl Volume {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::{EntryKind, RequestFingerprint};
 use meshdrive_core::ids::FileKey;
-use meshdrive_core::interface::{DriveError, DriveResult, WriteMode};
+use meshdrive_core::interface::{DriveError, DriveResult, Etag, WriteMode};
 use meshdrive_core::path::DrivePath;
 use serde::Serialize;
 
@@ -55,8 +55,8 @@ pub(crate) enum Operation {
     Move {
         from: DrivePath,
         to: DrivePath,
-        from_etag: Option<String>,
-        to_etag: Option<String>,
+        from_etag: Option<Etag>,
+        to_etag: Option<Etag>,
     },
     SetAttributes {
         modified_ns: Option<i64>,
