@@ -20,3 +20,10 @@ The check runs each second and for each `status`, so a read in the first second 
 records all predate the backups is not detected. Cost: one request to each acceptor after 3 of them have restarted.
 
 **Tests.** `tests/membership/restored_servers.rs`.
+
+## A later report of an adopted `state/`
+
+A model-written script reported that a server adopts another drive's `state/` and catches up for ever. Its log shows that `serve` refuses that `state/`, and that the drive
+then works. The script's second round deleted the `state/` of *every* peer of a drive that had a confirmed save, and expected an empty drive. Such a drive
+[waits for a backup](bug-empty-drive-after-all-states-lost.md) by design, since its `roster` files show that it has run. `tests/known_issues/fixed/state_of_other_drive_is_refused.py`
+founds the drive anew for each round, and also checks that the packs of the refused `state/` are unchanged.

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use meshdrive_core::interface::{Administration, LinkClass, PageRequest, SettingsChange, format_period};
+use meshdrive_client::retry_write;
+use meshdrive_core::interface::{
+    Administration, ChangeOptions, DriveResult, LinkClass, PageRequest, SettingsChange, WriteOptions, format_period,
+};
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
 
@@ -70,6 +73,15 @@ pub struct PurgeArguments {
     versions: Vec<u64>,
 }
 
+/// Calls `change` with one idempotency key until its outcome is settled.
+pub async fn retry_change<T, F>(session: &Session, mut change: impl FnMut(ChangeOptions) -> F) -> DriveResult<T>
+where
+    F: Future<Output = DriveResult<T>>,
+{
+    retry_write(WriteOptions { timeout: session.timeout, ..WriteOptions::default() }, |options| change(options.into()))
+        .await
+}
+
 pub async fn run_ticket_command(session: &Session, command: TicketCommand) -> Result<()> {
     let TicketCommand::Revoke { ids } = command else {
         let heading = ["ID", "MEMBER", "ROLE", "KIND", "USES LEFT", "EXPIRES", "ISSUED ON"];
@@ -85,8 +97,8 @@ pub async fn run_ticket_command(session: &Session, command: TicketCommand) -> Re
     };
     let mut failures = Failures::new(session.format);
     for id in ids {
-        if failures.check_result(session.drive.revoke_ticket(&id, session.timeout).await.map_err(Into::into)).is_some()
-        {
+        let result = retry_change(session, |options| session.drive.revoke_ticket(&id, options)).await;
+        if failures.check_result(result.map_err(Into::into)).is_some() {
             session.format.print_result(&json!({"id": id}), format!("revoked ticket {id}"))?;
         }
     }
@@ -99,7 +111,7 @@ pub async fn show_or_change_settings(session: &Session, arguments: SettingsArgum
     if retention_seconds.is_some() && !arguments.force {
         // An empty change commits nothing, but brings the peer's roster up to date with a quorum.
         let empty_change = SettingsChange::Drive { retention_seconds: None, repair_delay_seconds: None };
-        session.drive.change_settings(empty_change, session.timeout).await?;
+        session.drive.change_settings(empty_change, session.timeout.into()).await?;
     }
     let current_seconds = session.drive.get_settings().await?.retention_seconds;
     if let Some(seconds) = retention_seconds.filter(|&seconds| seconds < current_seconds && !arguments.force) {
@@ -110,10 +122,8 @@ pub async fn show_or_change_settings(session: &Session, arguments: SettingsArgum
         )));
     }
     if retention_seconds.or(repair_delay_seconds).is_some() {
-        session
-            .drive
-            .change_settings(SettingsChange::Drive { retention_seconds, repair_delay_seconds }, session.timeout)
-            .await?;
+        let change = SettingsChange::Drive { retention_seconds, repair_delay_seconds };
+        retry_change(session, |options| session.drive.change_settings(change.clone(), options)).await?;
     }
     Ok(session.format.print_list(
         &[session.drive.get_settings().await?],
@@ -136,7 +146,7 @@ pub async fn run_site_command(
 }
 
 pub async fn apply_change(session: &Session, change: SettingsChange, text: String) -> Result<()> {
-    session.drive.change_settings(change.clone(), session.timeout).await?;
+    retry_change(session, |options| session.drive.change_settings(change.clone(), options)).await?;
     Ok(session.format.print_result(&change, text)?)
 }
 
@@ -161,10 +171,8 @@ pub async fn list_audit_events(session: &Session) -> Result<()> {
 pub async fn purge_versions(session: &Session, PurgeArguments { path, versions }: PurgeArguments) -> Result<()> {
     let mut failures = Failures::new(session.format);
     for version in versions {
-        if failures
-            .check_result(session.drive.purge_version(&path, version, session.timeout).await.context(path.clone()))
-            .is_some()
-        {
+        let result = retry_change(session, |options| session.drive.purge_version(&path, version, options)).await;
+        if failures.check_result(result.context(path.clone())).is_some() {
             session.format.print_result(
                 &json!({"path": path, "version": version}),
                 format!("purged version {version} of {path}"),

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
+use meshdrive_client::generate_idempotency_key;
 use meshdrive_core::interface::{
-    Administration, DriveError, DriveResult, InvitationRequest, KeyRotation, PeerInfo, PeerKind, RemovalRequest, Role,
-    SettingsChange,
+    Administration, ChangeOptions, DriveError, DriveResult, InvitationRequest, KeyRotation, PeerInfo, PeerKind,
+    RemovalRequest, Role, SettingsChange,
 };
 
+use super::administration::retry_change;
 use crate::arguments::create_variant_parser;
 use crate::removal_keys::{RemovalKeys, fold_name};
 use crate::session::Session;
@@ -104,7 +106,7 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
     let InviteArguments { member, role, kind, uses, ttl } = arguments;
     let terms = format!("{} of {member}", format_count(uses.into(), &format_variant(kind)));
     let request = InvitationRequest { member, role, kind, max_uses: uses, ttl_seconds: ttl.as_secs() };
-    let invitation = session.drive.create_invitation(request, session.timeout).await?;
+    let invitation = retry_change(session, |options| session.drive.create_invitation(request.clone(), options)).await?;
     if session.format == OutputFormat::Text {
         print_diagnostic(format!("This secret ticket admits {terms} within {}.", humantime::format_duration(ttl)));
         print_diagnostic("On the new machine, run: meshdrive join TICKET --site SITE");
@@ -124,7 +126,8 @@ pub async fn run_member_command(session: &Session, command: MemberCommand) -> Re
             remove_access(session, RemovalRequest { members: names, peers, lost: false }).await
         }
         MemberCommand::SetRole { name, role } => {
-            let rotation = wait_for_rotation(session, session.drive.set_role(&name, role, session.timeout)).await?;
+            let change = retry_change(session, |options| session.drive.set_role(&name, role, options));
+            let rotation = wait_for_rotation(session, change).await?;
             Ok(session.format.print_result(&rotation, format!("{name} now has the role {}", format_variant(role)))?)
         }
     }
@@ -149,7 +152,7 @@ pub async fn run_peer_command(session: &Session, command: PeerCommand) -> Result
                 .await
         }
         PeerCommand::Drain { name, cancel } => {
-            session.drive.set_draining(&name, !cancel, session.timeout).await?;
+            retry_change(session, |options| session.drive.set_draining(&name, !cancel, options)).await?;
             let state = if cancel { "no longer draining" } else { "draining; `meshdrive status` shows the progress" };
             let result = serde_json::json!({"peer": name, "draining": !cancel});
             Ok(session.format.print_result(&result, format!("{name} is {state}"))?)
@@ -180,7 +183,8 @@ fn format_peer(peer: &PeerInfo) -> [String; 10] {
 
 async fn remove_access(session: &Session, request: RemovalRequest) -> Result<()> {
     let names = [&request.members[..], &request.peers].concat();
-    let rotation = wait_for_rotation(session, session.drive.remove_access(request, session.timeout)).await?;
+    let options = ChangeOptions { idempotency_key: Some(generate_idempotency_key()), timeout: session.timeout };
+    let rotation = wait_for_rotation(session, session.drive.remove_access(request, options)).await?;
     print_removal(session, &names, &rotation)
 }
 
@@ -194,10 +198,10 @@ async fn remove_peers(session: &Session, names: Vec<String>, lost: bool) -> Resu
     // The key covers only the same request, and not one with further names or another `lost`.
     let confirmed_names = claim.as_ref().and_then(|(_, keys)| keys.list_confirmed_names(&names).ok());
     check_names_unused(session, &confirmed_names.unwrap_or_default()).await?;
-    let key = claim.as_ref().map(|((key, _), _)| key.clone());
+    let key = claim.as_ref().map_or_else(generate_idempotency_key, |((key, _), _)| key.clone());
+    let options = ChangeOptions { idempotency_key: Some(key), timeout: session.timeout };
     let request = RemovalRequest { peers: names.clone(), lost, ..Default::default() };
-    let rotation =
-        wait_for_rotation(session, session.drive.remove_access_with_key(request, key, session.timeout)).await?;
+    let rotation = wait_for_rotation(session, session.drive.remove_access(request, options)).await?;
     if let Some(((_, is_repetition), keys)) = claim {
         // A failure only keeps the key while a later bearer drains.
         keys.confirm_removal(&names, rotation.key_version).ok();

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use meshdrive_client::generate_idempotency_key;
 use meshdrive_core::interface::{
-    Administration, Attributes, Body, Drive, DriveError, FileKind, KeyRotation, PageRequest, RecoveryRequest,
-    WriteMode, WriteOptions,
+    Administration, Attributes, Body, ChangeOptions, Drive, DriveError, FileKind, KeyRotation, PageRequest,
+    RecoveryRequest, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
@@ -40,8 +41,9 @@ pub async fn recover_drive(session: &Session, RecoverArguments { lost }: Recover
 }
 
 async fn request_until_settled(session: &Session, request: &RecoveryRequest) -> Result<KeyRotation> {
+    let options = ChangeOptions { idempotency_key: Some(generate_idempotency_key()), timeout: session.timeout };
     for attempt in 0..MAX_ATTEMPTS {
-        match session.drive.recover_drive(request.clone(), session.timeout).await {
+        match session.drive.recover_drive(request.clone(), options.clone()).await {
             Err(DriveError::OutcomeUnknown) => {}
             Err(DriveError::Unavailable(_)) if attempt > 0 => {}
             result => return Ok(result?),

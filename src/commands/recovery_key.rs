@@ -9,6 +9,7 @@ use clap::Subcommand;
 use meshdrive_core::interface::{Administration, InvitationRequest, LinkClass, PeerKind};
 use meshdrive_core::roster::Site;
 
+use super::administration::retry_change;
 use crate::arguments::GlobalOptions;
 use crate::session::Session;
 use crate::terminal::{OutputFormat, print_diagnostic};
@@ -49,7 +50,9 @@ pub async fn run_recovery_key_command(command: RecoveryKeyCommand, options: &Glo
                 max_uses: 1,
                 ttl_seconds: TICKET_TTL_SECONDS,
             };
-            let ticket = session.drive.create_invitation(request, session.timeout).await?.ticket;
+            let ticket = retry_change(&session, |options| session.drive.create_invitation(request.clone(), options))
+                .await?
+                .ticket;
             let site = Site { name: status.site, link: LinkClass::default(), inbound: true };
             let key = meshdrive_node::provision::create_recovery_key(&ticket, &name, site).await?;
             if format == OutputFormat::Text {

@@ -40,7 +40,7 @@ async fn append_that_encrypts_a_large_file_again_keeps_its_turn() -> Result<()> 
     let content = build_content(1, 2_000_000);
     let path = save_file(&drives[0], "log", None, &content).await?.path;
     drives[0]
-        .remove_access(RemovalRequest { members: vec!["user-0".into()], ..Default::default() }, LONG_TIMEOUT)
+        .remove_access(RemovalRequest { members: vec!["user-0".into()], ..Default::default() }, LONG_TIMEOUT.into())
         .await?;
     let options = WriteOptions { timeout: LONG_TIMEOUT, ..WriteOptions::default() };
     assert_eq!(drives[1].write_file(&path, WriteMode::Append, Bytes::from("!").into(), options).await?.key_version, 2);

@@ -89,7 +89,7 @@ fn count_pack_bytes(peer: &Peer) -> Result<u64> {
 /// Removes a member, which rotates the drive key.
 async fn rotate_key(admin: &HttpDrive) -> Result<()> {
     let request = RemovalRequest { members: vec!["user-1".into()], ..Default::default() };
-    Ok(admin.remove_access(request, LONG_TIMEOUT).await.map(drop)?)
+    Ok(admin.remove_access(request, LONG_TIMEOUT.into()).await.map(drop)?)
 }
 
 #[tokio::test]

@@ -147,8 +147,8 @@ async fn orphan_is_recovered_when_its_acceptors_cannot_write() -> Result<()> {
     spec.extra.insert("shard_count".to_owned(), 2.into());
     spec.peers[1..].iter_mut().for_each(|peer| peer.member = "storage".to_owned());
     let (_fleet, drives) = launch_drives(spec).await?;
-    drives[0].set_role("storage", Role::Reader, LONG_TIMEOUT).await?;
-    drives[0].set_draining("server-0", true, LONG_TIMEOUT).await?;
+    drives[0].set_role("storage", Role::Reader, LONG_TIMEOUT.into()).await?;
+    drives[0].set_draining("server-0", true, LONG_TIMEOUT.into()).await?;
     retry_until_ok(LONG_TIMEOUT, async || {
         ensure!(drives[0].list_peers().await?[0].shard_count == 0);
         Ok(())

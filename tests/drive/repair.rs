@@ -100,7 +100,7 @@ async fn removal_does_not_wait_for_a_briefly_absent_holder() -> Result<()> {
     save_files(&drives[0]).await?;
     fleet.peers[1].kill()?;
     let request = RemovalRequest { peers: vec!["server-2".to_owned()], ..Default::default() };
-    drives[0].remove_access(request, LONG_TIMEOUT).await?;
+    drives[0].remove_access(request, LONG_TIMEOUT.into()).await?;
     fleet.peers[2].kill()?;
     check_files(&drives[3]).await
 }

@@ -29,7 +29,7 @@ async fn wait_for_codes(drive: &HttpDrive, expected_codes: &[&str]) -> Result<()
 
 async fn set_draining(admin: &HttpDrive, server_indexes: Range<usize>, is_draining: bool) -> Result<()> {
     for index in server_indexes {
-        admin.set_draining(&format!("server-{index}"), is_draining, LONG_TIMEOUT).await?;
+        admin.set_draining(&format!("server-{index}"), is_draining, LONG_TIMEOUT.into()).await?;
     }
     Ok(())
 }
@@ -54,7 +54,7 @@ async fn slow_saves_survive_the_removal_of_the_servers_that_they_began_with() ->
         set_draining(admin, 6..12, false).await?;
         let request =
             RemovalRequest { peers: (0..6).map(|index| format!("server-{index}")).collect(), ..Default::default() };
-        admin.remove_access(request, LONG_TIMEOUT).await?;
+        admin.remove_access(request, LONG_TIMEOUT.into()).await?;
         fleet.peers[..6].iter().try_for_each(|server| server.kill())
     };
     tokio::try_join!(try_join_all((0..FILE_COUNT).map(save)), replace_servers)?;

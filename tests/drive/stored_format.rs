@@ -102,10 +102,12 @@ async fn write_fixture() -> Result<()> {
     drive.move_entry(request, WriteOptions::default()).await?;
     let log = save_file(drive, "log", None, b"").await?.path;
     drive.write_file(&log, WriteMode::Append, Bytes::from("one").into(), WriteOptions::default()).await?;
-    drive.remove_access(RemovalRequest { members: vec!["user-0".into()], ..Default::default() }, LONG_TIMEOUT).await?;
+    drive
+        .remove_access(RemovalRequest { members: vec!["user-0".into()], ..Default::default() }, LONG_TIMEOUT.into())
+        .await?;
     drive.write_file(&log, WriteMode::Append, Bytes::from("two").into(), WriteOptions::default()).await?;
     let peers = (1..4).map(|index| format!("server-{index}")).collect();
-    let rotation = drive.remove_access(RemovalRequest { peers, ..Default::default() }, LONG_TIMEOUT).await?;
+    let rotation = drive.remove_access(RemovalRequest { peers, ..Default::default() }, LONG_TIMEOUT.into()).await?;
     assert_eq!(rotation.key_version, 3);
     // A crash leaves the write-ahead log and the redo log in the fixture too.
     fleet.kill_all()?;

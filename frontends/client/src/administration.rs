@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::interface::{
-    Administration, AuditPage, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest, KeyRotation,
-    MemberInfo, PageRequest, PeerInfo, RecoveryRequest, RemovalRequest, Role, SettingsChange, SiteConnectivity, Status,
-    SyncStatus, TicketInfo, WriteOptions,
+    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, RecoveryRequest, RemovalRequest, Role, SettingsChange,
+    SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -17,6 +17,12 @@ use crate::wire::{
     ConnectivityList, DriveIdentity, EmptyReply, MemberList, PeerList, PurgeRequest, RoleChange, SyncList, TicketList,
     encode_segment,
 };
+
+impl Call<'_> {
+    fn with_change_options(self, ChangeOptions { idempotency_key, timeout }: ChangeOptions) -> DriveResult<Self> {
+        self.with_write_options(WriteOptions { idempotency_key, timeout, ..WriteOptions::default() })
+    }
+}
 
 #[async_trait]
 impl Administration for HttpDrive {
@@ -57,31 +63,33 @@ impl Administration for HttpDrive {
         Ok(Call::new(self, Method::GET, "/v1/peers").receive_json::<PeerList>().await?.peers)
     }
 
-    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation> {
-        Call::new(self, Method::POST, "/v1/invitations").with_json(&request).with_timeout(timeout).receive_json().await
-    }
-
-    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation> {
-        let call = Call::new(self, Method::PUT, &format!("/v1/members/{}/role", encode_segment(member)));
-        call.with_json(&RoleChange { role }).with_timeout(timeout).receive_json().await
-    }
-
-    async fn remove_access_with_key(
-        &self,
-        request: RemovalRequest,
-        idempotency_key: Option<String>,
-        timeout: Duration,
-    ) -> DriveResult<KeyRotation> {
-        let options = WriteOptions { idempotency_key, timeout, ..WriteOptions::default() };
-        Call::new(self, Method::POST, "/v1/removals")
+    async fn create_invitation(&self, request: InvitationRequest, options: ChangeOptions) -> DriveResult<Invitation> {
+        Call::new(self, Method::POST, "/v1/invitations")
             .with_json(&request)
-            .with_write_options(options)?
+            .with_change_options(options)?
             .receive_json()
             .await
     }
 
-    async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation> {
-        Call::new(self, Method::POST, "/v1/recoveries").with_json(&request).with_timeout(timeout).receive_json().await
+    async fn set_role(&self, member: &str, role: Role, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        let call = Call::new(self, Method::PUT, &format!("/v1/members/{}/role", encode_segment(member)));
+        call.with_json(&RoleChange { role }).with_change_options(options)?.receive_json().await
+    }
+
+    async fn remove_access(&self, request: RemovalRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        Call::new(self, Method::POST, "/v1/removals")
+            .with_json(&request)
+            .with_change_options(options)?
+            .receive_json()
+            .await
+    }
+
+    async fn recover_drive(&self, request: RecoveryRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        Call::new(self, Method::POST, "/v1/recoveries")
+            .with_json(&request)
+            .with_change_options(options)?
+            .receive_json()
+            .await
     }
 
     async fn list_replicas(
@@ -97,10 +105,10 @@ impl Administration for HttpDrive {
         Call::new(self, Method::GET, "/v1/settings").receive_json().await
     }
 
-    async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()> {
+    async fn change_settings(&self, change: SettingsChange, options: ChangeOptions) -> DriveResult<()> {
         Call::new(self, Method::PATCH, "/v1/settings")
             .with_json(&change)
-            .with_timeout(timeout)
+            .with_change_options(options)?
             .receive_json::<EmptyReply>()
             .await
             .map(drop)
@@ -114,9 +122,9 @@ impl Administration for HttpDrive {
             .tickets)
     }
 
-    async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
+    async fn revoke_ticket(&self, id: &str, options: ChangeOptions) -> DriveResult<()> {
         Call::new(self, Method::DELETE, &format!("/v1/tickets/{}", encode_segment(id)))
-            .with_timeout(timeout)
+            .with_change_options(options)?
             .receive_json::<EmptyReply>()
             .await
             .map(drop)
@@ -126,19 +134,19 @@ impl Administration for HttpDrive {
         Call::new(self, Method::GET, "/v1/audit").with_page(page).receive_json().await
     }
 
-    async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {
+    async fn purge_version(&self, path: &DrivePath, version: u64, options: ChangeOptions) -> DriveResult<()> {
         Call::new(self, Method::POST, "/v1/purges")
             .with_json(&PurgeRequest { path: path.clone(), version })
-            .with_timeout(timeout)
+            .with_change_options(options)?
             .receive_json::<EmptyReply>()
             .await
             .map(drop)
     }
 
-    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()> {
+    async fn set_draining(&self, peer: &str, draining: bool, options: ChangeOptions) -> DriveResult<()> {
         let method = if draining { Method::PUT } else { Method::DELETE };
         let call = Call::new(self, method, &format!("/v1/peers/{}/drain", encode_segment(peer)));
-        call.with_timeout(timeout).receive_json::<EmptyReply>().await.map(drop)
+        call.with_change_options(options)?.receive_json::<EmptyReply>().await.map(drop)
     }
 
     async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()> {

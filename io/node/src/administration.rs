@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::interface::{
-    Administration, AuditPage, Consistency, DirectoryPage, DriveError, DriveResult, DriveSettings, Invitation,
-    InvitationRequest, KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, RecoveryRequest, RemovalRequest, Role,
-    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
+    Administration, AuditPage, ChangeOptions, Consistency, DirectoryPage, DriveError, DriveResult, DriveSettings,
+    Invitation, InvitationRequest, KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, RecoveryRequest,
+    RemovalRequest, Role, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -17,7 +17,13 @@ use crate::Node;
 use crate::explanations::REQUEST_OUTCOME;
 
 impl Node {
-    async fn purge_superseded_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {
+    async fn purge_superseded_version(
+        &self,
+        path: &DrivePath,
+        version: u64,
+        options: ChangeOptions,
+    ) -> DriveResult<()> {
+        let timeout = options.timeout;
         let policy = ReadPolicy::new(Consistency::Latest, timeout);
         let (found, _) = self.namespace.find_version(path, Some(version), policy).await?;
         let build_refusal = |cause: &str| DriveError::InvalidRequest(format!("version {version} {cause}"));
@@ -37,7 +43,7 @@ impl Node {
         if newest_entries.iter().filter_map(|entry| entry.content.as_ref()).any(|content| content.root == root) {
             return Err(build_refusal("has the newest content; replace or delete the file first"));
         }
-        self.membership.purge_version(found.file_key, root, version, timeout).await
+        self.membership.purge_version(found.file_key, root, version, options).await
     }
 }
 
@@ -99,26 +105,20 @@ impl Administration for Node {
         Ok(peers)
     }
 
-    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation> {
-        self.explain_result(self.membership.create_invitation(request, timeout).await, REQUEST_OUTCOME)
+    async fn create_invitation(&self, request: InvitationRequest, options: ChangeOptions) -> DriveResult<Invitation> {
+        self.explain_result(self.membership.create_invitation(request, options).await, REQUEST_OUTCOME)
     }
 
-    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation> {
-        self.explain_result(self.membership.set_role(member, role, timeout).await, REQUEST_OUTCOME)
+    async fn set_role(&self, member: &str, role: Role, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        self.explain_result(self.membership.set_role(member, role, options).await, REQUEST_OUTCOME)
     }
 
-    async fn remove_access_with_key(
-        &self,
-        request: RemovalRequest,
-        idempotency_key: Option<String>,
-        timeout: Duration,
-    ) -> DriveResult<KeyRotation> {
-        let result = self.membership.remove_access_with_key(request, idempotency_key.as_deref(), timeout).await;
-        self.explain_result(result, REQUEST_OUTCOME)
+    async fn remove_access(&self, request: RemovalRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        self.explain_result(self.membership.remove_access(request, options).await, REQUEST_OUTCOME)
     }
 
-    async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation> {
-        self.explain_result(self.membership.recover_drive(request, timeout).await, REQUEST_OUTCOME)
+    async fn recover_drive(&self, request: RecoveryRequest, options: ChangeOptions) -> DriveResult<KeyRotation> {
+        self.explain_result(self.membership.recover_drive(request, options).await, REQUEST_OUTCOME)
     }
 
     async fn list_replicas(
@@ -134,16 +134,16 @@ impl Administration for Node {
         Ok(self.membership.get_settings())
     }
 
-    async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()> {
-        self.explain_result(self.membership.change_settings(change, timeout).await, REQUEST_OUTCOME)
+    async fn change_settings(&self, change: SettingsChange, options: ChangeOptions) -> DriveResult<()> {
+        self.explain_result(self.membership.change_settings(change, options).await, REQUEST_OUTCOME)
     }
 
     async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>> {
         self.explain_result(self.membership.list_tickets(timeout).await, REQUEST_OUTCOME)
     }
 
-    async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
-        self.explain_result(self.membership.revoke_ticket(id, timeout).await, REQUEST_OUTCOME)
+    async fn revoke_ticket(&self, id: &str, options: ChangeOptions) -> DriveResult<()> {
+        self.explain_result(self.membership.revoke_ticket(id, options).await, REQUEST_OUTCOME)
     }
 
     async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage> {
@@ -164,12 +164,12 @@ impl Administration for Node {
         self.explain_result(self.namespace.add_request_note(path, options, number, note).await, REQUEST_OUTCOME)
     }
 
-    async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()> {
-        self.explain_result(self.purge_superseded_version(path, version, timeout).await, REQUEST_OUTCOME)
+    async fn purge_version(&self, path: &DrivePath, version: u64, options: ChangeOptions) -> DriveResult<()> {
+        self.explain_result(self.purge_superseded_version(path, version, options).await, REQUEST_OUTCOME)
     }
 
-    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()> {
-        self.explain_result(self.membership.set_draining(peer, draining, timeout).await, REQUEST_OUTCOME)
+    async fn set_draining(&self, peer: &str, draining: bool, options: ChangeOptions) -> DriveResult<()> {
+        self.explain_result(self.membership.set_draining(peer, draining, options).await, REQUEST_OUTCOME)
     }
 
     async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()> {

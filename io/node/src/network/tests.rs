@@ -55,10 +55,10 @@ async fn start_peers(directory: &std::path::Path) -> anyhow::Result<Vec<Arc<Node
     let nodes =
         try_join_all(PEERS.map(async |name| Node::start(DataDirectory::open(&directory.join(name))?).await)).await?;
     for member in ["reader-server", "reader-laptop"] {
-        nodes[0].set_role(member, Role::Reader, TIMEOUT).await?;
+        nodes[0].set_role(member, Role::Reader, TIMEOUT.into()).await?;
     }
     let removal = RemovalRequest { members: vec!["removed-laptop".to_owned()], ..RemovalRequest::default() };
-    nodes[0].remove_access(removal, TIMEOUT).await?;
+    nodes[0].remove_access(removal, TIMEOUT.into()).await?;
     Ok(nodes)
 }
 

@@ -1,32 +1,19 @@
-//! Issues tickets, and enrols the peers that present one.
+//! Enrols the peers that present a ticket.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{decode_request, encode};
-use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{PublicKey, RosterVersion, SiteId};
-use meshdrive_core::interface::{DriveError, DriveResult, Invitation, InvitationRequest};
+use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::roster::{LinkClass, Peer, PeerKind, Role, Roster, Site};
-use meshdrive_core::signing::{Identity, Signer};
-use meshdrive_roster::{
-    Enrolment, Genesis, Grant, JoinRequest, RosterChange, SiteSettings, TicketTerms, find_member, get_current_role,
-    is_same_name, validate_name,
-};
+use meshdrive_roster::{Enrolment, Genesis, Grant, JoinRequest, RosterChange, SiteSettings, is_same_name};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::service::{BACKGROUND_TIMEOUT, Membership, convert_roster_error};
 use crate::membership::site_names::check_site_name;
-use crate::membership::ticket::{Contact, Ticket};
-
-/// A ticket stays usable if any two servers are down.
-const CONTACT_COUNT: usize = 3;
-/// For each server. A router without hairpin NAT does not forward its own public address from the LAN.
-const MAX_LAN_CONTACT_COUNT: usize = 2;
-const MAX_TTL_SECONDS: u64 = 365 * 24 * 3600;
 
 /// Enrols the sender and changes its site's settings.
 ///
@@ -51,63 +38,6 @@ impl Request for RecordsRequest {
 impl Membership {
     /// The methods that [`Membership::handle_guest_request`] answers.
     pub const GUEST_METHODS: [Method; 2] = [EnrolRequest::METHOD, RecordsRequest::METHOD];
-
-    /// Issues a ticket, and records its terms in the roster.
-    pub async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation> {
-        let InvitationRequest { member, role, kind, max_uses, ttl_seconds } = request;
-        validate_name("the member name", &member).map_err(convert_roster_error)?;
-        if max_uses == 0 {
-            return Err(DriveError::InvalidRequest("max_uses must be at least 1".to_owned()));
-        }
-        if !(1..=MAX_TTL_SECONDS).contains(&ttl_seconds) {
-            return Err(DriveError::InvalidRequest(format!(
-                "ttl_seconds must be 1 to {MAX_TTL_SECONDS}, not {ttl_seconds}"
-            )));
-        }
-        let roster = self.read_roster_as_admin(timeout).await?;
-        let seed = SecretKey::from_bytes(self.environment.generate_bytes());
-        let now = self.read_wall_time(timeout).await?.earliest;
-        let terms = TicketTerms {
-            ticket_key: Identity::from_seed(seed.clone()).get_public_key(),
-            role: resolve_role(&roster, &member, role)?,
-            member,
-            kind,
-            max_uses,
-            expires_at: now.saturating_add_unsigned(ttl_seconds),
-            key_version: roster.key_version,
-            issuer: self.environment.peer_id,
-        };
-        self.record_ticket(&terms, now, timeout).await?;
-        let ticket = Ticket {
-            drive_id: roster.drive_id,
-            first_hash: self.roster.export_genesis(1).map_err(convert_roster_error)?.compute_first_hash(),
-            contacts: self.select_contacts(&roster),
-            signed_terms: terms.sign(roster.drive_id, &*self.environment.signer),
-            seed,
-        };
-        Ok(Invitation { ticket: ticket.to_string() })
-    }
-
-    /// Prefers live servers that any site can dial, at distinct sites. The order is otherwise fixed, so concurrent
-    /// joins queue at one server instead of competing for the roster log.
-    fn select_contacts(&self, roster: &Roster) -> Vec<Contact> {
-        let mut servers: Vec<&Peer> = Vec::new();
-        for _ in 0..CONTACT_COUNT {
-            let best = roster.iterate_servers().filter(|server| !servers.contains(server)).min_by_key(|server| {
-                let (site, shares_site) =
-                    (roster.get_site(server), servers.iter().any(|other| other.site == server.site));
-                (!site.inbound, !self.liveness.is_live(server.id), server.is_draining, shares_site, site.link)
-            });
-            servers.extend(best);
-        }
-        let list_contacts = |server: &Peer| {
-            let lan_addresses = self.environment.transport.list_lan_addresses(server.id).into_iter();
-            let lan_addresses = lan_addresses.map(|address| address.to_string()).filter(|text| *text != server.address);
-            let addresses = [server.address.clone()].into_iter().chain(lan_addresses.take(MAX_LAN_CONTACT_COUNT));
-            Vec::from_iter(addresses.map(|address| Contact { address, public_key: server.public_key }))
-        };
-        servers.into_iter().flat_map(list_contacts).collect()
-    }
 
     /// Answers a request from the owner of the key `sender`, which need not be in the roster.
     pub async fn handle_guest_request(self: Arc<Self>, method: Method, sender: PublicKey, payload: Bytes) -> Bytes {
@@ -244,15 +174,5 @@ fn is_enrolled(roster: &Roster, public_key: PublicKey) -> DriveResult<bool> {
             Err(DriveError::Forbidden(format!("peer {:?} was removed; join with a new data directory", peer.name)))
         }
         peer => Ok(peer.is_some()),
-    }
-}
-
-/// Refuses a `requested` role that the new peers would not have, since they act with their member's current role.
-fn resolve_role(roster: &Roster, member: &str, requested: Option<Role>) -> DriveResult<Role> {
-    match (find_member(roster, member).and_then(|id| get_current_role(roster, id)), requested) {
-        (Some(current), Some(requested)) if current != requested => Err(DriveError::InvalidRequest(format!(
-            "member {member:?} already has the role {current:?}; omit the role, or change it first"
-        ))),
-        (current, requested) => Ok(current.or(requested).unwrap_or(Role::Writer)),
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Every peer runs a [`Membership`]. It commits roster changes through the commit protocol and performs no I/O itself.
 
+mod admin_calls;
 mod audit;
 mod boot_history;
 mod boot_ids;
@@ -9,6 +10,7 @@ mod boot_registry;
 mod cutover;
 mod divergence;
 mod inbound_sites;
+mod invitations;
 mod joining;
 mod lost_servers;
 mod open_tickets;

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use meshdrive_core::ids::PublicKey;
-use meshdrive_core::interface::{DriveError, DriveResult, RemovalRequest, TicketInfo};
+use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, RemovalRequest, TicketInfo};
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::{RosterChange, TicketTerms, is_same_name};
 
+use crate::membership::admin_calls::AdminCall;
 use crate::membership::reporting::format_peer_names;
 use crate::membership::service::{Membership, describe_unknown_name};
 
@@ -37,9 +38,9 @@ impl Membership {
     }
 
     /// Ends the ticket `id`. The peers that have joined with it stay.
-    pub async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()> {
-        let build_change = |roster: &Roster| {
-            self.check_admin(roster)?;
+    pub async fn revoke_ticket(&self, id: &str, options: impl Into<ChangeOptions>) -> DriveResult<()> {
+        let call = self.begin_call("ticket revocation", &id, options);
+        let build_change = |_: &Roster| {
             let mut tickets = self.roster.list_open_tickets().into_iter().map(|(terms, _)| terms);
             let terms = tickets.find(|terms| format_ticket_id(terms.ticket_key).eq_ignore_ascii_case(id.trim()));
             // A mistaken argument may be the secret ticket itself.
@@ -47,14 +48,15 @@ impl Membership {
                 .ok_or_else(|| describe_unknown_name("open ticket with the ID", &format!("{id:.TICKET_ID_LENGTH$}")))?;
             Ok(Some(RosterChange::ChangeTickets { issued: None, revoked: self.roster.list_revocation_keys(&terms) }))
         };
-        self.commit_change(timeout, build_change).await.map(drop)
+        self.commit_call(call, build_change).await.map(drop)
     }
 
     /// Ends the tickets for the names in `request` that have never been members, and drops those names from it.
     ///
     /// A name without a listed ticket is an error, and then nobody is removed. Its unlisted tickets end all the same,
     /// because the roster cannot tell it from a typing error.
-    pub(crate) async fn revoke_invitations(&self, request: &mut RemovalRequest, timeout: Duration) -> DriveResult<()> {
+    pub(crate) async fn revoke_invitations(&self, request: &mut RemovalRequest, call: AdminCall) -> DriveResult<()> {
+        let AdminCall { request_id, timeout, .. } = call;
         let is_known =
             |roster: &Roster, name: &String| roster.members.iter().any(|member| is_same_name(&member.name, name));
         if request.members.iter().all(|name| is_known(&self.roster.get_roster(), name)) {
@@ -72,7 +74,8 @@ impl Membership {
         };
         let build_change = |_: &Roster| {
             let revoked = Vec::from_iter(names.iter().flat_map(|name| self.roster.list_ticket_keys(name)));
-            Ok((!revoked.is_empty()).then_some(RosterChange::ChangeTickets { issued: None, revoked }))
+            let is_needed = !revoked.is_empty() && self.find_recorded_removal(request_id).is_none();
+            Ok(is_needed.then_some(RosterChange::ChangeTickets { issued: None, revoked }))
         };
         self.commit_change(timeout, build_change).await?;
         unknown_names.first().map_or(Ok(()), |name| {
@@ -81,15 +84,5 @@ impl Membership {
             );
             Err(DriveError::NotFound { detail, version: None })
         })
-    }
-
-    /// Records a new ticket, and ends those that have expired by `now`, in seconds since 1970.
-    pub(crate) async fn record_ticket(&self, terms: &TicketTerms, now: i64, timeout: Duration) -> DriveResult<()> {
-        let build_change = |_: &Roster| {
-            let expired = self.roster.list_open_tickets().into_iter().filter(|(terms, _)| terms.expires_at < now);
-            let revoked = expired.map(|(terms, _)| terms.ticket_key).collect();
-            Ok(Some(RosterChange::ChangeTickets { issued: Some(terms.clone()), revoked }))
-        };
-        self.commit_change(timeout, build_change).await.map(drop)
     }
 }

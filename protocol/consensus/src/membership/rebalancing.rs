@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use meshdrive_core::ids::Slot;
-use meshdrive_core::interface::{DriveError, DriveResult};
+use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::{RosterChange, find_peer};
@@ -22,13 +22,18 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 
 impl Membership {
     /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
-    pub async fn set_draining(&self, peer: &str, is_draining: bool, timeout: Duration) -> DriveResult<()> {
+    pub async fn set_draining(
+        &self,
+        peer: &str,
+        is_draining: bool,
+        options: impl Into<ChangeOptions>,
+    ) -> DriveResult<()> {
+        let call = self.begin_call("draining", &(peer, is_draining), options);
         let build_change = |roster: &Roster| {
-            self.check_admin(roster)?;
             let peer = find_peer(roster, peer).ok_or_else(|| describe_unknown_name("peer", peer))?;
             Ok((peer.is_draining != is_draining).then(|| RosterChange::SetDraining(vec![peer.id], is_draining)))
         };
-        self.commit_change(timeout, build_change).await.map(drop)
+        self.commit_call(call, build_change).await.map(drop)
     }
 
     pub(crate) fn is_roster_acceptor(&self) -> bool {

@@ -1,13 +1,12 @@
 //! Recovers the drive from its surviving servers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use meshdrive_core::certificate::{CertifiedRecord, SignedVote, compute_vote_digest};
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{Ballot, PeerId, RequestId};
-use meshdrive_core::interface::{DriveError, DriveResult, KeyRotation, RecoveryRequest, RemovalRequest};
+use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, KeyRotation, RecoveryRequest, RemovalRequest};
 use meshdrive_core::record::{Record, RecordKind};
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::{Recovery, RosterChange, keeps_quorum};
@@ -40,12 +39,16 @@ impl Membership {
     pub async fn recover_drive(
         self: &Arc<Self>,
         request: RecoveryRequest,
-        timeout: Duration,
+        options: impl Into<ChangeOptions>,
     ) -> DriveResult<KeyRotation> {
+        let call = self.begin_call("recovery call", &request, options);
         let request = RemovalRequest { peers: request.lost_servers, ..RemovalRequest::default() };
         Self::check_name_count(&request)?;
-        let roster = self.commit_recovery(&request, RequestId(self.environment.generate_bytes())).await?;
-        self.wait_for_cutover(&roster, timeout).await
+        self.commit_recovery(&request, call.request_id).await?;
+        if call.is_keyed && self.roster.find_request(call.request_id).is_none() {
+            self.commit_call(call, |_| Ok(None)).await?;
+        }
+        self.wait_for_cutover(&self.roster.get_roster(), call.timeout).await
     }
 
     /// Returns a roster in which a recovery has removed the servers of `request`. A new record gets `request_id`.
@@ -56,6 +59,9 @@ impl Membership {
     ) -> DriveResult<Arc<Roster>> {
         for _ in 0..MAX_ATTEMPTS {
             let roster = self.roster.get_roster();
+            if self.roster.find_request(request_id).is_some() {
+                return Ok(roster);
+            }
             let Some(recovery) = self.plan_recovery(&roster, request)? else { return Ok(roster) };
             match self.decide_recovery(&roster, recovery, request, request_id).await {
                 Err(error) if self.roster.get_roster().version == roster.version => return Err(error),

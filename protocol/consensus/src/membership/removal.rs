@@ -1,69 +1,64 @@
 //! Takes access away: removal of members and peers, and changes of role.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::ids::{MemberId, RequestId};
-use meshdrive_core::interface::{DriveError, DriveResult, KeyRotation, RemovalRequest};
+use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, KeyRotation, RemovalRequest};
 use meshdrive_core::roster::{Role, Roster};
 use meshdrive_roster::{Removal, RosterChange, Rotation, find_member, get_current_role, is_same_name, revokes_writing};
 
+use crate::membership::admin_calls::AdminCall;
 use crate::membership::inbound_sites::{are_sites_disconnected, has_inbound_server};
 use crate::membership::service::{Membership, convert_roster_error, describe_unknown_name};
-use crate::paxos::CommitRequest;
 
 /// Bounds the work of resolving one request.
 const MAX_NAME_COUNT: usize = 5_000;
 
 impl Membership {
     /// Changes the role of `member`. Revoking write permission rotates the key, and returns after the cutover.
-    pub async fn set_role(self: &Arc<Self>, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation> {
+    pub async fn set_role(
+        self: &Arc<Self>,
+        member: &str,
+        role: Role,
+        options: impl Into<ChangeOptions>,
+    ) -> DriveResult<KeyRotation> {
+        let call = self.begin_call("role", &(member, role), options);
         let build_change = |roster: &Roster| {
-            self.check_admin(roster)?;
             let id = find_member(roster, member).ok_or_else(|| describe_unknown_name("member", member))?;
             let rotation = revokes_writing(roster, id, role)
                 .then(|| self.create_rotation(roster, &Removal::default()))
                 .transpose()?;
             Ok((get_current_role(roster, id) != Some(role)).then_some(RosterChange::SetRole(id, role, rotation)))
         };
-        let roster = self.commit_change(timeout, build_change).await?;
-        match role {
-            Role::Reader => self.wait_for_cutover(&roster, timeout).await,
-            Role::Writer | Role::Admin => Ok(KeyRotation { key_version: roster.key_version }),
+        let record = self.commit_call(call, build_change).await?;
+        let roster = self.roster.get_roster();
+        if role == Role::Reader {
+            self.wait_for_cutover(&roster, call.timeout).await?;
         }
+        // A roster record names the key version of the roster that it changes.
+        let next_record = record.and_then(|record| self.roster.get_record(record.slot + 1));
+        Ok(KeyRotation { key_version: next_record.map_or(roster.key_version, |record| record.key_version) })
     }
 
     /// Removes members and peers in one key rotation, and returns after the cutover. If servers must be drained first,
     /// an earlier rotation locks the members and laptops out at once.
     ///
-    /// Once recorded, a removal finishes without this peer. Repeating the request waits for it again.
+    /// Once recorded, a removal finishes without this peer. Repeating the request waits for it again. With the same
+    /// idempotency key, it waits for those that the first call resolved, also if others have taken their names since.
     pub async fn remove_access(
         self: &Arc<Self>,
-        request: RemovalRequest,
-        timeout: Duration,
-    ) -> DriveResult<KeyRotation> {
-        self.remove_access_with_key(request, None, timeout).await
-    }
-
-    /// Like [`Self::remove_access`]. A repetition with the same `idempotency_key` waits for the members and peers that
-    /// the first call resolved, also if others have taken their names since.
-    pub async fn remove_access_with_key(
-        self: &Arc<Self>,
         mut request: RemovalRequest,
-        idempotency_key: Option<&str>,
-        timeout: Duration,
+        options: impl Into<ChangeOptions>,
     ) -> DriveResult<KeyRotation> {
         Self::check_name_count(&request)?;
-        let request_id = self.derive_request_id(&request, idempotency_key);
+        let call @ AdminCall { request_id, timeout, .. } = self.begin_call("removal", &request, options);
         if self.find_recorded_removal(request_id).is_none() {
-            self.revoke_invitations(&mut request, timeout).await?;
+            self.revoke_invitations(&mut request, call).await?;
             if request.lost {
                 self.declare_lost(&mut request, request_id, timeout).await?;
             }
-            let is_keyed = idempotency_key.is_some();
-            self.record_removal(&request, request_id, is_keyed, timeout).await.map_err(|error| match error {
+            self.record_removal(&request, call).await.map_err(|error| match error {
                 // The statement that the servers are lost is already in effect.
                 DriveError::Unavailable(_) if request.lost => DriveError::OutcomeUnknown,
                 error => error,
@@ -74,31 +69,21 @@ impl Membership {
         self.wait_for_cutover(&roster, timeout).await
     }
 
-    fn derive_request_id(&self, request: &RemovalRequest, idempotency_key: Option<&str>) -> RequestId {
-        let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
-        let derive_id = |key| truncate_hash(hash_value("removal", &(member, key, request)));
-        RequestId(idempotency_key.map_or_else(|| self.environment.generate_bytes(), derive_id))
-    }
-
     pub(crate) fn find_recorded_removal(&self, request_id: RequestId) -> Option<Removal> {
-        match RosterChange::from_record(&*self.roster.find_request(request_id)?).ok()?? {
-            RosterChange::BeginRemoval(removal)
-            | RosterChange::LockOut(removal, _)
-            | RosterChange::Remove(removal, _) => Some(removal),
-            RosterChange::Recover(recovery) => Some(recovery.removal),
+        match RosterChange::from_record(&*self.roster.find_request(request_id)?).ok()? {
+            Some(
+                RosterChange::BeginRemoval(removal)
+                | RosterChange::LockOut(removal, _)
+                | RosterChange::Remove(removal, _),
+            ) => Some(removal),
+            Some(RosterChange::Recover(recovery)) => Some(recovery.removal),
             _ => Some(Removal::default()),
         }
     }
 
-    /// Commits the first record of the removal under `request_id`. If everyone in `request` is removed already, that
-    /// record changes nothing, and is needed only if the request `is_keyed`.
-    async fn record_removal(
-        &self,
-        request: &RemovalRequest,
-        request_id: RequestId,
-        is_keyed: bool,
-        timeout: Duration,
-    ) -> DriveResult<()> {
+    /// Commits the first record of the removal.
+    async fn record_removal(&self, request: &RemovalRequest, call: AdminCall) -> DriveResult<()> {
+        let AdminCall { request_id, timeout, .. } = call;
         if !request.members.is_empty() {
             let build_change = |roster: &Roster| {
                 let change = self.plan_ticket_revocation(roster, request)?;
@@ -113,13 +98,13 @@ impl Membership {
             }
             let lockout = removal.select_lockout(roster);
             Ok(match (removal.is_empty(), removal.list_servers(roster).is_empty()) {
-                (true, _) => is_keyed.then(|| RosterChange::ChangeTickets { issued: None, revoked: Vec::new() }),
+                (true, _) => None,
                 (false, true) => Some(RosterChange::Remove(removal.clone(), self.create_rotation(roster, &removal)?)),
                 (false, false) if lockout.is_empty() => Some(RosterChange::BeginRemoval(removal)),
                 (false, false) => Some(RosterChange::LockOut(removal, self.create_rotation(roster, &lockout)?)),
             })
         };
-        self.commit_request(CommitRequest { request_id, ..self.build_request(timeout) }, build_change).await.map(drop)
+        self.commit_call(call, build_change).await.map(drop)
     }
 
     /// Revokes the tickets for those members of `request` that were removed earlier and invited again. The rotation

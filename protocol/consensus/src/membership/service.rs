@@ -74,6 +74,7 @@ impl Membership {
         membership.serve_boot_registry();
         membership.serve_wall_time();
         membership.serve_recovery();
+        membership.serve_tickets();
         membership.serve_record_lookups();
         membership.serve_catch_up_state();
         membership.environment.spawn(membership.clone().time_rotations());
@@ -100,6 +101,15 @@ impl Membership {
     ) -> DriveResult<Arc<Roster>> {
         let build_draft =
             |context: &BuildContext| self.build_draft(context, &build_change(&context.roster)?.ok_or(None)?);
+        self.commit_draft(request, build_draft).await
+    }
+
+    /// Commits the result of `build_draft`, unless the log has the ID of `request`, and returns the resulting roster.
+    pub(crate) async fn commit_draft(
+        &self,
+        request: CommitRequest,
+        build_draft: impl FnMut(&BuildContext) -> Result<Draft, Refusal> + Send,
+    ) -> DriveResult<Arc<Roster>> {
         let timeout = request.timeout;
         let roster = self.convert_outcome(self.consensus.proposer.commit_with(request, build_draft).await)?;
         let replication = self.environment.run_with_timeout(timeout, self.consensus.proposer.replicate_roster());

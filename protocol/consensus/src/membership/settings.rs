@@ -1,10 +1,8 @@
 //! Changes the settings of the drive, of a site and of a peer, and purges versions.
 
-use std::time::Duration;
-
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::ids::{FileKey, Version};
-use meshdrive_core::interface::{DriveResult, DriveSettings, SettingsChange};
+use meshdrive_core::interface::{ChangeOptions, DriveResult, DriveSettings, SettingsChange};
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::{RosterChange, SiteSettings, find_site, is_same_name};
 
@@ -18,14 +16,14 @@ impl Membership {
     }
 
     /// Commits `change`, unless it is in effect.
-    pub async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()> {
-        self.read_roster_as_admin(timeout).await?;
+    pub async fn change_settings(&self, change: SettingsChange, options: impl Into<ChangeOptions>) -> DriveResult<()> {
+        let call = self.begin_call("settings", &change, options);
         let build_change = |roster: &Roster| {
             let change = convert_change(roster, &change)?;
             change.iter().try_for_each(|change| self.check_inbound_change(roster, change))?;
             Ok(change)
         };
-        self.commit_change(timeout, build_change).await.map(drop)
+        self.commit_call(call, build_change).await.map(drop)
     }
 
     /// Ends the retention period of `version`, which must be superseded.
@@ -34,13 +32,13 @@ impl Membership {
         file_key: FileKey,
         root: TreeRoot,
         version: Version,
-        timeout: Duration,
+        options: impl Into<ChangeOptions>,
     ) -> DriveResult<()> {
-        self.read_roster_as_admin(timeout).await?;
+        let call = self.begin_call("purge", &(file_key, version), options);
         let build_change = |roster: &Roster| {
             Ok((!roster.is_purged(file_key, root, version)).then_some(RosterChange::Purge(file_key, root, version)))
         };
-        self.commit_change(timeout, build_change).await.map(drop)
+        self.commit_call(call, build_change).await.map(drop)
     }
 }
 

@@ -12,7 +12,7 @@ use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::content::NoContent;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{BootId, PeerId};
-use meshdrive_core::interface::{DriveResult, RemovalRequest};
+use meshdrive_core::interface::{ChangeOptions, DriveResult, RemovalRequest};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_core::signing::{Identity, Signer};
@@ -209,6 +209,10 @@ impl Drive {
 }
 
 /// Returns real keys, because the simulator's signer cannot verify the signature of a ticket's key.
+pub fn create_keyed_options(key: &str, timeout: Duration) -> ChangeOptions {
+    ChangeOptions { idempotency_key: Some(key.to_owned()), timeout }
+}
+
 pub fn create_identity(id: u32) -> Identity {
     Identity::from_seed(derive_grant_seed(PeerId(id)))
 }

@@ -10,7 +10,7 @@ use meshdrive_core::signing::Signer;
 use meshdrive_roster::testing::create_peer_spec;
 use meshdrive_roster::{JoinRequest, PeerSpec, TicketTerms};
 
-use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER, create_identity, create_request};
+use crate::fixture::{ADMIN, Drive, TIMEOUT, WRITER, create_identity, create_keyed_options, create_request};
 
 const TTL: Duration = Duration::from_secs(300);
 
@@ -123,7 +123,7 @@ fn removal_that_is_repeated_with_its_key_spares_a_new_bearer_of_the_name() {
     let drive = Drive::start(5);
     let remove_writer = |key| {
         let request = RemovalRequest { members: vec!["member-1".to_owned()], ..RemovalRequest::default() };
-        let removal = drive.get_membership(ADMIN).remove_access_with_key(request, Some(key), TIMEOUT);
+        let removal = drive.get_membership(ADMIN).remove_access(request, create_keyed_options(key, TIMEOUT));
         drive.simulation.block_on(removal).unwrap().key_version
     };
     assert_eq!(remove_writer("first"), 2);
@@ -138,7 +138,9 @@ fn keyed_removal_that_found_nobody_spares_a_later_bearer_of_the_name() {
     assert_eq!(drive.remove_members(ADMIN, &[WRITER], false), Ok(2));
     let remove_writer = || {
         let request = create_request(&[WRITER], false);
-        drive.simulation.block_on(drive.get_membership(ADMIN).remove_access_with_key(request, Some("key"), TIMEOUT))
+        drive
+            .simulation
+            .block_on(drive.get_membership(ADMIN).remove_access(request, create_keyed_options("key", TIMEOUT)))
     };
     assert_eq!(remove_writer().unwrap().key_version, 2);
     enrol_server(&drive, &invite_servers(&drive, ADMIN, "member-1", None).unwrap(), 7).unwrap();
@@ -154,7 +156,9 @@ fn keyed_removal_of_two_of_four_servers_spares_a_replacement() {
         let remove_servers = |timeout| {
             let peers = vec!["peer-4".to_owned(), "peer-5".to_owned()];
             let request = RemovalRequest { members: Vec::new(), peers, lost: true };
-            drive.simulation.block_on(drive.get_membership(ADMIN).remove_access_with_key(request, Some("key"), timeout))
+            drive
+                .simulation
+                .block_on(drive.get_membership(ADMIN).remove_access(request, create_keyed_options("key", timeout)))
         };
         assert_eq!(remove_servers(first_timeout).is_ok(), first_timeout == TIMEOUT);
         drive.simulation.run_for(TIMEOUT);

@@ -3,6 +3,7 @@
 
 mod divergence;
 mod fixture;
+mod idempotency;
 mod joining;
 mod lost_servers;
 mod readiness;

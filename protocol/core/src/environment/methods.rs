@@ -135,6 +135,7 @@ declare_methods! {
     807 REGISTER_BOOT: Servers,
     808 LIST_BOOTS: Servers,
     810 PROPOSE_RECOVERY: Writers,
+    850 FETCH_TICKET: Writers,
 
     // blocks::repair
     900 COPY_REPLICA: Servers,

@@ -37,22 +37,13 @@ pub trait Administration: Send + Sync {
     /// Returns the peers that are not removed.
     async fn list_peers(&self) -> DriveResult<Vec<PeerInfo>>;
     /// Issues a ticket with which new peers join.
-    async fn create_invitation(&self, request: InvitationRequest, timeout: Duration) -> DriveResult<Invitation>;
+    async fn create_invitation(&self, request: InvitationRequest, options: ChangeOptions) -> DriveResult<Invitation>;
     /// Changes the role of `member`. Revoking write permission rotates the drive key.
-    async fn set_role(&self, member: &str, role: Role, timeout: Duration) -> DriveResult<KeyRotation>;
+    async fn set_role(&self, member: &str, role: Role, options: ChangeOptions) -> DriveResult<KeyRotation>;
     /// Removes members and peers in one key rotation, and returns when the cutover is complete.
-    async fn remove_access(&self, request: RemovalRequest, timeout: Duration) -> DriveResult<KeyRotation> {
-        self.remove_access_with_key(request, None, timeout).await
-    }
-    /// Like [`Self::remove_access`]. A repetition with the same `idempotency_key` spares later bearers of the names.
-    async fn remove_access_with_key(
-        &self,
-        request: RemovalRequest,
-        idempotency_key: Option<String>,
-        timeout: Duration,
-    ) -> DriveResult<KeyRotation>;
+    async fn remove_access(&self, request: RemovalRequest, options: ChangeOptions) -> DriveResult<KeyRotation>;
     /// Continues the drive without servers that were a quorum of some shards. Saves that only they had are lost.
-    async fn recover_drive(&self, request: RecoveryRequest, timeout: Duration) -> DriveResult<KeyRotation>;
+    async fn recover_drive(&self, request: RecoveryRequest, options: ChangeOptions) -> DriveResult<KeyRotation>;
     /// Lists the directory at `path`. A file is available only if the live servers have a replica of its newest version.
     /// One that is not keeps its version if this peer has it in its cache.
     async fn list_replicas(&self, path: &DrivePath, page: PageRequest, timeout: Duration)
@@ -60,15 +51,15 @@ pub trait Administration: Send + Sync {
     /// Returns the drive's settings.
     async fn get_settings(&self) -> DriveResult<DriveSettings>;
     /// Changes the settings of the drive, a site or a peer.
-    async fn change_settings(&self, change: SettingsChange, timeout: Duration) -> DriveResult<()>;
+    async fn change_settings(&self, change: SettingsChange, options: ChangeOptions) -> DriveResult<()>;
     /// Returns the tickets with which peers can still join.
     async fn list_tickets(&self, timeout: Duration) -> DriveResult<Vec<TicketInfo>>;
     /// Ends the ticket `id`.
-    async fn revoke_ticket(&self, id: &str, timeout: Duration) -> DriveResult<()>;
+    async fn revoke_ticket(&self, id: &str, options: ChangeOptions) -> DriveResult<()>;
     /// Returns one page of the changes of the membership and the settings.
     async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage>;
     /// Ends the retention period of a superseded version.
-    async fn purge_version(&self, path: &DrivePath, version: u64, timeout: Duration) -> DriveResult<()>;
+    async fn purge_version(&self, path: &DrivePath, version: u64, options: ChangeOptions) -> DriveResult<()>;
     /// Asks a quorum for the newest note of this member's request for `path` with the idempotency key in `options`.
     ///
     /// A request of many writes stores its progress in notes. Only a peer's own process can reach them.
@@ -86,9 +77,30 @@ pub trait Administration: Send + Sync {
         self.read_request_note(path, options).await.map(drop)
     }
     /// Starts or cancels the transfer of the shards and replicas of the server `peer` to other servers.
-    async fn set_draining(&self, peer: &str, draining: bool, timeout: Duration) -> DriveResult<()>;
+    async fn set_draining(&self, peer: &str, draining: bool, options: ChangeOptions) -> DriveResult<()>;
     /// Ends the lease of `path`, whoever holds it. `options` gives the idempotency key and the timeout.
     async fn break_lease(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<()>;
+}
+
+/// The options of a change of the membership or the settings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChangeOptions {
+    /// A retry with this key and the same arguments, through any peer of the same member, changes nothing further.
+    pub idempotency_key: Option<String>,
+    /// The longest wait without progress.
+    pub timeout: Duration,
+}
+
+impl From<Duration> for ChangeOptions {
+    fn from(timeout: Duration) -> Self {
+        Self { idempotency_key: None, timeout }
+    }
+}
+
+impl From<WriteOptions> for ChangeOptions {
+    fn from(WriteOptions { idempotency_key, timeout, .. }: WriteOptions) -> Self {
+        Self { idempotency_key, timeout }
+    }
 }
 
 /// One peer's view of itself and of the drive.

@@ -1,16 +1,16 @@
 //! Removals, demotions, joins and replacements of acceptors, concurrent with each other and with all faults.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{RemoteHandle, join_all};
+use futures::future::{RemoteHandle, join, join_all};
 use meshdrive_consensus::membership::Ticket;
 use meshdrive_consensus::paxos::{CommitRequest, Draft, LeaseClaim};
 use meshdrive_core::ids::{PeerId, RequestId};
-use meshdrive_core::interface::{DriveError, DriveResult, InvitationRequest, RemovalRequest};
+use meshdrive_core::interface::{ChangeOptions, DriveError, DriveResult, InvitationRequest, RemovalRequest};
 use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_core::roster::{AcceptorSet, PeerKind, Role, Roster, Shard};
 use meshdrive_roster::RosterChange;
@@ -34,6 +34,8 @@ pub struct Administrator {
     leaving_servers: Mutex<BTreeSet<PeerId>>,
     /// The kind of the joining peer, until its join begins.
     joining_kind: Mutex<Option<PeerKind>>,
+    /// For each member whose role has been changed, whether its demotion is temporary.
+    demotions: Mutex<BTreeMap<String, bool>>,
 }
 
 impl Administrator {
@@ -44,6 +46,7 @@ impl Administrator {
             cluster: cluster.clone(),
             leaving_servers: Mutex::new(cluster.plan.expendable_server.into_iter().collect()),
             joining_kind: Mutex::new(Some(world.generate_choice(&[PeerKind::Server, PeerKind::Laptop]))),
+            demotions: Mutex::default(),
         });
         let mix = world.generate_mix(cluster.plan.profile.changes);
         let changes =
@@ -90,6 +93,10 @@ impl Administrator {
                 };
                 self.repeat_until_success(drain).await;
             }
+            _ if self.demotions.lock().get(&member) == Some(&true) => {}
+            _ if *self.demotions.lock().entry(member.clone()).or_insert_with(|| world.generate_bool(0.25)) => {
+                self.demote_temporarily(member).await;
+            }
             _ => {
                 let demote = async move |services: Arc<Services>| {
                     services.membership.set_role(&member, Role::Reader, CALL_TIMEOUT).await
@@ -101,6 +108,42 @@ impl Administrator {
         }
         tracing::info!(?change, %peer, "change returns");
         world.release_held_messages();
+    }
+
+    /// Promotes `member` again as soon as its demotion is recorded, and then repeats the demotion with its key.
+    async fn demote_temporarily(&self, member: String) {
+        let cluster = &self.cluster;
+        let set_role = async |role: Role| {
+            let idempotency_key = Some(format!("{role:?}"));
+            let (member, options) = (member.clone(), ChangeOptions { idempotency_key, timeout: CALL_TIMEOUT });
+            let call = async move |services: Arc<Services>| services.membership.set_role(&member, role, options).await;
+            self.repeat_until_success(call).await
+        };
+        let count_demotions = || {
+            let roster = cluster.find_newest_roster();
+            let roles = roster.members.iter().filter(|other| other.name == member).flat_map(|member| &member.roles);
+            // A lockout makes the member a reader too, and a removal follows it.
+            let roles = Vec::from_iter(roles.map(|(_, role)| *role));
+            let is_leaving = roles.contains(&None) || !roster.locked_out_members.is_empty();
+            (!is_leaving).then(|| roles.iter().filter(|role| **role == Some(Role::Reader)).count())
+        };
+        let promote = async {
+            while count_demotions() == Some(0) {
+                cluster.world.sleep(RETRY_DELAY).await;
+            }
+            count_demotions()?;
+            set_role(Role::Writer).await
+        };
+        join(set_role(Role::Reader), promote).await;
+        if count_demotions().is_some() {
+            set_role(Role::Reader).await;
+        }
+        cluster.checker.add_count("temporary demotions", 1);
+        let count = count_demotions().unwrap_or(1);
+        cluster.checker.check(|_| {
+            ensure!(count == 1, RequestAppliesOnce, "one keyed request has demoted {member} {count} times");
+            Ok(())
+        });
     }
 
     /// Returns whether enough servers stay if `peers` leave too, and if so counts them as leaving.

@@ -20,6 +20,16 @@ use crate::api::error::ApiResult;
 use crate::api::extract::{JsonBody, Name, Parsed};
 use crate::api::{Backend, generate_openapi};
 
+/// The header of every change of the membership or the settings.
+#[derive(utoipa::IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "only the OpenAPI document uses it")]
+pub struct KeyHeader {
+    /// A retry with the same key and arguments, through any peer of the same member, changes nothing further.
+    #[param(rename = "Idempotency-Key", nullable = false, min_length = 1)]
+    idempotency_key: Option<String>,
+}
+
 /// Describe this peer and its view of the drive
 #[utoipa::path(
     get, path = "/v1/status", tag = "status", responses((status = OK, description = "The status", body = Status))
@@ -85,45 +95,45 @@ pub async fn list_members(State(backend): State<Backend>) -> ApiResult<Json<Memb
 /// Remove a member and rotate the drive key (admin only)
 #[utoipa::path(
     delete, path = "/v1/members/{name}", tag = "membership",
-    params(("name" = String, Path), ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1)),
+    params(("name" = String, Path), KeyHeader),
     responses((status = OK, description = "The key cutover is complete", body = KeyRotation))
 )]
 pub async fn remove_member(
     State(backend): State<Backend>,
     Name(member): Name,
-    Parsed(WriteOptions { idempotency_key, timeout, .. }): Parsed<WriteOptions>,
+    Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<KeyRotation>> {
     let request = RemovalRequest { members: vec![member], ..RemovalRequest::default() };
-    Ok(Json(backend.administration.remove_access_with_key(request, idempotency_key, timeout).await?))
+    Ok(Json(backend.administration.remove_access(request, options.into()).await?))
 }
 
 /// Remove several members and peers in one key rotation (admin only)
 #[utoipa::path(
     post, path = "/v1/removals", tag = "membership", request_body = RemovalRequest,
-    params(("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1)),
+    params(KeyHeader),
     responses((status = OK, description = "The key cutover is complete", body = KeyRotation))
 )]
 pub async fn remove_access(
     State(backend): State<Backend>,
-    Parsed(WriteOptions { idempotency_key, timeout, .. }): Parsed<WriteOptions>,
+    Parsed(options): Parsed<WriteOptions>,
     JsonBody(request): JsonBody<RemovalRequest>,
 ) -> ApiResult<Json<KeyRotation>> {
-    Ok(Json(backend.administration.remove_access_with_key(request, idempotency_key, timeout).await?))
+    Ok(Json(backend.administration.remove_access(request, options.into()).await?))
 }
 
 /// Recover the drive after the loss of too many servers (admin only)
 ///
 /// Saves that only the lost servers had are undone. Repeating the request waits for the same recovery.
 #[utoipa::path(
-    post, path = "/v1/recoveries", tag = "membership", request_body = RecoveryRequest,
+    post, path = "/v1/recoveries", tag = "membership", request_body = RecoveryRequest, params(KeyHeader),
     responses((status = OK, description = "The other servers have taken over", body = KeyRotation))
 )]
 pub async fn recover_drive(
     State(backend): State<Backend>,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
     JsonBody(request): JsonBody<RecoveryRequest>,
 ) -> ApiResult<Json<KeyRotation>> {
-    Ok(Json(backend.administration.recover_drive(request, timeout).await?))
+    Ok(Json(backend.administration.recover_drive(request, options.into()).await?))
 }
 
 /// List a directory by what the live servers hold
@@ -146,16 +156,16 @@ pub async fn list_replicas(
 ///
 /// Revoking write permission rotates the drive key.
 #[utoipa::path(
-    put, path = "/v1/members/{name}/role", tag = "membership", params(("name" = String, Path)),
+    put, path = "/v1/members/{name}/role", tag = "membership", params(("name" = String, Path), KeyHeader),
     request_body = RoleChange, responses((status = OK, description = "The role is in effect", body = KeyRotation))
 )]
 pub async fn set_role(
     State(backend): State<Backend>,
     Name(member): Name,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
     JsonBody(change): JsonBody<RoleChange>,
 ) -> ApiResult<Json<KeyRotation>> {
-    Ok(Json(backend.administration.set_role(&member, change.role, timeout).await?))
+    Ok(Json(backend.administration.set_role(&member, change.role, options.into()).await?))
 }
 
 /// List the peers
@@ -168,41 +178,41 @@ pub async fn list_peers(State(backend): State<Backend>) -> ApiResult<Json<PeerLi
 
 /// Start moving a server's shards and replicas to other servers (admin only)
 #[utoipa::path(
-    put, path = "/v1/peers/{name}/drain", tag = "membership", params(("name" = String, Path)),
+    put, path = "/v1/peers/{name}/drain", tag = "membership", params(("name" = String, Path), KeyHeader),
     responses((status = OK, description = "The server is draining", body = EmptyReply))
 )]
 pub async fn start_drain(
     State(backend): State<Backend>,
     Name(peer): Name,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<EmptyReply>> {
-    backend.administration.set_draining(&peer, true, timeout).await?;
+    backend.administration.set_draining(&peer, true, options.into()).await?;
     Ok(Json(EmptyReply {}))
 }
 
 /// Let a draining server take shards and replicas again (admin only)
 #[utoipa::path(
-    delete, path = "/v1/peers/{name}/drain", tag = "membership", params(("name" = String, Path)),
+    delete, path = "/v1/peers/{name}/drain", tag = "membership", params(("name" = String, Path), KeyHeader),
     responses((status = OK, description = "The server is not draining", body = EmptyReply))
 )]
 pub async fn cancel_drain(
     State(backend): State<Backend>,
     Name(peer): Name,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<EmptyReply>> {
-    backend.administration.set_draining(&peer, false, timeout).await?;
+    backend.administration.set_draining(&peer, false, options.into()).await?;
     Ok(Json(EmptyReply {}))
 }
 
 /// Issue a ticket with which new peers join (admin only)
 #[utoipa::path(
-    post, path = "/v1/invitations", tag = "membership", request_body = InvitationRequest,
+    post, path = "/v1/invitations", tag = "membership", request_body = InvitationRequest, params(KeyHeader),
     responses((status = OK, description = "The ticket", body = Invitation))
 )]
 pub async fn create_invitation(
     State(backend): State<Backend>,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
     JsonBody(request): JsonBody<InvitationRequest>,
 ) -> ApiResult<Json<Invitation>> {
-    Ok(Json(backend.administration.create_invitation(request, timeout).await?))
+    Ok(Json(backend.administration.create_invitation(request, options.into()).await?))
 }

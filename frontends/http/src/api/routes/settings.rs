@@ -6,11 +6,12 @@ use axum::Json;
 use axum::extract::State;
 use meshdrive_client::trees::list_earlier_encryptions;
 use meshdrive_client::wire::{EmptyReply, PageQuery, PurgeRequest, TicketList};
-use meshdrive_core::interface::{AuditPage, DriveSettings, PageRequest, SettingsChange};
+use meshdrive_core::interface::{AuditPage, DriveSettings, PageRequest, SettingsChange, WriteOptions};
 
 use crate::api::Backend;
 use crate::api::error::ApiResult;
 use crate::api::extract::{JsonBody, Name, Parsed};
+use crate::api::routes::administration::KeyHeader;
 
 /// Read the drive's settings
 #[utoipa::path(
@@ -23,15 +24,15 @@ pub async fn get_settings(State(backend): State<Backend>) -> ApiResult<Json<Driv
 
 /// Change the settings of the drive, a site or a peer (admin only)
 #[utoipa::path(
-    patch, path = "/v1/settings", tag = "membership", request_body = SettingsChange,
+    patch, path = "/v1/settings", tag = "membership", request_body = SettingsChange, params(KeyHeader),
     responses((status = OK, description = "The change is saved", body = EmptyReply))
 )]
 pub async fn change_settings(
     State(backend): State<Backend>,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
     JsonBody(change): JsonBody<SettingsChange>,
 ) -> ApiResult<Json<EmptyReply>> {
-    backend.administration.change_settings(change, timeout).await?;
+    backend.administration.change_settings(change, options.into()).await?;
     Ok(Json(EmptyReply {}))
 }
 
@@ -49,15 +50,15 @@ pub async fn list_tickets(
 
 /// Revoke a ticket (admin only)
 #[utoipa::path(
-    delete, path = "/v1/tickets/{name}", tag = "membership", params(("name" = String, Path, description = "The ticket's ID")),
+    delete, path = "/v1/tickets/{name}", tag = "membership", params(("name" = String, Path, description = "The ticket's ID"), KeyHeader),
     responses((status = OK, description = "No further peer can join with it", body = EmptyReply))
 )]
 pub async fn revoke_ticket(
     State(backend): State<Backend>,
     Name(id): Name,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Json<EmptyReply>> {
-    backend.administration.revoke_ticket(&id, timeout).await?;
+    backend.administration.revoke_ticket(&id, options.into()).await?;
     Ok(Json(EmptyReply {}))
 }
 
@@ -75,20 +76,20 @@ pub async fn list_audit_events(
 
 /// End the retention period of a superseded version (admin only)
 #[utoipa::path(
-    post, path = "/v1/purges", tag = "membership", request_body = PurgeRequest,
+    post, path = "/v1/purges", tag = "membership", request_body = PurgeRequest, params(KeyHeader),
     responses((status = OK, description = "The version can no longer be read or restored", body = EmptyReply))
 )]
 pub async fn purge_version(
     State(backend): State<Backend>,
-    Parsed(timeout): Parsed<Duration>,
+    Parsed(options): Parsed<WriteOptions>,
     JsonBody(request): JsonBody<PurgeRequest>,
 ) -> ApiResult<Json<EmptyReply>> {
     let PurgeRequest { path, version } = request;
     // The requested version is last, because a repeated call must still be able to compare the others with it.
     for version in
-        list_earlier_encryptions(&*backend.drive, &path, version, timeout).await?.into_iter().chain([version])
+        list_earlier_encryptions(&*backend.drive, &path, version, options.timeout).await?.into_iter().chain([version])
     {
-        backend.administration.purge_version(&path, version, timeout).await?;
+        backend.administration.purge_version(&path, version, options.clone().into()).await?;
     }
     Ok(Json(EmptyReply {}))
 }
