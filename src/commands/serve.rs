@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Args;
 use meshdrive_core::interface::PeerKind;
-use meshdrive_http::api::{ApiServer, Backend, create_router};
+use meshdrive_http::api::{ApiServer, Backend, Tokens, create_router};
 use meshdrive_node::provision::DataDirectory;
 use meshdrive_node::{Node, set_corruption_handler};
 use meshdrive_platform::task_gate::set_max_task_threads;
@@ -104,7 +104,8 @@ fn release_free_memory() {
 async fn run_until_stopped(directory: DataDirectory, arguments: &ServeArguments) -> Result<()> {
     let mut signals = ShutdownSignals::install_handlers()?;
     let config = directory.config.clone();
-    let server = ApiServer::bind(&directory.path, config.api, &directory.api_token).await?;
+    let tokens = Tokens { api_token: directory.api_token.clone(), files_token: Some(directory.files_token.clone()) };
+    let server = ApiServer::bind(&directory.path, config.api, tokens).await?;
     let webdav_key = directory.identity.derive_grant_seed().derive_key("webdav", &());
     let data_directory = directory.path.clone();
     let node = Node::start(directory).await?;

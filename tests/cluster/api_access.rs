@@ -30,6 +30,42 @@ async fn the_token_protects_every_tcp_route_and_the_socket_is_private() -> Resul
 }
 
 #[tokio::test]
+async fn files_token_of_an_admin_opens_files_and_no_other_write_route() -> Result<()> {
+    let (fleet, colleague, _) = launch_small_fleet().await?;
+    let peer = &fleet.peers[0];
+    let address = peer.spec.api.as_deref().context("the fleet has TCP listeners")?;
+    let token = std::fs::read_to_string(peer.data_directory.join("files-token"))?;
+    let client = Client::from_address(address, Some(&token))?;
+    client.create("file", "x").await?;
+    assert_eq!(read_latest(&client, "file").await?, "x");
+    client.get_status().await?;
+
+    let document = client.build_call::<Value>(Method::GET, "/v1/openapi.json").await?;
+    let mut refusal_count = 0;
+    for (template, operations) in document["paths"].as_object().context("the document has paths")? {
+        for (method, operation) in operations.as_object().context("a path has operations")? {
+            let is_file_operation =
+                ["files", "directories", "leases", "trees"].map(Value::from).contains(&operation["tags"][0]);
+            if method != "get" && !is_file_operation {
+                let call =
+                    client.build_call::<Value>(method.to_uppercase().parse()?, &template.replace(['{', '}'], ""));
+                assert_problem(call.await, 403, "forbidden");
+                refusal_count += 1;
+            }
+        }
+    }
+    assert!(refusal_count >= 12, "{refusal_count} routes were refused");
+    assert_problem(client.build_call::<Value>(Method::GET, "/v1/tickets").await, 403, "forbidden");
+
+    colleague.build_call::<Value>(Method::POST, "/v1/leases/file?ttl_ms=600000").await?;
+    for route in ["/v1/leases/file?force=true", "/v1/leases/file?%66orce=true"] {
+        assert_problem(client.build_call::<Value>(Method::DELETE, route).await, 403, "forbidden");
+    }
+    assert_problem(client.append("file", "y").await, 423, "lease_held");
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_state_directory_holds_plaintext_content_or_names() -> Result<()> {
     const SECRET: &str = "confidential";
     let (fleet, writer, reader) = launch_small_fleet().await?;

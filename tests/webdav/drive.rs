@@ -44,7 +44,7 @@ impl TestDrive {
     }
 
     pub fn create_client(&self, user_agent: &'static str) -> DavClient {
-        let token = self.get_laptop().read_token().unwrap();
+        let token = std::fs::read_to_string(self.get_laptop().data_directory.join("files-token")).unwrap();
         DavClient { client: Client::from_address(self.get_address(), Some(&token)).unwrap(), user_agent }
     }
 

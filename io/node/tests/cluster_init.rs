@@ -63,7 +63,7 @@ fn data_directories_match_the_fleet_file_in_any_spelling() {
         assert_eq!((roster.sites[1].link, roster.sites[1].inbound), (LinkClass::Geo, false));
         assert_eq!([0, 1].map(|id| roster.get_role_at(PeerId(id), 1)), [Some(Role::Admin), Some(Role::Writer)]);
         assert_ne!(server.api_token, laptop.api_token);
-        for secret in ["identity", "api-token"] {
+        for secret in ["identity", "api-token", "files-token"] {
             assert_eq!(fs::metadata(paths[0].join(secret)).unwrap().permissions().mode() & 0o777, 0o600);
         }
     }

@@ -1,34 +1,65 @@
 //! Access control of the TCP listener. The Unix socket relies on its file mode instead.
 
-use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meshdrive_core::interface::DriveError;
 
 use crate::api::error::ApiResult;
+use crate::api::files_token;
 use crate::api::routes::Delivery;
 use crate::api::web::{LinkSigner, create_download_link, render_page};
 
-/// The URL path of WebDAV. Only there is the token also accepted as a Basic password, which a browser would remember.
+/// The URL path of WebDAV. Only there is a token also accepted as a Basic password, which a browser would remember.
 pub const WEBDAV_PREFIX: &str = "/dav";
+
+/// The secrets that a TCP listener accepts.
+#[derive(Clone)]
+pub struct Tokens {
+    /// Permits everything that the peer's member may do.
+    pub api_token: String,
+    /// Permits the operations on files, and reading the status. It can be shared with the users of WebDAV and the page.
+    pub files_token: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Access {
+    Full,
+    Files,
+}
 
 #[derive(Clone, Copy)]
 struct Credentials {
     /// BLAKE3 hashes compare in constant time.
-    token_hash: blake3::Hash,
+    api_token_hash: blake3::Hash,
+    files_token_hash: Option<blake3::Hash>,
     link_signer: LinkSigner,
 }
 
-/// Adds the web page to `router`, and puts every route behind `token`.
-pub fn protect_router(router: Router, token: &str) -> Router {
-    let credentials = Credentials { token_hash: hash_token(token), link_signer: LinkSigner::generate() };
+impl Credentials {
+    fn find_access(&self, token: &str) -> Option<Access> {
+        let hash = hash_token(token);
+        let is_files_token = self.files_token_hash == Some(hash);
+        is_files_token.then_some(Access::Files).or((self.api_token_hash == hash).then_some(Access::Full))
+    }
+}
+
+/// Adds the web page to `router`, and puts every route behind `tokens`.
+pub fn protect_router(router: Router, tokens: &Tokens) -> Router {
+    let credentials = Credentials {
+        api_token_hash: hash_token(&tokens.api_token),
+        files_token_hash: tokens.files_token.as_deref().map(hash_token),
+        link_signer: LinkSigner::generate(),
+    };
     let link_state = (credentials.link_signer, router.clone());
     router
         .route("/", get(render_page))
+        .route("/web/access", get(async |Extension(access): Extension<Access>| Json(access)))
         .route("/web/download-links/{*path}", post(create_download_link).with_state(link_state))
         .layer(middleware::from_fn_with_state(credentials, authorize_request))
 }
@@ -38,19 +69,19 @@ async fn authorize_request(
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let has_token = get_credentials(request.headers(), "bearer").map(hash_token) == Some(credentials.token_hash);
     let is_link = request.method() == Method::GET && credentials.link_signer.is_valid_link(request.uri());
     if is_link {
         // The link will have expired when the browser asks for the rest.
         request.extensions_mut().insert(Delivery::AcrossOutages);
     }
-    let is_authorized = has_token || is_link;
     let is_webdav = request.uri().path().starts_with(WEBDAV_PREFIX);
-    let is_authorized =
-        is_authorized || is_webdav && hash_basic_password(request.headers()) == Some(credentials.token_hash);
+    let password = parse_basic_credentials(request.headers()).filter(|_| is_webdav).map(|(_, password)| password);
+    let token = get_credentials(request.headers(), "bearer").or(password.as_deref());
+    let access = token.and_then(|token| credentials.find_access(token)).or(is_link.then_some(Access::Files));
+    let is_authorized = access.is_some();
     if !is_authorized && is_webdav {
         let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"meshdrive\"")];
-        let detail = "the password is the content of the data directory's api-token file, with any user name\n";
+        let detail = "the password is the content of the data directory's files-token file, with any user name\n";
         return Ok((StatusCode::UNAUTHORIZED, challenge, detail).into_response());
     }
     if !is_authorized && is_page_navigation(&request) {
@@ -58,22 +89,26 @@ async fn authorize_request(
         let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
         return Ok((StatusCode::UNAUTHORIZED, challenge, render_page().await).into_response());
     }
-    if !is_authorized {
-        let detail = "send \"Authorization: Bearer TOKEN\" with the content of the data directory's api-token file";
+    let Some(access) = access else {
+        let detail = "send \"Authorization: Bearer TOKEN\" with the content of the data directory's api-token or files-token file";
         return Err(DriveError::Unauthorized(detail.to_owned()).into());
+    };
+    if access == Access::Files && !files_token::is_permitted(request.method(), request.uri()) {
+        let (method, path) = (request.method(), request.uri().path());
+        return Err(DriveError::Forbidden(format!(
+            "the files token opens only files; {method} {path} needs the API token"
+        ))
+        .into());
     }
     if is_cross_origin(request.headers()) {
         return Err(DriveError::Forbidden("requests from other web origins are not allowed".to_owned()).into());
     }
+    request.extensions_mut().insert(access);
     Ok(next.run(request).await)
 }
 
 fn hash_token(token: &str) -> blake3::Hash {
     blake3::hash(token.trim().as_bytes())
-}
-
-fn hash_basic_password(headers: &HeaderMap) -> Option<blake3::Hash> {
-    parse_basic_credentials(headers).map(|(_, password)| hash_token(&password))
 }
 
 /// Returns the user name and the password of a request with Basic authentication.

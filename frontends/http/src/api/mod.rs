@@ -10,6 +10,7 @@ mod conditions;
 mod content_headers;
 mod error;
 mod extract;
+mod files_token;
 mod fragments;
 mod framing;
 mod limits;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 use meshdrive_core::interface::{Administration, Drive};
 
+pub use self::authorization::Tokens;
 pub(crate) use self::authorization::{WEBDAV_PREFIX, parse_basic_credentials};
 pub(crate) use self::conditions::check_write_conditions;
 pub(crate) use self::content_headers::respond_with_headers;

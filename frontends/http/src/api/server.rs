@@ -20,7 +20,7 @@ use meshdrive_platform::{LocalListener, LocalStream};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
-use crate::api::authorization::protect_router;
+use crate::api::authorization::{Tokens, protect_router};
 use crate::api::fragments::FragmentGuard;
 use crate::api::limits::{MAX_CONCURRENT_REQUESTS, RequestSlots, discard_unread_body, limit_concurrency};
 
@@ -37,7 +37,7 @@ const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
 pub struct ApiServer {
     local_listener: RetryingListener,
     tcp_listener: Option<TcpListener>,
-    token: String,
+    tokens: Tokens,
 }
 
 struct RetryingListener(LocalListener);
@@ -62,10 +62,10 @@ impl Listener for RetryingListener {
 }
 
 impl ApiServer {
-    /// Binds the local socket of `data_directory`, and `tcp_address` for clients that present `token`.
+    /// Binds the local socket of `data_directory`, and `tcp_address` for clients that present one of `tokens`.
     ///
     /// The caller must hold the data directory's lock, because an existing socket is replaced.
-    pub async fn bind(data_directory: &Path, tcp_address: Option<SocketAddr>, token: &str) -> io::Result<Self> {
+    pub async fn bind(data_directory: &Path, tcp_address: Option<SocketAddr>, tokens: Tokens) -> io::Result<Self> {
         let tcp_listener = match tcp_address {
             Some(address) => Some(TcpListener::bind(address).await.map_err(|error| add_address(error, address))?),
             None => None,
@@ -73,7 +73,7 @@ impl ApiServer {
         let local_listener = LocalListener::bind(data_directory)
             .map(RetryingListener)
             .map_err(|error| add_address(error, format_args!("api.sock in {}", data_directory.display())))?;
-        Ok(Self { local_listener, tcp_listener, token: token.to_owned() })
+        Ok(Self { local_listener, tcp_listener, tokens })
     }
 
     /// Serves `router` until the returned future is dropped, which also closes every connection.
@@ -82,16 +82,16 @@ impl ApiServer {
         let Some(tcp_listener) = self.tcp_listener else { return serve_local.await };
         tokio::select! {
             never = serve_local => never,
-            never = serve_tcp(tcp_listener, &self.token, router) => never,
+            never = serve_tcp(tcp_listener, &self.tokens, router) => never,
         }
     }
 }
 
-/// Serves `router` and the web page to clients that present `token`, until the returned future is dropped.
-pub async fn serve_tcp(listener: TcpListener, token: &str, router: Router) -> Infallible {
+/// Serves `router` and the web page to clients that present one of `tokens`, until the returned future is dropped.
+pub async fn serve_tcp(listener: TcpListener, tokens: &Tokens, router: Router) -> Infallible {
     // Setting the option fails only on a connection that is already closed.
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    accept_connections(listener, protect_router(router, token), Some(TCP_IDLE_TIMEOUT)).await
+    accept_connections(listener, protect_router(router, tokens), Some(TCP_IDLE_TIMEOUT)).await
 }
 
 fn add_address(error: io::Error, address: impl std::fmt::Display) -> io::Error {

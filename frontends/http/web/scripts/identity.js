@@ -13,13 +13,19 @@ export let status = null;
 export let members = [];
 /** @type {string | undefined} */
 let role;
+/** @type {"full" | "files" | undefined} What the token permits. */
+let access;
 
 export function isAdmin() {
-  return role === "admin";
+  return role === "admin" && hasFullAccess();
+}
+
+export function hasFullAccess() {
+  return access === "full";
 }
 
 export function canWrite() {
-  return role === "writer" || isAdmin();
+  return role === "writer" || role === "admin";
 }
 
 /** @param {AbortSignal} [signal] */
@@ -29,6 +35,7 @@ export async function refreshIdentity(signal) {
   if (newStatus.roster_version !== status?.roster_version) {
     members = /** @type {MemberList} */ (await callApi("GET", "/v1/members", { signal })).members;
   }
+  access = await callApi("GET", "/web/access", { signal });
   status = newStatus;
   const { drive, member, peer, site, ready, problems } = status;
   role = members.find(({ name }) => name === member)?.role;

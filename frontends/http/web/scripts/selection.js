@@ -3,7 +3,7 @@
 /** @import { TreeEntry } from "#schemas" */
 import { getElement, renderList, setText } from "#scripts/dom.js";
 import { formatCount } from "#scripts/format.js";
-import { canWrite, isAdmin } from "#scripts/identity.js";
+import { canWrite, hasFullAccess, isAdmin } from "#scripts/identity.js";
 import { createButton, showMessage } from "#scripts/messages.js";
 import {
   deleteEntries,
@@ -63,7 +63,7 @@ function listActions(entries) {
     Move: isEditable && (() => beginMove(existing)),
     Delete: isEditable && (() => deleteEntries(existing)),
     "Restore deleted": deleted.length > 0 && canWrite() && (() => undeleteEntries(deleted)),
-    "Keep offline": existing.length > 0 && (() => pinEntries(existing)),
+    "Keep offline": existing.length > 0 && hasFullAccess() && (() => pinEntries(existing)),
     Unlock: leased.length > 0 && isAdmin() && (() => unlockEntries(leased)),
   };
 }
@@ -83,7 +83,9 @@ export function renderSelection(entries) {
     (label) => createButton(label, () => actions[label] && actions[label]()),
     String,
   );
-  const hint = `Select entries to ${canWrite() ? "rename, move, delete or " : ""}keep them offline`;
+  const verbs = [...(canWrite() ? ["rename", "move", "delete"] : []), ...(hasFullAccess() ? ["keep offline"] : [])];
+  const hint =
+    verbs.length > 0 ? `Select entries to ${new Intl.ListFormat("en-GB", { type: "disjunction" }).format(verbs)}` : "";
   setText("selection-hint", labels.length === 0 && entries.length > 0 && !getRoute().at ? hint : "");
   const checked = selected.length > 0 && selected.length === entries.length;
   Object.assign(getElement("select-all"), { checked, indeterminate: selected.length > 0 && !checked });

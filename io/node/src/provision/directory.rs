@@ -21,7 +21,8 @@ use crate::provision::identity::{IDENTITY_FILE, read_identity_file};
 
 /// The servers of the last ticket. Their LAN addresses may be the only way to the first connection.
 const CONTACTS_FILE: &str = "contacts";
-const TOKEN_FILE: &str = "api-token";
+const API_TOKEN_FILE: &str = "api-token";
+const FILES_TOKEN_FILE: &str = "files-token";
 /// Written last, so its presence marks a complete data directory.
 pub(crate) const ROSTER_FILE: &str = "roster";
 const STATE_DIRECTORY: &str = "state";
@@ -48,13 +49,15 @@ pub struct DataDirectory {
     pub genesis: Genesis,
     /// The bearer token of the TCP listener.
     pub api_token: String,
+    /// The token of the TCP listener that opens only files.
+    pub files_token: String,
     /// Whether the roster file is ready for a restart, and must not be refreshed again. Its lock serializes the writes.
     pub(crate) is_roster_file_final: Arc<Mutex<bool>>,
     _lock: DirectoryLock,
 }
 
 impl DataDirectory {
-    /// Locks and reads the data directory at `path`, and creates `state/` and `api-token` if they are missing.
+    /// Locks and reads the data directory at `path`, and creates `state/` and the tokens if they are missing.
     pub fn open(path: &Path) -> Result<Self> {
         ensure!(
             is_provisioned(path)?,
@@ -81,8 +84,8 @@ impl DataDirectory {
             peer.kind,
             peer.name
         );
-        let api_token = read_or_create_token(path)?;
-        [IDENTITY_FILE, TOKEN_FILE].iter().for_each(|name| restrict_access(&path.join(name)));
+        let (api_token, files_token) = read_or_create_tokens(path)?;
+        [IDENTITY_FILE, API_TOKEN_FILE, FILES_TOKEN_FILE].iter().for_each(|name| restrict_access(&path.join(name)));
         back_up_file(path, IDENTITY_FILE);
         back_up_roster(path, config.kind);
         create_private_directory(&path.join(STATE_DIRECTORY))?;
@@ -93,6 +96,7 @@ impl DataDirectory {
             peer_id: peer.id,
             genesis,
             api_token,
+            files_token,
             is_roster_file_final: Arc::default(),
             _lock: lock,
         })
@@ -154,7 +158,7 @@ pub(crate) fn restrict_directory(directory: &Path) {
 /// provisioning has written: a configuration beside an identity and a token. `keygen` writes no token.
 pub(crate) fn check_unused(path: &Path) -> Result<()> {
     let config_file =
-        (!(path.join(IDENTITY_FILE).try_exists()? && path.join(TOKEN_FILE).try_exists()?)).then_some(CONFIG_FILE);
+        (!(path.join(IDENTITY_FILE).try_exists()? && path.join(API_TOKEN_FILE).try_exists()?)).then_some(CONFIG_FILE);
     for entry in [ROSTER_FILE, STATE_DIRECTORY].into_iter().chain(config_file).map(|name| path.join(name)) {
         ensure!(!entry.try_exists()?, "{} already exists; choose another data directory", entry.display());
     }
@@ -164,7 +168,7 @@ pub(crate) fn check_unused(path: &Path) -> Result<()> {
 /// Adds the remaining files to a directory that holds an identity.
 pub(crate) fn complete_directory(path: &Path, config: &Config, genesis: &Genesis) -> Result<()> {
     restrict_directory(path);
-    read_or_create_token(path)?;
+    read_or_create_tokens(path)?;
     write_config(path, config)?;
     write_genesis(path, genesis)
 }
@@ -173,10 +177,22 @@ pub(crate) fn write_config(directory: &Path, config: &Config) -> Result<()> {
     write_file(directory, CONFIG_FILE, PUBLIC_MODE, toml::to_string(config)?.as_bytes())
 }
 
-pub(crate) fn read_or_create_token(directory: &Path) -> Result<String> {
-    let path = directory.join(TOKEN_FILE);
+/// Returns the API token and the files token.
+pub(crate) fn read_or_create_tokens(directory: &Path) -> Result<(String, String)> {
+    let api_token = read_or_create_token(directory, API_TOKEN_FILE)?;
+    let files_token = read_or_create_token(directory, FILES_TOKEN_FILE)?;
+    ensure!(
+        api_token != files_token,
+        "{API_TOKEN_FILE} and {FILES_TOKEN_FILE} in {} are equal; delete one to get a new token",
+        directory.display()
+    );
+    Ok((api_token, files_token))
+}
+
+fn read_or_create_token(directory: &Path, file_name: &str) -> Result<String> {
+    let path = directory.join(file_name);
     if !path.try_exists()? {
-        write_file(directory, TOKEN_FILE, SECRET_MODE, hex::encode(SecretKey::generate().as_bytes()).as_bytes())?;
+        write_file(directory, file_name, SECRET_MODE, hex::encode(SecretKey::generate().as_bytes()).as_bytes())?;
     }
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let token = text.trim_start_matches('\u{feff}').trim();

@@ -12,7 +12,7 @@ use meshdrive_roster::{DriveSpec, Genesis, PeerSpec, create_genesis};
 use rayon::prelude::*;
 
 use crate::provision::directory::{
-    ROSTER_FILE, check_unused, complete_directory, read_or_create_token, write_config, write_genesis,
+    ROSTER_FILE, check_unused, complete_directory, read_or_create_tokens, write_config, write_genesis,
 };
 use crate::provision::files::{create_private_directory, lock_directory};
 use crate::provision::fleet::{Fleet, FleetPeer};
@@ -77,7 +77,7 @@ fn write_peer(fleet: &Fleet, peer: &FleetPeer, directory: &Path) -> Result<PeerS
     let identity = match peer.public_key {
         Some(identity) => identity,
         None => {
-            read_or_create_token(directory)?;
+            read_or_create_tokens(directory)?;
             PublicIdentity::from(&read_or_create_identity(directory)?)
         }
     };
