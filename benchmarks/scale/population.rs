@@ -109,6 +109,7 @@ impl HeadWriter {
             entry: Some(entry),
             lease_epoch: 1,
             lease: None,
+            expiry: None,
             roster_version: 1,
             key_version: 1,
             request_id,

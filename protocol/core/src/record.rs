@@ -31,6 +31,20 @@ pub struct Lease {
     pub ttl_ms: u32,
 }
 
+/// Ends the retention period of a log's oldest versions, for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// This version and all earlier ones have expired. It is below the newest version.
+    pub version: Version,
+    /// The server that has signed [`compute_expiry_digest`], besides the writer of the record that raised `version`.
+    pub witness: PeerId,
+}
+
+/// Returns the digest that a server signs once `version` of `file_key` has been superseded for the retention period.
+pub fn compute_expiry_digest(drive_id: DriveId, file_key: FileKey, version: Version) -> [u8; 32] {
+    hash_value("expiry", &(drive_id, file_key, version))
+}
+
 /// The most parent intents between a parent intent's outcome and the plain record that determines it, itself included.
 pub const MAX_INTENT_DEPTH: u8 = 32;
 
@@ -131,7 +145,7 @@ pub enum RecordKind {
 }
 
 /// The value of one slot. It repeats the log's whole state, so a head is useful without its predecessors.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     /// The log.
     pub log: LogId,
@@ -147,6 +161,8 @@ pub struct Record {
     pub lease_epoch: LeaseEpoch,
     /// The explicit lease after this record.
     pub lease: Option<Lease>,
+    /// The expired versions after this record. Only a no-op changes it.
+    pub expiry: Option<Expiry>,
     /// The roster against which role, signature and receipts are checked.
     pub roster_version: RosterVersion,
     /// The newest key version in that roster.
@@ -155,6 +171,55 @@ pub struct Record {
     pub request_id: RequestId,
     /// The peer that signs the record.
     pub writer: PeerId,
+}
+
+/// The encoding of [`Record::lease`] and [`Record::expiry`]. The first two variants encode like an `Option`, so records
+/// that were signed without the second field keep their hashes.
+#[derive(Serialize, Deserialize)]
+enum LeaseAndExpiry {
+    None,
+    Lease(Lease),
+    Expiry(Expiry, Option<Lease>),
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { log, slot, previous_hash, kind, entry, lease_epoch, roster_version, key_version, .. } = self;
+        let lease_and_expiry = match (self.expiry, self.lease) {
+            (None, None) => LeaseAndExpiry::None,
+            (None, Some(lease)) => LeaseAndExpiry::Lease(lease),
+            (Some(expiry), lease) => LeaseAndExpiry::Expiry(expiry, lease),
+        };
+        let origin = (roster_version, key_version, self.request_id, self.writer);
+        (log, slot, previous_hash, kind, entry, lease_epoch, lease_and_expiry, origin).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (log, slot, previous_hash, kind, entry, lease_epoch, lease_and_expiry, origin) =
+            Deserialize::deserialize(deserializer)?;
+        let (roster_version, key_version, request_id, writer) = origin;
+        let (expiry, lease) = match lease_and_expiry {
+            LeaseAndExpiry::None => (None, None),
+            LeaseAndExpiry::Lease(lease) => (None, Some(lease)),
+            LeaseAndExpiry::Expiry(expiry, lease) => (Some(expiry), lease),
+        };
+        Ok(Self {
+            log,
+            slot,
+            previous_hash,
+            kind,
+            entry,
+            lease_epoch,
+            lease,
+            expiry,
+            roster_version,
+            key_version,
+            request_id,
+            writer,
+        })
+    }
 }
 
 /// The domain of [`Record::compute_hash`].
@@ -169,6 +234,11 @@ impl Record {
     /// Returns the version of [`Record::entry`].
     pub fn get_version(&self) -> Version {
         self.entry.as_ref().map_or(0, |entry| entry.version)
+    }
+
+    /// Returns the newest expired version, or 0.
+    pub fn get_expired_version(&self) -> Version {
+        self.expiry.map_or(0, |expiry| expiry.version)
     }
 
     /// Returns the key of the log if it is a file log.

@@ -134,6 +134,7 @@ pub fn create_genesis(
         entry: None,
         lease_epoch: 0,
         lease: None,
+        expiry: None,
         roster_version: 1,
         key_version: 1,
         request_id: RequestId(drive_id.0),

@@ -4,6 +4,7 @@ mod cold_start;
 mod content;
 mod contention;
 mod events;
+mod expiry;
 mod fast_commits;
 mod lease_endings;
 mod leases;

@@ -33,6 +33,7 @@ impl EvaluatedReference {
 
     /// Returns whether the tree is the newest version in `head`, and records that.
     pub fn match_head(&mut self, head: Option<&Record>) -> bool {
+        self.expired_version = head.map_or(0, Record::get_expired_version);
         // Only the record after an intent shows whether it took effect.
         let intended_content = head.and_then(Record::get_intent).and_then(|intent| self.find_content(&intent.entry));
         self.intended_holders = intended_content.map(|content| content.holders.clone());
@@ -129,8 +130,9 @@ impl Repair {
             && self.depends_on_predecessors(file_key, content).await
         {
             references.iter_mut().for_each(|evaluated| evaluated.is_releasable = false);
+            return Ok(());
         }
-        Ok(())
+        self.expire_versions(file_key, head, references).await
     }
 
     /// `head` comes from a quorum read that began after the replica reference was read, and the history is searched up
@@ -149,16 +151,18 @@ impl Repair {
         evaluated.state.idle_since.get_or_insert(self.retention_states.get_uptime());
     }
 
-    /// Returns whether the tree of `evaluated` has been idle for its whole lifetime.
+    /// Returns whether the tree of `evaluated` has been idle for its whole lifetime, or its version has expired.
     pub(crate) fn is_expired(&self, evaluated: &EvaluatedReference) -> bool {
         let idle_duration = self.retention_states.get_idle_duration(&evaluated.state);
         idle_duration.is_some_and(|idle_duration| idle_duration >= self.get_lifetime(evaluated))
     }
 
-    pub(crate) fn get_lifetime(&self, EvaluatedReference { reference, state, .. }: &EvaluatedReference) -> Duration {
-        let retention = self.get_retention();
+    pub(crate) fn get_lifetime(&self, evaluated: &EvaluatedReference) -> Duration {
+        let (EvaluatedReference { reference, state, .. }, retention) = (evaluated, self.get_retention());
         if state.version == 0 {
             retention.clamp(MIN_UNUSED_LIFETIME, MAX_UNUSED_LIFETIME)
+        } else if state.version <= evaluated.expired_version {
+            Duration::ZERO
         } else if self.roster.get_roster().is_purged(reference.file_key, reference.root, state.version) {
             retention.min(MAX_PURGED_LIFETIME)
         } else {

@@ -1,7 +1,7 @@
 //! Keeps three replicas of every retained version, and discards the rest. See docs/design/repair.md.
 //!
 //! Each server looks after its own replica references in passes. A pass decides which replica references are still
-//! needed (`collection`), asks the holders of the others (`confirmation`), has missing copies made (`replication`) and
+//! needed (`collection`, `expiry`), asks the holders of the others (`confirmation`), has missing copies made (`replication`) and
 //! keeps a report (`replica_reports`). The old versions of a file with many then go to the `archive`, which later
 //! passes check as a whole. Between the regular passes, a `baseline` limits the work to the files that have changed.
 
@@ -14,6 +14,7 @@ mod confirmation;
 mod copy_queue;
 mod deltas;
 mod disk_problems;
+mod expiry;
 mod history_search;
 mod laptop_reports;
 mod lost_files;
@@ -117,6 +118,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_copy_request);
             repair.environment.serve(&repair, Self::handle_retention_request);
             repair.environment.serve(&repair, Self::handle_checkpoint_request);
+            repair.environment.serve(&repair, Self::handle_witness_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);

@@ -260,6 +260,7 @@ impl Repair {
             }
         }
         self.retention_states.store_uptime();
+        self.delete_obsolete_observations().await;
         self.sweep_objects().await;
         page_count
     }

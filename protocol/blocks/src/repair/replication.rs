@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
+use meshdrive_consensus::paxos::ConsensusError;
 use meshdrive_core::content::{Holder, StripeSet, TreeRoot};
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{FileKey, PeerId, Version};
@@ -138,7 +139,10 @@ impl Repair {
         request: CopyRequest,
     ) -> Result<Holder, String> {
         let CopyRequest { file_key, root, stripes, version, ref holders, idle_duration } = request;
-        self.check_version(file_key, root, version).await?;
+        let is_named = self.is_named_by_version(file_key, root, version).await;
+        if !is_named.map_err(|error| format!("cannot read version {version}: {error}"))? {
+            return Err(format!("version {version} does not name tree {}", root.id));
+        }
         let update_retention_state = |is_new_reference: bool, own_holder: Option<Holder>| {
             let reference = self.block_service.get_reference(file_key, root).unwrap_or(ReplicaReference {
                 file_key,
@@ -149,6 +153,10 @@ impl Repair {
             let (mut evaluated, roster) =
                 (self.retention_states.load_retention_state(reference), self.roster.get_roster());
             let state = &mut evaluated.state;
+            if is_new_reference && idle_duration.is_some() {
+                // This server must not witness an expiry on the sender's word.
+                self.observe_superseded_version(file_key, version);
+            }
             self.retention_states.adopt_version(state, version, idle_duration, is_new_reference);
             for &holder in holders.iter().filter(|holder| roster.get_peer(holder.peer).is_some()) {
                 if state.holders.iter().all(|known| known.peer != holder.peer) {
@@ -177,17 +185,18 @@ impl Repair {
         Ok(own_holder)
     }
 
-    /// Fails unless the log shows that `version` names `root`.
-    async fn check_version(&self, file_key: FileKey, root: TreeRoot, version: Version) -> Result<(), String> {
+    /// Returns whether the log shows that `version`, which must exist, names `root`.
+    pub(crate) async fn is_named_by_version(
+        &self,
+        file_key: FileKey,
+        root: TreeRoot,
+        version: Version,
+    ) -> Result<bool, ConsensusError> {
         let head = self.heads.get_head(LogId::File(file_key));
         let entry = match head.as_ref().and_then(|head| head.entry.as_ref()).filter(|entry| entry.version == version) {
             Some(entry) => Some(entry.clone()),
-            None => {
-                let entries = self.consensus.reader.read_versions(file_key, version..=version, STEP_TIMEOUT).await;
-                entries.map_err(|error| format!("cannot read version {version}: {error}"))?.pop()
-            }
+            None => self.consensus.reader.read_versions(file_key, version..=version, STEP_TIMEOUT).await?.pop(),
         };
-        let is_named = entry.and_then(|entry| entry.content).is_some_and(|content| content.root == root);
-        is_named.then_some(()).ok_or_else(|| format!("version {version} does not name tree {}", root.id))
+        Ok(entry.and_then(|entry| entry.content).is_some_and(|content| content.root == root))
     }
 }

@@ -88,7 +88,9 @@ pub(crate) struct EvaluatedReference {
     pub is_newest: bool,
     /// The holders in the file's head, if that is an unsettled intent that names the tree.
     pub intended_holders: Option<Vec<Holder>>,
-    /// Whether a quorum read in this pass has shown that the expired tree is not the newest version.
+    /// The newest expired version in the file's head.
+    pub expired_version: Version,
+    /// Whether a quorum read in this pass has shown that no version needs the tree, or ever will.
     pub is_releasable: bool,
 }
 
@@ -141,6 +143,7 @@ impl RetentionStateTable {
             unchanged_state,
             is_newest: false,
             intended_holders: None,
+            expired_version: 0,
             is_releasable: false,
         }
     }

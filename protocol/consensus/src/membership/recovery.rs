@@ -129,6 +129,7 @@ impl Membership {
             slot: roster.version + 1,
             previous_hash: head.compute_hash(),
             kind: RecordKind::Control(change.encode()),
+            expiry: None,
             roster_version: roster.version,
             key_version: roster.key_version,
             request_id,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
-use meshdrive_core::record::{Intent, LogId, SignedRecord};
+use meshdrive_core::record::{Expiry, Intent, LogId, SignedRecord};
 use meshdrive_core::roster::Roster;
 
 /// The longest time for which a paused proposer blocks a log.
@@ -25,7 +25,7 @@ pub enum LeaseClaim {
     Unleased,
     /// The lease of this epoch must be live, and belong to this peer's member.
     Held(LeaseEpoch),
-    /// Leases do not apply. It is valid for [`Draft::Noop`] and [`Draft::Control`].
+    /// Leases do not apply. It is valid for [`Draft::Noop`], [`Draft::Expire`] and [`Draft::Control`].
     Ignored,
     /// An admin ends any lease. It is valid for [`Draft::Release`], which then takes the next epoch.
     Overriding,
@@ -110,6 +110,8 @@ pub enum Draft {
     Release,
     /// Fills a slot and changes nothing.
     Noop,
+    /// A no-op that raises the log's expired version, with the signature of the witness. Only a server may propose it.
+    Expire(Expiry, Signature),
     /// An encoded roster change or cutover.
     Control(Bytes),
 }

@@ -33,6 +33,7 @@ pub fn create_record(log: LogId, slot: Slot) -> Record {
         entry: None,
         lease_epoch: 0,
         lease: None,
+        expiry: None,
         roster_version: 1,
         key_version: 1,
         request_id: RequestId([slot as u8; 16]),

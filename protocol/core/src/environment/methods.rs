@@ -144,6 +144,8 @@ declare_methods! {
     904 CONFIRM_RETENTION: Servers,
     905 REPORT_LAPTOP: Members,
     906 CREATE_CHECKPOINT: Servers,
+    907 WITNESS_EXPIRY: Servers,
+    908 SEARCH_OBJECTS: Writers,
 
     // drive and node
     1000 FORWARD_APPEND: Writers,

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{OptionFuture, join};
 use futures::{StreamExt, stream};
 use meshdrive_blocks::transfer::BlockService;
-use meshdrive_core::content::Holder;
 use meshdrive_core::environment::Priority;
 use meshdrive_core::interface::{DriveError, DriveResult, DriveStream, FileReader, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -96,13 +95,14 @@ impl FileReader for VersionReader {
         let includes_last_byte = range.contains(&self.info.size.saturating_sub(1));
         // Every chunk is local and verified before the first byte is returned, so a failure never truncates a reply.
         let stream = match OpenContent::open(&self.block_service, &self.version, Priority::Interactive, timeout) {
-            Some(content) if !range.is_empty() => match content.fetch_range(range.clone(), drop).await {
-                Ok(()) => stream_within_budget(&self.block_service, content.tree, range, content.download),
-                Err(error) if self.is_explicit_version => {
-                    return Err(self.explain_missing_content(error, timeout).await);
+            Some(content) if !range.is_empty() => {
+                let fetch = content.fetch_range(range.clone(), drop);
+                match self.is_explicit_version {
+                    true => self.namespace.run_on_past_content(&self.version, timeout, fetch).await?,
+                    false => fetch.await?,
                 }
-                Err(error) => return Err(error),
-            },
+                stream_within_budget(&self.block_service, content.tree, range, content.download)
+            }
             None if !range.is_empty() => {
                 return Err(DriveError::Unavailable(format!(
                     "version {} has a size but no content",
@@ -138,33 +138,5 @@ impl FileReader for VersionReader {
             is_explicit_version: false,
             fallback_policy: None,
         }))
-    }
-}
-
-impl VersionReader {
-    /// Returns `not_found` in place of `error` if the content has been collected.
-    ///
-    /// Wall clocks may be wrong, so they are not enough: each of the version's holders must answer that it has none.
-    async fn explain_missing_content(&self, error: DriveError, timeout: Duration) -> DriveError {
-        let (Some(content), DriveError::Unavailable(_)) = (&self.version.entry.content, &error) else { return error };
-        let trees = [(self.version.file_key, content.root)];
-        let has_released = async |holder: &Holder| {
-            let reply = self
-                .block_service
-                .get_environment()
-                .run_with_timeout(timeout, self.block_service.confirm_references(holder.peer, &trees))
-                .await;
-            reply.ok().flatten().is_some_and(|references| references.iter().all(|reference| reference.stripes.0 == 0))
-        };
-        let holders = content.holders.iter().filter(|holder| self.namespace.is_enrolled(holder.peer));
-        if !self.namespace.is_past_retention(&self.version, timeout).await
-            || join_all(holders.map(has_released)).await.contains(&false)
-        {
-            return error;
-        }
-        DriveError::NotFound {
-            detail: format!("version {} is past the retention period", self.info.version),
-            version: None,
-        }
     }
 }

@@ -17,6 +17,7 @@ use meshdrive_core::ids::{FileKey, KeyVersion, PeerId};
 use meshdrive_core::interface::{Body, DriveError, DriveResult, WriteMode};
 use meshdrive_metadata::namespace::{ContentCopier, FileVersion, PreparedContent};
 use meshdrive_store::ChunkStore;
+use tokio::sync::Semaphore;
 
 use self::recent_copies::RecentCopies;
 use crate::reading::{OpenContent, SequentialSource, convert_content_error, stream_plaintext};
@@ -27,6 +28,10 @@ use crate::saving::resumption::Resumption;
 
 /// How often the receipts of a decided version are collected before its outcome is reported as unknown.
 const MAX_CONFIRMATION_ATTEMPTS: usize = 3;
+/// After a key rotation, a copy or a move fetches its content and encrypts it again. That takes memory in proportion to
+/// the file's length, up to a window, so only a few files above this length do so at once.
+const MAX_SHORT_FILE_BYTES: u64 = 1 << 20;
+const MAX_LONG_ENCRYPTIONS: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Uploader {
@@ -34,6 +39,7 @@ pub(crate) struct Uploader {
     pub store: Arc<ChunkStore>,
     encoder: Arc<Encoder>,
     recent_copies: Arc<RecentCopies>,
+    encryption_permits: Arc<Semaphore>,
     chunk_size: usize,
 }
 
@@ -80,7 +86,8 @@ impl ObjectSource for BodyObjects {
 impl Uploader {
     pub fn new(block_service: Arc<BlockService>, store: Arc<ChunkStore>, chunk_size: u32) -> Self {
         let encoder = Arc::new(Encoder::new(block_service.get_environment().runtime.clone()));
-        Self { block_service, store, encoder, recent_copies: Arc::default(), chunk_size: chunk_size as usize }
+        let (recent_copies, encryption_permits) = (Arc::default(), Arc::new(Semaphore::new(MAX_LONG_ENCRYPTIONS)));
+        Self { block_service, store, encoder, recent_copies, encryption_permits, chunk_size: chunk_size as usize }
     }
 
     pub async fn open_body(&self, body: Body, mode: &WriteMode, timeout: Duration) -> DriveResult<Chunker> {
@@ -203,8 +210,8 @@ impl ContentCopier for Uploader {
         self.block_service.verify_receipts(file_key, content).await
     }
 
-    async fn is_retained(&self, file_key: FileKey, content: &Content) -> bool {
-        self.block_service.is_retained_by_servers(file_key, content.root).await
+    async fn confirm_absence(&self, file_key: FileKey, content: &Content) -> Option<Vec<PeerId>> {
+        self.block_service.confirm_absence(file_key, content.root).await
     }
 }
 
@@ -235,7 +242,10 @@ impl Uploader {
         };
         if source.entry.manifest.key_version < key_version {
             let key = (destination, content.tree.root, key_version);
-            let tree = match self.recent_copies.take_tree(&key) {
+            let recent_tree = self.recent_copies.take_tree(&key);
+            let is_long_encryption = recent_tree.is_none() && content.tree.size > MAX_SHORT_FILE_BYTES;
+            let _permit = OptionFuture::from(is_long_encryption.then(|| self.encryption_permits.acquire())).await;
+            let tree = match recent_tree {
                 Some(tree) => tree,
                 None => {
                     let source = self.open_sequential_source(&content, content.tree.size).await?;

@@ -6,7 +6,6 @@ use meshdrive_consensus::paxos::Committed;
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::interface::{DriveError, DriveResult, VersionInfo};
-use meshdrive_core::record::LogId;
 
 use crate::namespace::{FileVersion, Namespace, PendingWrite, VersionRetainer};
 
@@ -81,16 +80,11 @@ impl PendingWrite<'_> {
         Ok(version)
     }
 
-    /// Returns whether `version` has been superseded and `content` released. A retry then has no replicas to confirm,
-    /// and must still get its result.
+    /// Returns whether `version` has no replicas to confirm any more. A retry must still get its result.
     async fn is_collected(&self, version: &FileVersion, content: &Content) -> bool {
-        let head = self.namespace.heads.get_head(LogId::File(version.file_key));
-        head.is_some_and(|head| head.get_version() > version.entry.version)
+        self.namespace.check_not_expired(version).is_err()
             // Content that was decided without receipts may not have had its replicas yet.
-            && (!content.is_held_by_voters()
-                || self.namespace.check_not_purged(version).is_err()
-                || self.namespace.is_past_retention(version, self.get_timeout()).await)
-            && !self.namespace.copier.is_retained(version.file_key, content).await
+            || !content.is_held_by_voters() && self.namespace.is_content_lost(version).await
     }
 
     /// Precedes [`Self::make_version_visible`] of any part of a transaction. The write is saved, so no error may deny

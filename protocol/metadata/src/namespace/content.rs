@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use meshdrive_core::content::Content;
-use meshdrive_core::ids::{FileKey, KeyVersion, Slot};
+use meshdrive_core::ids::{FileKey, KeyVersion, PeerId, Slot};
 use meshdrive_core::interface::DriveResult;
 use meshdrive_core::path::DrivePath;
 
@@ -70,8 +70,8 @@ pub trait ContentCopier: Send + Sync {
         true
     }
 
-    /// Returns whether the live servers together retain all of `content` of `file_key`.
-    async fn is_retained(&self, _file_key: FileKey, _content: &Content) -> bool {
-        true
+    /// Asks all servers for `content` of `file_key`. Unless they retain all of it, it returns those that did not answer.
+    async fn confirm_absence(&self, _file_key: FileKey, _content: &Content) -> Option<Vec<PeerId>> {
+        None
     }
 }

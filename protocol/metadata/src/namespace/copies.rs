@@ -14,10 +14,6 @@ use crate::namespace::versions::NewVersion;
 use crate::namespace::writes::operations::Operation;
 use crate::namespace::{BaseRule, FileVersion, LogState, Namespace, PendingWrite, Selection, WriteStep};
 
-/// After a key rotation a copy fetches the content and encrypts it again. Only a few longer ones do that at once.
-const MAX_SHORT_FILE_BYTES: u64 = 1 << 20;
-pub(crate) const MAX_LONG_ENCRYPTIONS: usize = 4;
-
 impl Namespace {
     /// Saves `version` of the log `source` at `path`, with its attributes.
     pub async fn save_copy(
@@ -33,22 +29,8 @@ impl Namespace {
             Ok(original) => original,
             Err(error) => return self.replay_or_fail(path, operation, &options, error).await,
         };
-        let is_long_encryption = original.manifest.size > MAX_SHORT_FILE_BYTES
-            && original.entry.manifest.key_version < self.roster.get_roster().key_version;
-        let _permit = if is_long_encryption { self.encryption_permits.acquire().await.ok() } else { None };
         let write = self.begin_write(path, BaseRule::RequiredIfExists, options).await?;
-        match write.with_operation(operation).commit_copy(&original).await {
-            Err(DriveError::Unavailable(detail)) if self.is_past_retention(&original, timeout).await => {
-                let reason = format!("version {version} is past the retention period");
-                Err(match &original.entry.content {
-                    Some(content) if !self.copier.is_retained(source, content).await => {
-                        DriveError::NotFound { detail: reason, version: None }
-                    }
-                    _ => DriveError::Unavailable(format!("{reason}: {detail}")),
-                })
-            }
-            result => result,
-        }
+        write.with_operation(operation).commit_copy(&original).await
     }
 
     /// Returns the first result of a saved restore of `version` at `path`, and otherwise `error`. That version may have
@@ -77,7 +59,7 @@ impl Namespace {
         if !original.is_file() {
             return Err(build_conflict(path, &format!("is a directory in version {version}")));
         }
-        self.check_not_purged(&original)?;
+        self.check_not_expired(&original)?;
         Ok(original)
     }
 }
@@ -118,6 +100,7 @@ impl PendingWrite<'_> {
     pub(crate) async fn build_copy(&self, state: &LogState, original: &FileVersion) -> DriveResult<NewVersion> {
         let name = self.check_file_base(state)?.map_or(&self.location.name, |existing| &existing.manifest.name);
         let name = if fold_name(name) == fold_name(&original.manifest.name) { &original.manifest.name } else { name };
-        self.namespace.copy_version(original, state, name, self.options.timeout).await
+        let (namespace, timeout) = (self.namespace, self.options.timeout);
+        namespace.run_on_past_content(original, timeout, namespace.copy_version(original, state, name, timeout)).await
     }
 }

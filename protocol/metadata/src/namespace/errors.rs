@@ -6,7 +6,7 @@ use meshdrive_core::interface::DriveError;
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::ReadError;
-use crate::namespace::{FileVersion, Namespace};
+use crate::namespace::Namespace;
 
 pub(crate) fn convert_read_error(error: ReadError) -> DriveError {
     match error {
@@ -29,18 +29,6 @@ pub(crate) fn build_conflict(path: &DrivePath, condition: &str) -> DriveError {
 }
 
 impl Namespace {
-    /// Refuses the content of a version that an admin has purged, although a cache may still have it.
-    pub fn check_not_purged(&self, FileVersion { file_key, entry, .. }: &FileVersion) -> Result<(), DriveError> {
-        let roster = self.roster.get_roster();
-        match entry.content.as_ref().is_some_and(|content| roster.is_purged(*file_key, content.root, entry.version)) {
-            true => Err(DriveError::NotFound {
-                detail: format!("an admin has purged version {}", entry.version),
-                version: None,
-            }),
-            false => Ok(()),
-        }
-    }
-
     pub(crate) fn convert_consensus_error(&self, error: ConsensusError) -> DriveError {
         match error {
             ConsensusError::StaleLease(lease_epoch) => DriveError::StaleLease(lease_epoch),

@@ -14,6 +14,7 @@ mod directories;
 mod directory_moves;
 mod errors;
 mod events;
+mod expiry;
 mod file_sets;
 mod histories;
 mod lease_breaking;
@@ -38,7 +39,6 @@ use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::environment::Environment;
 use meshdrive_roster::RosterStore;
-use tokio::sync::Semaphore;
 
 pub use self::append_batches::{AppendBuilder, AppendOrigin, SavedAppends};
 pub use self::commits::{WriteCommit, WriteStep};
@@ -65,7 +65,6 @@ pub struct Namespace {
     directory_proposals: Arc<writes::new_directories::DirectoryProposals>,
     directory_reads: Arc<confirmed_paths::DirectoryReads>,
     move_cache: Arc<moved_retries::MoveCache>,
-    encryption_permits: Arc<Semaphore>,
 }
 
 impl Namespace {
@@ -91,7 +90,6 @@ impl Namespace {
             directory_proposals,
             directory_reads,
             move_cache,
-            encryption_permits: Arc::new(Semaphore::new(copies::MAX_LONG_ENCRYPTIONS)),
         });
         namespace.start_settlement();
         orphans::OrphanRecovery::start(namespace.clone());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, pending, select};
 use futures::stream::FuturesUnordered;
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, Version};
+use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::interface::{
     Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
 };
@@ -340,24 +340,6 @@ impl Namespace {
         if let Err(error) = self.metadata_reader.sync_watermarks().await {
             tracing::debug!(%error, "cannot sync the floors");
         }
-    }
-
-    /// Returns whether `peer` is in the roster and not removed.
-    pub fn is_enrolled(&self, peer: PeerId) -> bool {
-        self.roster.get_roster().get_peer(peer).is_some_and(|peer| peer.removed_at.is_none())
-    }
-
-    /// Returns whether, by the wall clocks, a later version superseded `version` more than the retention period ago.
-    pub async fn is_past_retention(&self, version: &FileVersion, timeout: Duration) -> bool {
-        let (file_key, number) = (version.file_key, version.entry.version);
-        let retention = Duration::from_secs(self.roster.get_roster().retention_seconds);
-        let now_ns = self.environment.runtime.get_wall_time_ns();
-        let is_old = |version: &FileVersion| {
-            i128::from(now_ns) - i128::from(version.manifest.saved_ns) > retention.as_nanos() as i128
-        };
-        self.heads.get_head(LogId::File(file_key)).is_some_and(|head| head.get_version() > number)
-            && is_old(version)
-            && self.read_past_version(file_key, number + 1, timeout).await.is_ok_and(|successor| is_old(&successor))
     }
 
     /// Reads `version`, which is known to exist, from the acceptors.

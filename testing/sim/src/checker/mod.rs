@@ -64,8 +64,10 @@ pub enum Rule {
     SavesAreReplicated,
     /// An acceptor whose vote is its receipt has synced the content and a replica reference on it.
     VotersHoldContent,
-    /// A server that gave a receipt or such a vote keeps the content until the version's retention period has ended.
+    /// A server that gave a receipt or such a vote keeps the content until the log has decided the version's expiry.
     HoldersKeepContent,
+    /// A version expires only after it has been superseded for the retention period, and then stays expired.
+    ExpiryIsDecided,
     /// The visibility filter counts only holders that have given a receipt or such a vote.
     CountedHoldersHaveContent,
     /// When a drained server is removed, the newest versions that it holds are on 3 other hosts.

@@ -37,6 +37,10 @@ pub struct Replicas {
     signatures: BTreeMap<(FileKey, Version), [u8; 64]>,
     /// When each version took effect.
     start_times: BTreeMap<(FileKey, Version), Duration>,
+    /// The newest expired version of each file.
+    expired_versions: BTreeMap<FileKey, Version>,
+    /// The decisions of expiries that have not been compared with the retention period yet, with their times.
+    unchecked_expiries: Vec<(FileKey, Version, Duration)>,
 }
 
 /// Counts the distinct `copies` of the stripe that has the fewest.
@@ -237,17 +241,37 @@ impl Model {
         Ok(())
     }
 
-    /// Returns whether no server's clock can show that `version` is past the retention period.
-    fn is_needed(&self, file_key: FileKey, version: Version, roster: &Roster) -> bool {
-        let retention = Duration::from_secs(roster.retention_seconds).div_f64(MAX_CLOCK_RATE);
-        let end_time = self.replicas.start_times.get(&(file_key, version + 1));
-        end_time.is_none_or(|&end_time| self.world.get_time() < end_time + retention)
+    /// Handles the decision of `record`, which must not bring an expired version back.
+    pub(super) fn add_expiry(&mut self, file_key: FileKey, record: &SignedRecord) -> CheckResult {
+        let version = record.get_expired_version();
+        let previous = self.replicas.expired_versions.insert(file_key, version).unwrap_or(0);
+        ensure!(version >= previous, ExpiryIsDecided, "version {previous} of {file_key:?} is no longer expired");
+        if version > previous {
+            self.count_event("decided expiries");
+            self.replicas.unchecked_expiries.push((file_key, version, self.world.get_time()));
+        }
+        Ok(())
     }
 
-    /// Checks that each server still has the needed versions for which it gave a receipt, unless it lost its disk.
-    pub fn check_holders(&self, roster: &Roster) -> CheckResult {
+    /// Returns whether the log of `file_key` has not decided that `version` has expired.
+    fn is_needed(&self, file_key: FileKey, version: Version) -> bool {
+        self.replicas.expired_versions.get(&file_key).is_none_or(|&expired_version| version > expired_version)
+    }
+
+    /// Checks that no version has expired early, and that each server still has the others for which it gave a receipt,
+    /// unless it lost its disk.
+    pub fn check_holders(&mut self, roster: &Roster) -> CheckResult {
+        let retention = Duration::from_secs(roster.retention_seconds).div_f64(MAX_CLOCK_RATE);
+        for (file_key, version, time) in std::mem::take(&mut self.replicas.unchecked_expiries) {
+            let end_time = self.replicas.start_times.get(&(file_key, version + 1));
+            ensure!(
+                end_time.is_some_and(|&end_time| time >= end_time + retention),
+                ExpiryIsDecided,
+                "version {version} of {file_key:?} expires at {time:?}, and was superseded at {end_time:?}"
+            );
+        }
         for (&(file_key, version), signature) in &self.replicas.signatures {
-            let entry = self.get_entry(file_key, version).filter(|_| self.is_needed(file_key, version, roster));
+            let entry = self.get_entry(file_key, version).filter(|_| self.is_needed(file_key, version));
             let Some(content @ Content { root, .. }) = entry.and_then(|entry| entry.content.as_ref()) else { continue };
             // No single server is bound to keep all of a version with a delta.
             let is_newest = self.get_entry(file_key, version + 1).is_none();
@@ -278,7 +302,7 @@ impl Model {
         file_key: FileKey,
         entry: &Entry,
     ) -> CheckResult {
-        let content = entry.content.as_ref().filter(|_| self.is_needed(file_key, entry.version, roster));
+        let content = entry.content.as_ref().filter(|_| self.is_needed(file_key, entry.version));
         let Some(&Content { root, .. }) = content else { return Ok(()) };
         let find_stripes =
             |peer| if lost_disks(peer) { StripeSet::ALL } else { self.find_held_stripes(peer, file_key, root) };

@@ -84,6 +84,7 @@ impl Model {
         });
         let LogId::File(file_key) = log else { return Ok(()) };
         self.replicas.add_record(file_key, record);
+        self.add_expiry(file_key, record)?;
         self.check_decided_key(record)?;
         self.check_lease(file_key, record, previous.as_deref())?;
         if let Some(intent) = previous.as_ref().and_then(|previous| previous.get_intent()) {

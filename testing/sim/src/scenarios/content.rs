@@ -417,7 +417,7 @@ fn retry_gets_its_result_after_its_content_has_expired() {
     let root = writer.heads.get_head(LogId::File(file_key)).unwrap().entry.clone().unwrap().content.unwrap().root;
     save_file(Some(changed.etag));
     simulation.run_for(DEFAULT_TIMEOUT * 12);
-    assert!(!simulation.block_on(writer.block_service.is_retained_by_servers(file_key, root)));
+    assert_eq!(simulation.block_on(writer.block_service.confirm_absence(file_key, root)), Some(Vec::new()));
     // No server can fetch the tree from a cache either.
     deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
     assert_eq!(change_mode(), Ok(changed));
@@ -438,7 +438,7 @@ fn retry_of_a_fast_commit_gets_its_result_after_its_content_has_expired() {
     assert!(content.is_held_by_voters());
     save_file(b"second", Some(first_etag), "second").unwrap();
     simulation.run_for(DEFAULT_TIMEOUT * 12);
-    assert!(!simulation.block_on(writer.block_service.is_retained_by_servers(file_key, content.root)));
+    assert_eq!(simulation.block_on(writer.block_service.confirm_absence(file_key, content.root)), Some(Vec::new()));
     // No server can fetch the tree from a cache either.
     deliver_only(&simulation, |message| message.method != Method::REQUEST_RECEIPT);
     assert_eq!(save_file(b"first", None, "first").map(|saved| saved.etag), Ok(first_etag));

@@ -7,6 +7,7 @@ mod cluster;
 mod copies;
 mod damage;
 mod deltas;
+mod expiry;
 mod maintenance;
 mod purges;
 mod status;

@@ -37,12 +37,18 @@ impl BlockService {
         self.recent_receipts.0.lock().insert((file_key, root, holder.peer), (holder.boot_id, time));
     }
 
-    /// Asks all live servers, and returns whether they together retain every stripe of `root`.
-    pub async fn is_retained_by_servers(&self, file_key: FileKey, root: TreeRoot) -> bool {
-        let (topology, trees) = (self.get_topology(), [(file_key, root)]);
-        let servers = topology.iterate_servers().filter(|server| self.liveness.is_live(server.id));
-        let replies = join_all(servers.map(|server| self.confirm_references(server.id, &trees))).await;
-        count_replicas(&Vec::from_iter(replies.into_iter().flatten().flatten()), |holder| holder.stripes.0 != 0) > 0
+    /// Asks all live servers for `root`. Unless they together retain every stripe, it returns the servers that are not
+    /// live or did not answer.
+    pub async fn confirm_absence(&self, file_key: FileKey, root: TreeRoot) -> Option<Vec<PeerId>> {
+        let (topology, trees) = (self.get_topology(), &[(file_key, root)]);
+        let ask_server = async |server: PeerId| match self.liveness.is_live(server) {
+            true => self.confirm_references(server, trees).await.ok_or(server),
+            false => Err(server),
+        };
+        let replies = join_all(topology.iterate_servers().map(|server| ask_server(server.id))).await;
+        let holders = Vec::from_iter(replies.iter().flatten().flatten().copied());
+        (count_replicas(&holders, |holder| holder.stripes.0 != 0) == 0)
+            .then(|| replies.into_iter().filter_map(Result::err).collect())
     }
 
     /// Returns whether every holder of `content` retains its share. It asks those without a recent receipt from their

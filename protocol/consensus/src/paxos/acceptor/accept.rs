@@ -16,7 +16,7 @@ use crate::paxos::cutover::{KeyStatus, get_key_status};
 use crate::paxos::logs::{get_record, get_slot};
 use crate::paxos::messages::{Accept, Envelope, Outcome, Proposal, Rejection, RequiredState, Vote, require};
 use crate::paxos::retry::Retry;
-use crate::paxos::validation::{check_proposal, verify_receipts};
+use crate::paxos::validation::{check_proposal, verify_receipts, verify_witness};
 
 /// The record's predecessor, the head of that intent's primary log, and a cutover.
 const MAX_HEADS: usize = 3;
@@ -107,7 +107,10 @@ impl Acceptor {
         let base = self.find_base(get_record(&head)).await?;
         check_proposal(&self.roster, proposal, get_record(&head), base, &roster)?;
         if let Some(file_key) = record.get_file_key() {
-            verify_receipts(proposal, file_key, sender, &roster, verifier)?;
+            match record.expiry.filter(|_| record.expiry != head.as_ref().and_then(|head| head.expiry)) {
+                Some(expiry) => verify_witness(proposal, file_key, expiry, &roster, verifier)?,
+                None => verify_receipts(proposal, file_key, sender, &roster, verifier)?,
+            }
         }
         Ok(record_hash)
     }
