@@ -16,7 +16,7 @@ use crate::terminal::{format_size, format_time};
 use crate::tree::{TreeEntry, convert_listing_error, list_tree};
 
 /// A longer listing is sorted in runs of this many entries, which bounds its memory at about 30 MB.
-const MAX_SORTED_ENTRIES: usize = 100_000;
+pub const MAX_SORTED_ENTRIES: usize = 100_000;
 
 #[derive(Args)]
 pub struct ListArguments {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
 use meshdrive_client::trees::{ChangeFilter, list_changes, stream_history};
-use meshdrive_core::interface::{Drive, FileKind, MoveTracing, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{BaseKind, Drive, FileKind, MoveTracing, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::list::format_columns;
@@ -58,7 +58,7 @@ pub async fn list_history(session: &Session, arguments: LogArguments) -> Result<
         if filter.matches_version(&info) {
             let other_path =
                 if info.path.fold() == path.fold() { String::new() } else { format!("  as {}", info.path) };
-            let text = format!("{}on {}{other_path}{}", format_version(&info), info.peer, format_move(&info));
+            let text = format!("{}on {}{other_path}{}", format_version(&info), info.peer, format_notes(&info));
             session.format.print_result(&info, text)?;
         }
     }
@@ -82,7 +82,17 @@ pub async fn watch_versions(session: &Session, arguments: WatchArguments) -> Res
 }
 
 fn print_change(session: &Session, info: &VersionInfo) -> std::io::Result<()> {
-    session.format.print_result(info, format!("{}{}{}", format_version(info), info.path, format_move(info)))
+    session.format.print_result(info, format!("{}{}{}", format_version(info), info.path, format_notes(info)))
+}
+
+fn format_notes(info: &VersionInfo) -> String {
+    let replacement = match (info.base, &info.replaced_member) {
+        (Some(base), Some(member)) if *member != info.member || base == BaseKind::Doubtful => {
+            format!("  (replaced a version by {member}; base {})", base.get_name())
+        }
+        _ => String::new(),
+    };
+    format_move(info) + &replacement
 }
 
 fn format_move(info: &VersionInfo) -> String {

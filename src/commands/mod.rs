@@ -2,6 +2,7 @@
 
 mod administration;
 mod check;
+mod conflicts;
 mod enrolment;
 mod get;
 mod list;
@@ -110,6 +111,8 @@ pub enum ClientCommand {
     Rm(remove::RemoveArguments),
     /// List the versions of a file, or the changes below a directory
     Log(log::LogArguments),
+    /// List the conflict copies, with both authors; delete a copy once its changes are in the file
+    Conflicts(conflicts::ConflictsArguments),
     /// Make a file or tree as it was, by new versions
     Restore(restore::RestoreArguments),
     /// Print each new version as it appears
@@ -204,6 +207,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Mv(arguments) => organize::move_entry(session, arguments).await,
         ClientCommand::Rm(arguments) => remove::remove_paths(session, arguments).await,
         ClientCommand::Log(arguments) => log::list_history(session, arguments).await,
+        ClientCommand::Conflicts(arguments) => conflicts::print_conflicts(session, arguments).await,
         ClientCommand::Restore(arguments) => restore::restore_path(session, arguments).await,
         ClientCommand::Watch(arguments) => log::watch_versions(session, arguments).await,
         ClientCommand::Unlock(arguments) => lock::break_lease(session, arguments).await,

@@ -109,7 +109,12 @@ async fn save_from_cache(session: &Session, path: &DrivePath) -> Result<()> {
     let reader = session.drive.open_file(path, session.create_quorum_read_options()).await?;
     let info = reader.get_info();
     let body = Body { stream: reader.read_range(0..info.size, session.timeout).await?, length: Some(info.size) };
-    let attributes = Attributes { modified_ns: Some(info.modified_ns), mode: None, symlink: Some(info.symlink) };
+    let attributes = Attributes {
+        modified_ns: Some(info.modified_ns),
+        mode: None,
+        symlink: Some(info.symlink),
+        ..Attributes::default()
+    };
     let options = WriteOptions { attributes, ..session.create_write_options(path, Some(info.etag)) };
     Ok(session.drive.write_file(path, WriteMode::Replace, body, options).await.map(drop)?)
 }

@@ -132,6 +132,22 @@ impl CopyOrigin {
         })
     }
 
+    /// Records a save of `content_hash` to the path with `path_hash`, and returns whether that has changed anything.
+    ///
+    /// The save of an edit settles which version the file rests on, also if a later edit returns to the fetched content.
+    pub fn record_save(&mut self, path_hash: [u8; 32], content_hash: blake3::Hash) -> bool {
+        if !self.is_copy_of(path_hash) {
+            self.destination_hashes.push(path_hash);
+            return true;
+        }
+        let is_edit = path_hash == self.source_hash && self.list_content_hashes().next() != Some(content_hash);
+        if !is_edit || self.earlier_etags.is_empty() {
+            return false;
+        }
+        (self.earlier_etags, self.has_earlier_copy) = Default::default();
+        true
+    }
+
     pub fn without_content_hashes(self) -> Self {
         Self { content_hashes: Vec::new(), content_versions: Vec::new(), ..self }
     }

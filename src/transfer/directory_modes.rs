@@ -35,9 +35,9 @@ pub async fn upload_directory(
     let attributes = Attributes {
         mode: (is_new_mode || existing.is_none()).then_some(mode),
         modified_ns: (is_new_time || existing.is_none()).then_some(modified_ns),
-        symlink: None,
+        ..Attributes::default()
     };
-    let options = WriteOptions { attributes, ..session.create_write_options(remote_path, None) };
+    let options = WriteOptions { attributes: attributes.clone(), ..session.create_write_options(remote_path, None) };
     let info = match existing {
         Some(info) => info,
         None => retry_write(options.clone(), |options| session.drive.create_directory(remote_path, options)).await?,

@@ -60,7 +60,7 @@ impl LocalContent {
 
     fn open_symlink(path: &Path) -> io::Result<Self> {
         let modified_ns = get_modified_ns(&fs::symlink_metadata(path)?);
-        let attributes = Attributes { modified_ns, mode: None, symlink: Some(true) };
+        let attributes = Attributes { modified_ns, mode: None, symlink: Some(true), ..Attributes::default() };
         let target = fs::read_link(path)?;
         Ok(Self { attributes, is_pipe: false, ..Self::from_pipe(target.as_os_str().as_encoded_bytes())? })
     }
@@ -68,7 +68,8 @@ impl LocalContent {
     fn from_file(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
         let mode = get_mode(&metadata);
-        let attributes = Attributes { modified_ns: get_modified_ns(&metadata), mode, symlink: None };
+        let attributes =
+            Attributes { modified_ns: get_modified_ns(&metadata), mode, symlink: None, ..Attributes::default() };
         let (path, content_hash, read_failure) = Default::default();
         Ok(Self { file: Arc::new(file), path, metadata, content_hash, read_failure, attributes, is_pipe: false })
     }

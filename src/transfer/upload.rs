@@ -9,16 +9,18 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use meshdrive_client::{ConflictCopy, advance_base, retry_write, write_on_same_content};
+use meshdrive_client::{
+    Evidence, SaveDecision, SavePlan, advance_base, decide_save, retry_write, write_on_same_content,
+};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
+    Attributes, BaseKind, Drive, DriveError, FileKind, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
 use self::lost_files::LostFiles;
-use self::older_copies::{EditOrigin, print_conflict_copy};
+use self::older_copies::print_conflict_copy;
 use self::units::{ObsoleteSidecar, check_sidecars_listed};
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::local_content::LocalContent;
@@ -71,7 +73,7 @@ struct Upload<'a> {
     recorded_base: Option<BaseVersion>,
     /// Whether that entry describes a later file at the same path.
     is_older_copy: bool,
-    edit_origin: EditOrigin,
+    evidence: Evidence,
     modes: Option<Modes>,
     options: WriteOptions,
 }
@@ -225,12 +227,12 @@ impl Uploader<'_> {
         uploads: &mut [Upload<'_>],
         sidecars: &[ObsoleteSidecar],
     ) -> Result<Vec<VersionInfo>> {
-        let copies = self.plan_conflict_copies(uploads).await?;
+        let plan = self.plan_file_set(uploads).await?;
         loop {
-            let error = match self.save_file_set(uploads, sidecars, &copies).await {
+            let error = match self.save_file_set(uploads, sidecars, &plan).await {
                 Ok(versions) => {
                     self.progress
-                        .suspend(|| copies.iter().for_each(|copy| print_conflict_copy(copy, self.session.format)));
+                        .suspend(|| plan.copies.iter().for_each(|copy| print_conflict_copy(copy, self.session.format)));
                     return Ok(versions);
                 }
                 Err(error) => error,
@@ -250,39 +252,27 @@ impl Uploader<'_> {
         &self,
         uploads: &[Upload<'_>],
         sidecars: &[ObsoleteSidecar],
-        copies: &[ConflictCopy],
+        plan: &SavePlan,
     ) -> Result<Vec<VersionInfo>> {
         let options = WriteOptions { timeout: self.session.timeout, ..WriteOptions::default() };
-        let save = retry_write(options, |options| async move {
-            let progress = self.progress.clone();
-            let parts = uploads
-                .iter()
-                .map(|upload| (upload.item.remote_path.clone(), upload.options.clone(), upload.content.clone()));
-            let parts = stream::iter(Vec::from_iter(parts)).map(move |(path, options, content)| {
-                let WriteOptions { base_etag, lease_epoch, attributes, .. } = options;
-                Ok(FileSetPart {
-                    path,
-                    base_etag,
-                    lease_epoch,
-                    attributes,
-                    change: Default::default(),
-                    body: content.create_body(&progress),
-                })
+        let save = retry_write(options, |options| {
+            let files = uploads.iter().map(|Upload { item, content, options, .. }| FileSetPart {
+                path: item.remote_path.clone(),
+                base_etag: options.base_etag,
+                lease_epoch: options.lease_epoch,
+                attributes: options.attributes.clone(),
+                change: PartChange::Replace,
+                body: content.create_body(&self.progress),
             });
-            let mut other_parts = Vec::from_iter(sidecars.iter().map(|ObsoleteSidecar { path, base_etag }| {
-                Ok(FileSetPart {
-                    path: path.clone(),
-                    base_etag: *base_etag,
-                    lease_epoch: self.session.get_lease_epoch(path),
-                    attributes: Attributes::default(),
-                    change: PartChange::Delete,
-                    body: Bytes::new().into(),
-                })
-            }));
-            for copy in copies {
-                other_parts.push(Ok(copy.create_part(&self.session.drive, self.session.timeout).await?));
-            }
-            self.session.drive.write_file_set(parts.chain(stream::iter(other_parts)).boxed(), options).await
+            let deletions = sidecars.iter().map(|ObsoleteSidecar { path, base_etag }| FileSetPart {
+                path: path.clone(),
+                base_etag: *base_etag,
+                lease_epoch: self.session.get_lease_epoch(path),
+                attributes: Attributes::default(),
+                change: PartChange::Delete,
+                body: Bytes::new().into(),
+            });
+            plan.write_file_set(&self.session.drive, files.chain(deletions).collect(), options)
         });
         let mut versions = self.track_save(uploads, save).await?;
         versions.truncate(uploads.len());
@@ -328,15 +318,24 @@ impl Uploader<'_> {
         let hash = content.compute_hash().await?.into();
         let digest = ContentDigest { size: content.get_size(), hash, is_symlink: *is_symlink };
         let mut base = recorded_base.clone().filter(|base| !is_older_copy || base.content_hash == hash);
-        let mut edit_origin = EditOrigin::Base;
+        let mut evidence =
+            Evidence { is_base_named: !matches!(self.policy, BasePolicy::Remembered), ..Evidence::default() };
         if is_older_copy && base.is_none() {
             self.record_older_copy(local_path)?;
         } else if let Some(edited_base) = base.as_ref().filter(|base| base.content_hash != hash)
             && matches!(self.policy, BasePolicy::Remembered)
         {
-            edit_origin = self.infer_edit_origin(item, (&content, digest), edited_base).await?;
-            base = base.filter(|_| edit_origin != EditOrigin::EarlierCopy);
+            evidence = self.gather_evidence(item, &content, edited_base).await?;
         }
+        let base_kind = match decide_save(&evidence) {
+            SaveDecision::Save(base_kind) => base_kind,
+            SaveDecision::SaveWithCopy => BaseKind::Doubtful,
+            // Without a base the drive refuses it like any other older copy, unless the file has these bytes already.
+            SaveDecision::Refuse => {
+                (base, evidence) = Default::default();
+                BaseKind::Inferred
+            }
+        };
         let modes = self.records.get_record(remote_path, local_path)?.modes.filter(|_| !content.is_pipe);
         let base_etag = match self.policy {
             BasePolicy::Remembered => base.as_ref().map(|base| base.etag),
@@ -348,10 +347,11 @@ impl Uploader<'_> {
         // The local mode may be the drive's without the umask, which is no change to save.
         let is_mode_kept =
             base_etag.is_some() && modes.is_some_and(|modes| Some(modes.local) == content.attributes.mode);
-        let attributes = Attributes { mode: content.attributes.mode.filter(|_| !is_mode_kept), ..content.attributes };
+        let mode = content.attributes.mode.filter(|_| !is_mode_kept);
+        let attributes = Attributes { mode, base: Some(base_kind), ..content.attributes.clone() };
         let base = base.filter(|base| Some(&base.etag) == base_etag.as_ref());
         let options = WriteOptions { attributes, ..self.session.create_write_options(remote_path, base_etag) };
-        Ok(Upload { item, content, digest, base, recorded_base, is_older_copy, edit_origin, modes, options })
+        Ok(Upload { item, content, digest, base, recorded_base, is_older_copy, evidence, modes, options })
     }
 
     /// Makes the newest version the base of `item`, if an earlier `put` of `item` saved it and could not record that.
@@ -367,7 +367,7 @@ impl Uploader<'_> {
 
     async fn save_content(&self, upload: &mut Upload<'_>) -> Result<VersionInfo> {
         let sidecars = self.find_obsolete_sidecars(std::slice::from_ref(upload)).await?;
-        if !sidecars.is_empty() || upload.edit_origin == EditOrigin::Ambiguous {
+        if !sidecars.is_empty() || decide_save(&upload.evidence) == SaveDecision::SaveWithCopy {
             return Ok(self.save_on_same_content(std::slice::from_mut(upload), &sidecars).await?.remove(0));
         }
         let upload = &*upload;
@@ -461,10 +461,8 @@ impl Uploader<'_> {
             if upload.is_older_copy {
                 self.records.set_origin(local_path, None)?;
             } else if let Some(mut origin) = self.records.get_origin(local_path)?
-                && let path_hash = self.records.hash_source(remote_path)
-                && !origin.is_copy_of(path_hash)
+                && origin.record_save(self.records.hash_source(remote_path), upload.digest.hash.into())
             {
-                origin.destination_hashes.push(path_hash);
                 self.records.set_origin(local_path, Some(&origin))?;
             }
         }

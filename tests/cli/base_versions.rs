@@ -1,5 +1,7 @@
 //! What the command line concludes from the versions that a user has seen.
 
+mod conflicts;
+
 use anyhow::Result;
 
 use crate::user::{assert_contains, launch_drive};
@@ -242,7 +244,7 @@ async fn conflict_copy_of_a_shapefile_has_all_its_parts() -> Result<()> {
 }
 
 #[tokio::test]
-async fn turns_and_exact_reversions_leave_no_conflict_copy() -> Result<()> {
+async fn turns_leave_a_conflict_copy_only_of_a_change_that_is_undone() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     ana.run_script("mkdir job; (seq 20; echo count 0) > job/plan; meshdrive put -r job").await?;
     let edits =
@@ -251,7 +253,20 @@ async fn turns_and_exact_reversions_leave_no_conflict_copy() -> Result<()> {
         let fetch = "meshdrive get -r --consistency latest job";
         user.run_script(&format!("{fetch}; sed -i '{edit}' job/plan; meshdrive put -r job")).await?;
     }
-    assert_eq!(ana.run_script("meshdrive ls --consistency latest job").await?, "plan\n");
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest job").await?, "plan\nplan (version 6 by user-1)\n");
+    Ok(())
+}
+
+#[tokio::test]
+async fn return_to_the_fetched_content_revives_no_earlier_base() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script("seq 20 > plan; meshdrive put plan").await?;
+    ben.run_script("seq 20 | sed '5a by ben' | meshdrive put --force - plan").await?;
+    ana.run_script("meshdrive get --consistency latest plan").await?;
+    for edit in ["$a note", "$d", "/ben/d; $a 21"] {
+        ana.run_script(&format!("sed -i '{edit}' plan; meshdrive put plan")).await?;
+    }
+    assert_eq!(ana.run_script("meshdrive ls --consistency latest").await?, "plan\n");
     Ok(())
 }
 

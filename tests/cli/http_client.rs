@@ -29,7 +29,7 @@ async fn open_file_stays_on_its_version_through_edits_and_replacement() -> Resul
 
     let edit = WriteMode::Edit { ranges: vec![1..2, 4..6], size: 8 };
     let edited = drive.write_file(&path, edit, Bytes::from("abc").into(), create_options(first.get_info())).await?;
-    let attributes = Attributes { modified_ns: Some(-5), mode: Some(0o600), symlink: None };
+    let attributes = Attributes { modified_ns: Some(-5), mode: Some(0o600), symlink: None, ..Attributes::default() };
     drive.set_attributes(&path, WriteOptions { attributes, ..create_options(&edited) }).await?;
     let third = drive.open_file(&path, ReadOptions::default()).await?;
     assert_eq!((third.get_info().version, third.get_info().modified_ns, third.get_info().mode), (3, -5, 0o600));

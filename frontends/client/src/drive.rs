@@ -8,9 +8,9 @@ use eventsource_stream::{Event, Eventsource};
 use futures::{StreamExt, stream};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
-    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileKind, FileReader,
-    FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo,
-    WriteMode, WriteOptions,
+    Attributes, Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileKind,
+    FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions,
+    VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -99,8 +99,8 @@ impl Drive for HttpDrive {
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
         let call = Call::new(self, Method::POST, "/v1/moves").with_json(&request);
-        let options =
-            WriteOptions { lease_epoch: None, releases_lease: false, attributes: Default::default(), ..options };
+        let attributes = Attributes { base: options.attributes.base, ..Attributes::default() };
+        let options = WriteOptions { lease_epoch: None, releases_lease: false, attributes, ..options };
         call.with_write_options(options)?.receive_json().await
     }
 

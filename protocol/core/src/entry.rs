@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec::{decode, encode, hash_value};
+use crate::codec::{encode, hash_value};
+use crate::conflicts::Conflict;
 use crate::content::Content;
 use crate::encryption::{DecryptionError, SecretKey};
 use crate::ids::{DirectoryId, DriveId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, TransactionId, Version};
+use crate::interface::BaseKind;
 
 /// What a path is in one version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,10 +156,29 @@ pub struct Manifest {
     pub mode: u32,
     /// Whether the content is the target of a symbolic link.
     pub is_symlink: bool,
-    /// Distinguishes a retry of the write from another use of its idempotency key. If present, it is sealed after the
-    /// encoding of the other fields, so that manifests without it keep their format.
+    /// Distinguishes a retry of the write from another use of its idempotency key.
     #[serde(skip)]
     pub request_fingerprint: Option<RequestFingerprint>,
+    /// How the writer knew which version its change rests on.
+    #[serde(skip)]
+    pub base: Option<BaseKind>,
+    /// The author of the file that this version deletes, or replaces without a named base.
+    #[serde(skip)]
+    pub replaced_author: Option<PeerId>,
+    /// Present if this file is a conflict copy.
+    #[serde(skip)]
+    pub conflict: Option<Box<Conflict>>,
+}
+
+/// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
+///
+/// Format 2 has nothing there, and format 4 at most a bare [`RequestFingerprint`]. A list of that length is padded.
+#[derive(Serialize, Deserialize)]
+enum OptionalField {
+    RequestFingerprint(RequestFingerprint),
+    Base(BaseKind),
+    ReplacedAuthor(PeerId),
+    Conflict(Box<Conflict>),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -180,10 +201,38 @@ impl Manifest {
         position: (FileKey, Version),
         salt: [u8; 16],
     ) -> SealedManifest {
-        let mut buffer =
-            self.request_fingerprint.map_or_else(|| encode(self), |fingerprint| encode(&(self, fingerprint)));
+        let mut buffer = [encode(self), self.encode_optional_fields()].concat();
         drive_key.derive_key("manifest", &salt).encrypt_once(&encode(&position), &mut buffer);
         SealedManifest { key_version, salt, ciphertext: buffer.into() }
+    }
+
+    fn encode_optional_fields(&self) -> Vec<u8> {
+        let fields = [
+            self.request_fingerprint.map(OptionalField::RequestFingerprint),
+            self.base.map(OptionalField::Base),
+            self.replaced_author.map(OptionalField::ReplacedAuthor),
+            self.conflict.clone().map(OptionalField::Conflict),
+        ];
+        let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
+        bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
+        bytes
+    }
+
+    fn with_optional_fields(mut self, bytes: &[u8]) -> Result<Self, DecryptionError> {
+        let fields = match bytes.try_into() {
+            Ok(fingerprint) => vec![OptionalField::RequestFingerprint(fingerprint)],
+            Err(_) if bytes.is_empty() => Vec::new(),
+            Err(_) => postcard::take_from_bytes(bytes).or(Err(DecryptionError))?.0,
+        };
+        for field in fields {
+            match field {
+                OptionalField::RequestFingerprint(fingerprint) => self.request_fingerprint = Some(fingerprint),
+                OptionalField::Base(base) => self.base = Some(base),
+                OptionalField::ReplacedAuthor(author) => self.replaced_author = Some(author),
+                OptionalField::Conflict(conflict) => self.conflict = Some(conflict),
+            }
+        }
+        Ok(self)
     }
 }
 
@@ -193,14 +242,14 @@ impl SealedManifest {
         let mut buffer = zeroize::Zeroizing::new(self.ciphertext.to_vec());
         drive_key.derive_key("manifest", &self.salt).decrypt(&encode(&position), &mut buffer)?;
         let (manifest, suffix) = postcard::take_from_bytes(&buffer).or(Err(DecryptionError))?;
-        let request_fingerprint = (!suffix.is_empty()).then(|| decode(suffix)).transpose().or(Err(DecryptionError))?;
-        Ok(Manifest { request_fingerprint, ..manifest })
+        Manifest::with_optional_fields(manifest, suffix)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::decode;
 
     fn create_successor(base: Option<&Entry>, other_names: &[u8]) -> Entry {
         let entry = Entry {
@@ -229,6 +278,19 @@ mod tests {
             assert_eq!(entry.previous_part_version, expected_link, "version {}", entry.version);
             assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));
             base = Some(entry);
+        }
+    }
+
+    #[test]
+    fn optional_fields_of_every_length_and_of_earlier_formats_are_decoded() {
+        let decode_fields = |bytes: &[u8]| Manifest::default().with_optional_fields(bytes).unwrap();
+        assert_eq!(decode_fields(&[]), Manifest::default());
+        assert_eq!(decode_fields(&[1; 16]), Manifest { request_fingerprint: Some([1; 16]), ..Manifest::default() });
+        for name_length in 0..20 {
+            let conflict = Some(Box::new(Conflict { original_name: "a".repeat(name_length), ..Conflict::default() }));
+            let (base, replaced_author) = (Some(BaseKind::Doubtful), Some(PeerId(7)));
+            let manifest = Manifest { base, replaced_author, conflict, ..Manifest::default() };
+            assert_eq!(decode_fields(&manifest.encode_optional_fields()), manifest);
         }
     }
 

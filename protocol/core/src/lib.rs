@@ -7,6 +7,7 @@
 pub mod backoff;
 pub mod certificate;
 pub mod codec;
+pub mod conflicts;
 pub mod content;
 pub mod content_tree;
 pub mod decaying_peak;

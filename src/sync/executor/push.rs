@@ -79,11 +79,11 @@ impl<'a> Snapshot<'a> {
         let (change, attributes, body) = match &self.content {
             None => (PartChange::Delete, Attributes::default(), Bytes::new().into()),
             Some(content) if self.has_new_content() => {
-                (PartChange::Replace, content.attributes, content.create_body(&ProgressBar::hidden()))
+                (PartChange::Replace, content.attributes.clone(), content.create_body(&ProgressBar::hidden()))
             }
             Some(content) => (
                 PartChange::Edit { ranges: Vec::new(), size: content.get_size() },
-                content.attributes,
+                content.attributes.clone(),
                 Bytes::new().into(),
             ),
         };
@@ -267,7 +267,7 @@ impl Executor {
     ) -> DriveResult<Vec<VersionInfo>> {
         let mut parts = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.create_file_set_part()));
         for copy in copies {
-            parts.push(copy.create_part(&self.drive, self.timeout).await?);
+            parts.push(copy.create_part());
         }
         if parts.len() > 1 {
             return self.drive.write_file_set(stream::iter(parts).map(Ok).boxed(), options).await;

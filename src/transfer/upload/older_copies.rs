@@ -2,90 +2,84 @@
 //!
 //! No metadata survives an editor's save or a `cp` over the file, so the content is compared.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, PartName};
-use meshdrive_client::{ConflictCopy, Verdict};
-use meshdrive_core::interface::{Etag, FileKind, VersionInfo};
+use meshdrive_client::{Comparison, ConflictCopy, Evidence, Likelihood, OlderVersion, SavePlan, plan_unit_save};
+use meshdrive_core::interface::{BaseKind, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use serde_json::json;
 
-use super::{Upload, Uploader};
+use super::{BasePolicy, Upload, Uploader};
 use crate::base_versions::BaseVersion;
-use crate::copy_records::ContentDigest;
-use crate::session::allow_missing;
+use crate::session::{Session, allow_missing};
 use crate::terminal::{OutputFormat, print_diagnostic};
 use crate::transfer::local_content::LocalContent;
 use crate::transfer::local_tree::UploadItem;
 
-/// What an edited file shows of the version on which it rests.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum EditOrigin {
-    /// Nothing points to a version before the base.
-    Base,
-    /// It undoes the changes since an earlier version, which the user may have intended. They need a conflict copy.
-    Ambiguous,
-    /// It undoes them, and a copy of that version was known to exist in another file than the fetched one.
-    EarlierCopy,
-}
-
 impl Uploader<'_> {
-    /// Compares `content` with the versions that the local path had before the last `get`, which wrote `base`.
-    pub(super) async fn infer_edit_origin(
+    /// Describes the save of `content`, an edit at a path to which the last `get` wrote `base`. It is compared with the
+    /// versions that the path had before.
+    pub(super) async fn gather_evidence(
         &self,
         UploadItem { local_path, remote_path, .. }: &UploadItem,
-        (content, digest): (&LocalContent, ContentDigest),
+        content: &LocalContent,
         base: &BaseVersion,
-    ) -> Result<EditOrigin> {
+    ) -> Result<Evidence> {
         let origin = self.records.get_origin(local_path)?;
         let Some(origin) = origin.filter(|origin| origin.has_content_of(base) && !origin.earlier_etags.is_empty())
         else {
-            return Ok(EditOrigin::Base);
+            return Ok(Evidence::default());
         };
-        let Some(newest) = self.find_file(remote_path, None).await? else { return Ok(EditOrigin::Base) };
-        let verdict = Verdict::new(newest, Vec::new(), origin.earlier_etags.iter().map(Etag::to_string).collect());
-        let (drive, mut body) = (&self.session.drive, content.create_body(&ProgressBar::hidden()));
-        if verdict.plan_conflict_copy(drive, remote_path, &mut body, self.session.timeout).await?.is_none() {
-            return Ok(EditOrigin::Base);
-        }
+        let Some(newest) = self.find_file(remote_path).await? else { return Ok(Evidence::default()) };
+        let versions = origin.earlier_etags.iter().map(|etag| OlderVersion::new(*etag, Likelihood::Unlikely));
+        let (mut evidence, mut body) = (Evidence::new(newest, versions), content.create_body(&ProgressBar::hidden()));
+        evidence.compare_contents(&self.session.drive, remote_path, &mut body, self.session.timeout).await?;
+        // The fetched file is gone, and an older copy was elsewhere. A file with that content is the older copy.
         if origin.has_earlier_copy && !origin.describes_file(local_path) {
-            return Ok(EditOrigin::EarlierCopy);
-        }
-        // The exact bytes of an earlier version are no edit of it, but a request to restore it.
-        for version in origin.earlier_etags.iter().map(|etag| etag.get_version()) {
-            if let Some(earlier) = self.find_file(remote_path, Some(version)).await?
-                && self.has_content(&earlier, digest).await.is_ok_and(|is_equal| is_equal)
-            {
-                return Ok(EditOrigin::Base);
+            let versions = evidence.older_versions.iter_mut();
+            for version in versions.filter(|version| version.comparison >= Comparison::RewritesChanges) {
+                version.likelihood = Likelihood::Certain;
             }
         }
-        Ok(EditOrigin::Ambiguous)
+        Ok(evidence)
     }
 
-    /// Returns a copy of the newest version of each file or shapefile in `uploads` whose origin is ambiguous.
-    pub(super) async fn plan_conflict_copies(&self, uploads: &[Upload<'_>]) -> Result<Vec<ConflictCopy>> {
-        let (mut copies, mut copied_paths) = (Vec::new(), Vec::new());
-        for Upload { item, .. } in uploads.iter().filter(|upload| upload.edit_origin == EditOrigin::Ambiguous) {
-            let paths = match PartName::parse(&item.remote_path) {
-                Some(name) => Vec::from_iter((0..FIRST_INDEX_PART).map(|index| name.create_path(index))),
-                None => vec![item.remote_path.clone()],
-            };
-            let mut versions = Vec::new();
-            for path in paths {
-                if !copied_paths.contains(&path.fold()) {
-                    copied_paths.push(path.fold());
-                    versions.extend(self.find_file(&path, None).await?.map(|version| (version.path.clone(), version)));
-                }
-            }
-            copies.extend(ConflictCopy::plan_unit(&self.session.drive, &versions, self.session.timeout).await?);
+    /// Plans one transaction for `uploads`, with a copy of each file or shapefile whose base is doubtful.
+    pub(super) async fn plan_file_set(&self, uploads: &[Upload<'_>]) -> Result<SavePlan> {
+        let Session { drive, timeout, .. } = self.session;
+        let mut units = BTreeMap::<String, Vec<&Upload<'_>>>::new();
+        for upload in uploads {
+            let path = &upload.item.remote_path;
+            units.entry(PartName::parse(path).map_or_else(|| path.fold(), |name| name.key)).or_default().push(upload);
         }
-        Ok(copies)
+        let mut copies = Vec::new();
+        for unit in units.values() {
+            let evidence = Vec::from_iter(unit.iter().map(|upload| upload.evidence.clone()));
+            let replaced_versions = self.list_unit_files(&unit[0].item.remote_path);
+            copies.extend(plan_unit_save(drive, &evidence, replaced_versions, *timeout).await?.copies);
+        }
+        let base = if matches!(self.policy, BasePolicy::Remembered) { BaseKind::Inferred } else { BaseKind::Named };
+        Ok(SavePlan { base, copies })
     }
 
-    async fn find_file(&self, path: &DrivePath, version: Option<u64>) -> Result<Option<VersionInfo>> {
-        let info = allow_missing(self.session.get_version(path, version).await)?;
+    async fn list_unit_files(&self, path: &DrivePath) -> Result<Vec<(DrivePath, VersionInfo)>> {
+        let paths = match PartName::parse(path) {
+            Some(name) => Vec::from_iter((0..FIRST_INDEX_PART).map(|index| name.create_path(index))),
+            None => vec![path.clone()],
+        };
+        let mut versions = Vec::new();
+        for path in paths {
+            versions.extend(self.find_file(&path).await?.map(|version| (version.path.clone(), version)));
+        }
+        Ok(versions)
+    }
+
+    async fn find_file(&self, path: &DrivePath) -> Result<Option<VersionInfo>> {
+        let info = allow_missing(self.session.get_version(path, None).await)?;
         Ok(info.filter(|info| info.kind == FileKind::File))
     }
 

@@ -1,25 +1,31 @@
 //! Decides which version an edit rests on, for programs that save a file without naming it.
 //!
-//! | What the user has read since their last save | Result |
-//! | --- | --- |
-//! | The newest content and no older one, or nothing ever | Saved |
-//! | Only older content | Refused |
-//! | Both | Saved with a [`ConflictCopy`], unless the new content keeps all of the colleague's changes |
+//! A front end only gathers [`Evidence`], and [`decide_save`] decides. [`plan_save`] adds the comparison of the contents,
+//! and its [`SavePlan`] saves the file and its conflict copy in one transaction. docs/base-versions.md has the rule.
 //!
-//! A front end stores one [`Bases`] for each user and file, and one for each program and file. It reports reads and
-//! saves to their [`FileBases`], and calls [`FileBases::judge_save`] before it replaces content.
+//! A front end that sees reads stores one [`Bases`] for each user and file, and one for each program and file. It reports
+//! reads and saves to their [`FileBases`], and calls [`FileBases::gather_evidence`] before it replaces content.
 
+mod base_etag;
 mod comparison;
 mod conflict_copy;
+mod contents;
 mod database_rows;
+mod decision;
+mod evidence;
 mod records;
+mod save_plan;
 mod stored_logs;
 mod tokens;
 mod verdict;
 mod versions;
 
-pub use conflict_copy::{ConflictCopy, insert_label};
+pub use base_etag::BaseEtag;
+pub use conflict_copy::ConflictCopy;
+pub use decision::{Comparison, Evidence, LastSaver, Likelihood, OlderVersion, SaveDecision, decide_save};
+pub use meshdrive_core::conflicts::insert_label;
 pub use records::{Bases, FileBases};
+pub use save_plan::{SavePlan, plan_save, plan_unit_save, save_file};
 pub use stored_logs::is_outdated_log;
 pub use verdict::Verdict;
 pub use versions::{advance_base, parse_etag_version, write_on_same_content};

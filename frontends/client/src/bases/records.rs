@@ -20,7 +20,7 @@ pub struct Bases {
     pub(super) removed_etag: Option<String>,
     /// Two versions with only this user's own changes between them.
     pub(super) own_changes: Option<(String, String)>,
-    /// Read by another program than the one that saved last, before a colleague's save.
+    /// Read or saved by another program than the one that saved last, before a colleague's save.
     pub(super) superseded_etag: Option<String>,
 }
 
@@ -112,8 +112,9 @@ impl FileBases {
         self.record_own_change(replaced_etag.as_deref().unwrap_or(saved_etag), saved_etag);
         let first_own_version = self.user.own_changes.as_ref().and_then(|(first, _)| parse_etag_version(first));
         let is_superseded =
-            |etag: &&String| parse_etag_version(etag) < first_own_version && !self.program.has_read_version(etag);
-        if let Some(etag) = self.user.read_etags.iter().rfind(is_superseded) {
+            |etag: &&String| parse_etag_version(etag) < first_own_version && !self.is_known_to_program(etag);
+        // The user's previous save counts too: the program that made it may still have that content.
+        if let Some(etag) = self.user.held_etag.iter().chain(&self.user.read_etags).rfind(is_superseded) {
             self.user.superseded_etag = Some(etag.clone());
         }
         for bases in [&mut self.user, &mut self.program] {

@@ -10,6 +10,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 
+use super::BaseEtag;
 use crate::retry_write;
 
 /// Two versions are compared in ranges of this length, so that most differences are found in the first one.
@@ -92,16 +93,14 @@ impl VersionSource<'_> {
         ReadOptions { consistency, version: Some(version), timeout, ..ReadOptions::default() }
     }
 
-    /// Returns `None` unless the history still has a file with `etag`. An etag of another file begins with that file's ID.
-    pub async fn find_version(self, etag: &str) -> DriveResult<Option<VersionInfo>> {
-        let (file_id, etag) = etag.split_at(etag.find('"').unwrap_or(0));
-        let Some(version) = parse_etag_version(etag) else { return Ok(None) };
-        let file_key =
-            file_id.parse::<FileId>().ok().filter(|file_id| *file_id != FileId::NONE).map(|file_id| file_id.0);
-        let options = ReadOptions { file_key, ..self.select_version(version) };
-        match self.drive.get_info(self.path, options).await {
+    /// Returns `None` unless the history still has a file with `etag`.
+    pub async fn find_version(self, etag: impl Into<BaseEtag>) -> DriveResult<Option<VersionInfo>> {
+        let BaseEtag { other_file_id, etag } = etag.into();
+        let version @ 1.. = etag.get_version() else { return Ok(None) };
+        let file_key = other_file_id.filter(|file_id| *file_id != FileId::NONE).map(|file_id| file_id.0);
+        match self.drive.get_info(self.path, ReadOptions { file_key, ..self.select_version(version) }).await {
             Err(DriveError::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result?).filter(|info| info.etag == etag.into() && info.kind == FileKind::File)),
+            result => Ok(Some(result?).filter(|info| info.etag == etag && info.kind == FileKind::File)),
         }
     }
 
@@ -113,7 +112,7 @@ impl VersionSource<'_> {
         let Some(other) = self.find_version(etag).await?.filter(is_comparable) else { return Ok(false) };
         // A version that was built from a directory listing has no content ID.
         let current = match current.content_id {
-            None => self.find_version(&current.etag.to_string()).await?,
+            None => self.find_version(current.etag).await?,
             Some(_) => Some(current.clone()),
         };
         let Some(current) = current else { return Ok(false) };

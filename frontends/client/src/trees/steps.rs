@@ -120,7 +120,7 @@ impl TreeChange {
     /// Frees the path of a restore, and returns the write as a part of a file set.
     async fn prepare_part(&self, drive: &dyn Drive, options: WriteOptions) -> DriveResult<FileSetPart> {
         let (mut path, mut base_etag, mut lease_epoch) = (self.path.clone(), self.base_etag, options.lease_epoch);
-        let attributes = options.attributes;
+        let attributes = options.attributes.clone();
         match (&self.displacement, self.action) {
             (None, _) => {}
             (Some(displacement), TreeAction::Restore) => displacement.free_path(drive, &path, options).await?,
@@ -171,7 +171,7 @@ async fn restore_directory(
     past: &DirectoryEntry,
     options: WriteOptions,
 ) -> DriveResult<VersionInfo> {
-    let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), symlink: None };
+    let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), ..Attributes::default() };
     let WriteOptions { idempotency_key, parent_id, timeout, .. } = options;
     let options = WriteOptions { attributes, parent_id, timeout, ..WriteOptions::default() };
     let mut info = drive.create_directory(path, WriteOptions { idempotency_key, ..options.clone() }).await?;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{Attributes, DriveError, DriveResult, Etag, WriteOptions};
+use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, WriteOptions};
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue, IF_MATCH};
 use utoipa::IntoParams;
 
@@ -21,6 +22,8 @@ const PARENT_ID_HEADER: HeaderName = HeaderName::from_static("meshdrive-parent-i
 pub const MODIFIED_HEADER: HeaderName = HeaderName::from_static("meshdrive-modified-ns");
 const MODE_HEADER: HeaderName = HeaderName::from_static("meshdrive-mode");
 const SYMLINK_HEADER: HeaderName = HeaderName::from_static("meshdrive-symlink");
+const BASE_HEADER: HeaderName = HeaderName::from_static("meshdrive-base");
+const CONFLICT_HEADER: HeaderName = HeaderName::from_static("meshdrive-conflict");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// The permission bits with set-user-ID, set-group-ID and sticky.
@@ -54,6 +57,12 @@ pub struct WriteHeaders {
     /// Whether the content is the target of a symbolic link.
     #[param(rename = "Meshdrive-Symlink", nullable = false)]
     pub symlink: Option<bool>,
+    /// How the writer knew the base version. Default: `named` if the write has `If-Match`.
+    #[param(rename = "Meshdrive-Base", nullable = false)]
+    pub base: Option<BaseKind>,
+    /// Marks the file as a conflict copy: a `Conflict` as JSON.
+    #[param(rename = "Meshdrive-Conflict", value_type = Option<String>, nullable = false)]
+    pub conflict: Option<Box<Conflict>>,
 }
 
 impl WriteHeaders {
@@ -72,6 +81,12 @@ impl WriteHeaders {
                 u32::from_str_radix(text, 8).ok().filter(|mode| *mode <= MAX_MODE)
             })?,
             symlink: parse_header(headers, &SYMLINK_HEADER, "true or false", |text| text.parse().ok())?,
+            base: parse_header(headers, &BASE_HEADER, "named, inferred or doubtful", |text| {
+                BaseKind::ALL.into_iter().find(|base| base.get_name().eq_ignore_ascii_case(text))
+            })?,
+            conflict: parse_header(headers, &CONFLICT_HEADER, "JSON with original_name and member", |text| {
+                serde_json::from_str(text).ok()
+            })?,
         })
     }
 
@@ -86,6 +101,12 @@ impl WriteHeaders {
             (MODIFIED_HEADER, self.modified_ns.map(|time| time.to_string())),
             (MODE_HEADER, self.mode.map(|mode| format!("{mode:o}"))),
             (SYMLINK_HEADER, self.symlink.map(|symlink| symlink.to_string())),
+            (BASE_HEADER, self.base.map(|base| base.get_name().to_owned())),
+            // JSON escapes every other character that a header cannot have.
+            (
+                CONFLICT_HEADER,
+                self.conflict.map(|conflict| serde_json::json!(conflict).to_string().replace('\x7f', "\\u007f")),
+            ),
         ];
         let mut headers = HeaderMap::new();
         for (name, text) in values {
@@ -99,9 +120,19 @@ impl WriteHeaders {
 
     /// Returns the options of the write, which may take `timeout`.
     pub fn into_options(self, timeout: Duration) -> WriteOptions {
-        let Self { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, modified_ns, mode, symlink } =
-            self;
-        let attributes = Attributes { modified_ns, mode, symlink };
+        let Self {
+            base_etag,
+            lease_epoch,
+            releases_lease,
+            parent_id,
+            idempotency_key,
+            modified_ns,
+            mode,
+            symlink,
+            base,
+            conflict,
+        } = self;
+        let attributes = Attributes { modified_ns, mode, symlink, base, conflict };
         let releases_lease = releases_lease.unwrap_or(false);
         WriteOptions {
             base_etag,
@@ -121,9 +152,20 @@ impl From<WriteOptions> for WriteHeaders {
     fn from(options: WriteOptions) -> Self {
         let WriteOptions { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, attributes, .. } =
             options;
-        let Attributes { modified_ns, mode, symlink } = attributes;
+        let Attributes { modified_ns, mode, symlink, base, conflict } = attributes;
         let releases_lease = releases_lease.then_some(true);
-        Self { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, modified_ns, mode, symlink }
+        Self {
+            base_etag,
+            lease_epoch,
+            releases_lease,
+            parent_id,
+            idempotency_key,
+            modified_ns,
+            mode,
+            symlink,
+            base,
+            conflict,
+        }
     }
 }
 
@@ -166,6 +208,12 @@ mod tests {
             modified_ns: Some(-1),
             mode: Some(0o755),
             symlink: Some(true),
+            base: Some(BaseKind::Doubtful),
+            conflict: Some(Box::new(Conflict {
+                original_name: "é\n\x7f".into(),
+                member: "ana".into(),
+                other_member: None,
+            })),
         };
         assert_eq!(WriteHeaders::decode(&headers.clone().encode().unwrap()), Ok(headers));
     }

@@ -2,14 +2,14 @@
 
 use jiff::Timestamp;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, MAIN_PART, PartName, RECORD_PART_COUNT};
-use meshdrive_client::{ConflictCopy, FileBases, Verdict};
+use meshdrive_client::{Evidence, FileBases, Likelihood, OlderVersion, SavePlan, plan_save};
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
 use crate::webdav::WebDav;
-use crate::webdav::base_store::{ClientBases, LastSave, PendingSave, UNKNOWN_ETAG};
+use crate::webdav::base_store::{ClientBases, LastSave, PendingSave};
 use crate::webdav::conditions::Resource;
 use crate::webdav::request::DavRequest;
 
@@ -29,8 +29,8 @@ impl WebDav {
     ) -> DriveResult<VersionInfo> {
         let mut has_conflict_copy = false;
         let save = async {
-            let conflict_copy = self.judge_save(request, target, &mut body).await?;
-            has_conflict_copy = conflict_copy.is_some();
+            let plan = self.plan_save(request, target, &mut body).await?;
+            has_conflict_copy = !plan.copies.is_empty();
             // A client's time has whole seconds. The nanoseconds identify the save.
             let now = Timestamp::now();
             let modified_ns = match options.attributes.modified_ns {
@@ -42,10 +42,7 @@ impl WebDav {
             self.bases.update_bases(&request.client, &target.path, target.get_file_id(), |known| {
                 known.pending_save = Some(pending_save.clone());
             });
-            match conflict_copy {
-                Some(copy) => copy.save_with_file(&*self.drive, body, options).await,
-                None => self.drive.write_file(&target.path, WriteMode::Replace, body, options).await,
-            }
+            plan.write_file(&*self.drive, &target.path, body, options).await
         };
         let saved = save.await.inspect_err(|error| self.record_refusal(request, error))?;
         self.update_durably(request, &saved, |known| {
@@ -74,51 +71,50 @@ impl WebDav {
         self.bases.get_bases(&request.client, &resource.path, resource.get_file_id())
     }
 
-    /// Judges a save of `body` as the file `target`. Returns the copy that must be saved with it.
-    pub(crate) async fn judge_save(
+    /// Decides a save of `body` as the file `target`.
+    pub(crate) async fn plan_save(
         &self,
         request: &DavRequest,
         target: &Resource,
         body: &mut Body,
-    ) -> DriveResult<Option<ConflictCopy>> {
+    ) -> DriveResult<SavePlan> {
         self.check_shapefile_lease(&target.path).await?;
+        let evidence = self.gather_evidence(request, target).await?;
+        plan_save(&*self.drive, &target.path, evidence, body, DEFAULT_TIMEOUT).await
+    }
+
+    async fn gather_evidence(&self, request: &DavRequest, target: &Resource) -> DriveResult<Evidence> {
         if target.is_etag_asserted {
-            return Ok(None);
+            return Ok(Evidence::for_named_base());
         }
         self.check_other_parts(request, target).await?;
         let mut known = self.load_traced_bases(request, target).await?;
         // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
         known.bases.ignore_other_programs_saves();
-        if target.info.is_none() && !known.is_reported_missing && known.bases.program.get_last_etag().is_some() {
+        let (path, current) = (&target.path, target.info.as_ref());
+        if current.is_none() && !known.is_reported_missing && known.bases.program.get_last_etag().is_some() {
             return Err(DriveError::StaleVersion(None));
         }
-        let verdict = known.bases.judge_save(&*self.drive, &target.path, target.info.as_ref(), DEFAULT_TIMEOUT).await?;
-        let mut copy = verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
-        if copy.is_none() {
-            let verdict = self.judge_host_bases(request, target).await?;
-            copy = verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
+        let mut evidence = known.bases.gather_evidence(&*self.drive, path, current, DEFAULT_TIMEOUT).await?;
+        evidence.check_refusal()?;
+        evidence.add_doubt(self.gather_host_evidence(request, target).await?);
+        if let Some(current) = current {
+            evidence.add_doubt(Evidence::new(current.clone(), self.find_unrecorded_base(&known, current).await?));
         }
-        let Some(current) = target.info.as_ref().filter(|_| copy.is_none()) else { return Ok(copy) };
-        let verdict = self.judge_unrecorded_bases(&known, current).await?;
-        verdict.plan_conflict_copy(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await
+        Ok(evidence)
     }
 
-    /// Judges by what the client's machine has read, if another one uses the same user name and program.
-    ///
-    /// It refuses nothing, because one machine can have several addresses.
-    async fn judge_host_bases(&self, request: &DavRequest, target: &Resource) -> DriveResult<Verdict> {
+    /// Describes what the client's machine has read, if another one uses the same user name and program. That refuses
+    /// nothing, because one machine can have several addresses.
+    async fn gather_host_evidence(&self, request: &DavRequest, target: &Resource) -> DriveResult<Evidence> {
         let (client, path, file_id) = (&request.client, &target.path, target.get_file_id());
         let bases = self.bases.get_host_bases(client, path, file_id).bases;
-        let Some(last_etag) = bases.program.get_last_etag() else { return Ok(Verdict::default()) };
-        if bases.program == self.bases.get_bases(client, path, file_id).bases.program {
-            return Ok(Verdict::default());
+        if bases.program.get_last_etag().is_none()
+            || bases.program == self.bases.get_bases(client, path, file_id).bases.program
+        {
+            return Ok(Evidence::default());
         }
-        match (bases.judge_save(&*self.drive, path, target.info.as_ref(), DEFAULT_TIMEOUT).await, &target.info) {
-            (Err(DriveError::StaleVersion(_)), Some(current)) => {
-                Ok(Verdict::new(current.clone(), vec![last_etag.clone()], Vec::new()))
-            }
-            (result, _) => result,
-        }
+        bases.gather_evidence(&*self.drive, path, target.info.as_ref(), DEFAULT_TIMEOUT).await
     }
 
     /// The lease of a `.shp` covers all parts. A WebDAV lock on this peer covers only the path that it names.
@@ -161,32 +157,33 @@ impl WebDav {
         Ok(())
     }
 
-    /// Considers the bases that `known` no longer has: that of a delayed request, and those lost with the peer's state.
-    async fn judge_unrecorded_bases(&self, known: &ClientBases, current: &VersionInfo) -> DriveResult<Verdict> {
+    /// Returns a base that `known` no longer has: that of a delayed request, or one that was lost with the peer's state.
+    async fn find_unrecorded_base(
+        &self,
+        known: &ClientBases,
+        current: &VersionInfo,
+    ) -> DriveResult<Option<OlderVersion>> {
         let now_ns = Timestamp::now().as_nanosecond() as i64;
         if let Some(LastSave { etag, time_ns, abandoned_etag: Some(abandoned_etag) }) = &known.last_save
             && *etag == current.etag.to_string()
             && now_ns - time_ns < MAX_REQUEST_DELAY_NS
         {
-            return Ok(Verdict::new(current.clone(), Vec::new(), vec![abandoned_etag.clone()]));
+            return Ok(Some(OlderVersion::new(abandoned_etag.as_str(), Likelihood::Unlikely)));
         }
         let is_base_lost = self.bases.sequence.get_loss_time().is_some_and(|loss_ns| {
             now_ns - loss_ns < LOST_BASE_PERIOD_NS && known.last_save.as_ref().is_none_or(|save| save.time_ns < loss_ns)
         });
         if !is_base_lost || current.version == 1 {
-            return Ok(Verdict::default());
+            return Ok(None);
         }
         // An edit that has the last change rests on the newest version.
         let options = ReadOptions { version: Some(current.version - 1), ..ReadOptions::default() };
         let previous_etag = match self.drive.get_info(&current.path, options).await {
-            Err(DriveError::NotFound { .. }) => UNKNOWN_ETAG.to_owned(),
-            result => result?.etag.to_string(),
+            Err(DriveError::NotFound { .. }) => Etag::UNMATCHED,
+            result => result?.etag,
         };
-        let mut verdict = Verdict::new(current.clone(), vec![previous_etag], Vec::new());
-        if known.bases.is_known_to_program(&current.etag.to_string()) {
-            verdict.record_load(current.etag);
-        }
-        Ok(verdict)
+        let is_read = known.bases.is_known_to_program(&current.etag.to_string());
+        Ok(Some(OlderVersion::new(previous_etag, if is_read { Likelihood::Remote } else { Likelihood::Possible })))
     }
 
     /// Refuses to delete `resource` or move it away if the client has read only older content.

@@ -169,7 +169,7 @@ impl UnsavedStore {
 
     async fn save_file(&self, edit: &UnsavedEdit, options: WriteOptions) -> Result<Vec<VersionInfo>> {
         let content = Arc::new(self.complete_content(edit).await?);
-        let options = WriteOptions { base_etag: edit.base_etag, attributes: edit.attributes, ..options };
+        let options = WriteOptions { base_etag: edit.base_etag, attributes: edit.attributes.clone(), ..options };
         let save = write_on_same_content(&self.drive, options, |options| {
             self.drive.write_file(&edit.path, WriteMode::Replace, stream_content(Arc::clone(&content), edit), options)
         });
@@ -195,7 +195,7 @@ impl UnsavedStore {
             };
             let writes = edits.iter().zip(&contents).map(|(edit, content)| {
                 let body = stream_content(Arc::clone(content), edit);
-                create_part(&edit.path, edit.base_etag, edit.attributes, PartChange::Replace, body)
+                create_part(&edit.path, edit.base_etag, edit.attributes.clone(), PartChange::Replace, body)
             });
             let deletions = old_indexes.iter().map(|info| {
                 create_part(&info.path, Some(info.etag), Attributes::default(), PartChange::Delete, Bytes::new().into())

@@ -115,7 +115,8 @@ impl Volume {
         changes: AttributeChanges,
     ) -> DriveResult<VersionInfo> {
         let base = saved.filter(|saved| saved.kind == FileKind::File);
-        let attributes = Attributes { modified_ns: changes.modified_ns, mode: changes.mode, symlink: None };
+        let attributes =
+            Attributes { modified_ns: changes.modified_ns, mode: changes.mode, symlink: None, ..Attributes::default() };
         let options = WriteOptions { attributes, lease_epoch, ..self.create_write_options(base) };
         let change = |options: WriteOptions| match base.filter(|base| base.size > 0) {
             // An edit of no bytes gets its receipts beside the votes, and so takes one round trip less.

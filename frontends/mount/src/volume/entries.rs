@@ -21,7 +21,8 @@ const READ_FAILURE_DURATION_IN_TIMEOUTS: u32 = 3;
 impl Volume {
     pub async fn create_directory(&self, parent: &Inode, path: DrivePath, mode: u32) -> MountResult<Arc<Inode>> {
         let modified_ns = get_current_time();
-        let attributes = Attributes { mode: Some(mode), modified_ns: Some(modified_ns), symlink: None };
+        let attributes =
+            Attributes { mode: Some(mode), modified_ns: Some(modified_ns), symlink: None, ..Attributes::default() };
         let options = WriteOptions { attributes, ..self.create_entry_options(Some(parent)) };
         let version = retry_write(options, |options| self.drive.create_directory(&path, options)).await?;
         // The drive returns a directory that exists already, and that has another time.
@@ -40,7 +41,8 @@ impl Volume {
         path: DrivePath,
         target: Bytes,
     ) -> MountResult<Arc<Inode>> {
-        let attributes = Attributes { mode: Some(0o777), symlink: Some(true), modified_ns: None };
+        let attributes =
+            Attributes { mode: Some(0o777), symlink: Some(true), modified_ns: None, ..Attributes::default() };
         let options = WriteOptions { attributes, ..self.create_entry_options(Some(parent)) };
         let write = |options| self.drive.write_file(&path, WriteMode::Replace, target.clone().into(), options);
         let version = retry_write(options, write).await?;

@@ -34,6 +34,7 @@ pub(super) fn convert_metadata(metadata: Metadata) -> Attributes {
         modified_ns: Some(metadata.modified_ns),
         mode: Some(metadata.mode),
         symlink: Some(metadata.is_symlink),
+        ..Attributes::default()
     }
 }
 

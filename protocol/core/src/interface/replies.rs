@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::interface::{Etag, FileId, Problem};
+use crate::conflicts::Conflict;
+use crate::interface::{BaseKind, Etag, FileId, Problem};
 use crate::path::DrivePath;
 
 /// Whether a path is a file or a directory.
@@ -58,6 +59,15 @@ pub struct VersionInfo {
     pub mode: u32,
     /// Whether the content is the target of a symbolic link.
     pub symlink: bool,
+    /// How its writer knew the base version. Null for a write without one, and for versions of earlier releases.
+    #[serde(default)]
+    pub base: Option<BaseKind>,
+    /// The member whose version it replaced, if `base` is `inferred` or `doubtful`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_member: Option<String>,
+    /// Present if the file is a conflict copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflict: Option<Box<Conflict>>,
     /// The path from which a move brought this version. Only a history that traces moves has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_from: Option<DrivePath>,
@@ -110,6 +120,9 @@ pub struct DirectoryEntry {
     pub mode: u32,
     /// Whether the content is the target of a symbolic link.
     pub symlink: bool,
+    /// Present if the file is a conflict copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflict: Option<Box<Conflict>>,
     /// The member who acquired a lease and has not released it. The lease may have expired.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lease_member: Option<String>,

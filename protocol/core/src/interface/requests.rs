@@ -8,6 +8,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::conflicts::Conflict;
 use crate::ids::{DirectoryId, FileKey};
 use crate::interface::{DriveStream, Etag, FileId};
 use crate::path::DrivePath;
@@ -93,8 +94,34 @@ pub fn format_history_cursor(file_key: FileKey, version: u64) -> String {
     format!("{}-{version}", file_key.directory)
 }
 
+/// How the writer of a version knew which version its change rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum BaseKind {
+    /// The caller named it.
+    Named,
+    /// Everything that the front end saw fits an edit of the replaced version, or the user has never had the file.
+    Inferred,
+    /// The edit may rest on older content, so the replaced version was kept as a conflict copy.
+    Doubtful,
+}
+
+impl BaseKind {
+    /// Every kind.
+    pub const ALL: [Self; 3] = [Self::Named, Self::Inferred, Self::Doubtful];
+
+    /// Returns the name in the HTTP API.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Named => "named",
+            Self::Inferred => "inferred",
+            Self::Doubtful => "doubtful",
+        }
+    }
+}
+
 /// File metadata to set in a write.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attributes {
     /// Modification time in nanoseconds since 1970. Default: the time of the save if the content changes.
     pub modified_ns: Option<i64>,
@@ -102,6 +129,12 @@ pub struct Attributes {
     pub mode: Option<u32>,
     /// Whether the content is the target of a symbolic link. Default: false if the content changes.
     pub symlink: Option<bool>,
+    /// How the writer knew the base version. Default: `named` if the write has its etag.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<BaseKind>,
+    /// Marks the file as a conflict copy. Default: the mark of the base version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflict: Option<Box<Conflict>>,
 }
 
 /// The preconditions and metadata of a write.

@@ -61,7 +61,7 @@ impl FileSaver {
             chunker.start_digest();
         }
         let is_plain_append = mode == WriteMode::Append
-            && (&options.base_etag, options.lease_epoch, options.attributes) == (&None, None, Attributes::default());
+            && (&options.base_etag, options.lease_epoch, &options.attributes) == (&None, None, &Attributes::default());
         let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
         // The resolution of each path begins in the root directory.
         let has_root_quorum = || self.has_live_quorum(DirectoryId::ROOT);

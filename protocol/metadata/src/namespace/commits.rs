@@ -141,7 +141,7 @@ impl PendingWrite<'_> {
 
     /// Saves the existing file or directory with the attributes in the write's options.
     pub async fn commit_attributes(self) -> DriveResult<VersionInfo> {
-        let Attributes { modified_ns, mode, symlink } = self.options.attributes;
+        let Attributes { modified_ns, mode, symlink, .. } = self.options.attributes;
         let write = self.with_operation(Operation::SetAttributes { modified_ns, mode, symlink });
         write.commit_change(Change::Metadata { spelling: None }).await
     }

@@ -89,11 +89,11 @@ impl<B: ContentBuilder> TransactionPlan for FileSetPlan<'_, B> {
             let original = self.originals[versions.len()].as_ref();
             versions.push(async move {
                 if let Some(original) = original {
-                    return Ok(write.build_copy(state, original).await?.with_attributes(write.options.attributes));
+                    return Ok(write.build_copy(state, original).await?.with_attributes(write.get_attributes()));
                 }
                 let content = builder.build_for_state(base, state).await?;
                 let empty_file = write.namespace.draft_version(state, kind, &write.location.name);
-                Ok(NewVersion { content, ..empty_file }.with_attributes(write.options.attributes))
+                Ok(NewVersion { content, ..empty_file }.with_attributes(write.get_attributes()))
             });
         }
         try_join_all(versions).await

@@ -3,7 +3,9 @@
 use async_trait::async_trait;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::DirectoryId;
-use meshdrive_core::interface::{Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{
+    Attributes, Consistency, DriveError, DriveResult, MoveRequest, VersionInfo, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 
 use crate::gossip::{ReadPolicy, Visibility};
@@ -36,13 +38,14 @@ impl Namespace {
         let operation = Operation::Move { from: from.clone(), to: to.clone(), from_etag, to_etag };
         let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
-        let WriteOptions { idempotency_key, parent_id, replaced_tree_ns, .. } = options;
+        let WriteOptions { idempotency_key, parent_id, replaced_tree_ns, attributes, .. } = options;
         let options = WriteOptions {
             base_etag: to_etag,
             lease_epoch: to_lease_epoch,
             idempotency_key,
             parent_id,
             replaced_tree_ns,
+            attributes: Attributes { base: attributes.base, ..Attributes::default() },
             ..defaults
         };
         self.check_writer_role(options.timeout).await?;
@@ -209,6 +212,7 @@ impl TransactionPlan for MovePlan<'_> {
             let state = &states[DESTINATION];
             copy.directory_id = Some(DirectoryId::derive(state.file_key, state.get_version() + 1));
         }
+        copy.manifest.base = destination.get_attributes().base;
         let mut versions = vec![copy, tombstone];
         if self.has_move_log {
             versions.push(self.namespace.draft_version(&states[MOVE_LOG], EntryKind::Tombstone, ""));

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::BuildContext;
+use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::Content;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{Entry, EntryKind, Manifest, RequestFingerprint};
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
-use meshdrive_core::interface::{Attributes, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
-use meshdrive_core::path::DrivePath;
+use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
+use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::namespace::Namespace;
 
@@ -98,6 +99,12 @@ impl LogState {
         self.current.as_ref()?.entry.directory_id
     }
 
+    /// Returns the author of the file that exists, or that the newest version has deleted.
+    fn get_content_author(&self) -> Option<PeerId> {
+        let current = self.current.as_ref()?;
+        if current.is_file() { Some(current.entry.author) } else { current.manifest.replaced_author }
+    }
+
     pub(crate) fn get_version(&self) -> u64 {
         self.current.as_ref().map_or(0, |version| version.entry.version)
     }
@@ -117,16 +124,28 @@ pub(crate) struct NewVersion {
 impl NewVersion {
     /// Returns a copy of `source` without its content, called `name`, that follows `state`.
     pub fn from_source(source: &FileVersion, state: &LogState, name: &str) -> Self {
+        let conflict = source.manifest.conflict.clone().filter(|_| fold_name(name) == fold_name(&source.manifest.name));
         Self {
             kind: source.entry.kind,
             directory_id: source.get_directory_id().or(state.get_retained_directory_id()),
-            manifest: Manifest { name: name.to_owned(), ..source.manifest.clone() },
+            manifest: Manifest { name: name.to_owned(), base: None, conflict, ..source.manifest.clone() },
             content: PreparedContent::default(),
             saved_ns: None,
         }
     }
 
+    /// A deletion keeps the author for the next version, since many programs remove a file in order to save it.
+    fn shows_replaced_author(&self, state: &LogState) -> bool {
+        match self.kind {
+            EntryKind::Tombstone => state.get_existing().is_some(),
+            _ => self.manifest.base > Some(BaseKind::Named),
+        }
+    }
+
     pub fn with_attributes(mut self, attributes: Attributes) -> Self {
+        self.manifest.base = attributes.base;
+        self.manifest.conflict =
+            attributes.conflict.or(self.manifest.conflict).filter(|_| self.kind == EntryKind::File);
         self.manifest.modified_ns = attributes.modified_ns.unwrap_or(self.manifest.modified_ns);
         self.manifest.mode = attributes.mode.unwrap_or(self.manifest.mode) & MODE_MASK;
         self.manifest.is_symlink =
@@ -144,6 +163,7 @@ impl Namespace {
         let manifest = Manifest {
             name: existing.map_or(name, |manifest| &manifest.name).to_owned(),
             mode: existing.map_or(default_mode, |manifest| manifest.mode),
+            conflict: existing.filter(|_| kind == EntryKind::File).and_then(|manifest| manifest.conflict.clone()),
             modified_ns: self.environment.runtime.get_wall_time_ns(),
             ..Manifest::default()
         };
@@ -178,13 +198,18 @@ impl Namespace {
         request_fingerprint: Option<RequestFingerprint>,
     ) -> DriveResult<FileVersion> {
         let version = state.get_version() + 1;
-        let manifest = Manifest {
+        let mut manifest = Manifest {
+            replaced_author: state.get_content_author().filter(|_| new_version.shows_replaced_author(state)),
             size: new_version.content.size,
             content_key: new_version.content.content_key.clone(),
             saved_ns: new_version.saved_ns.unwrap_or_else(|| self.environment.runtime.get_wall_time_ns()),
             request_fingerprint,
             ..new_version.manifest.clone()
         };
+        if let Some(conflict) = &mut manifest.conflict {
+            conflict.other_member.get_or_insert_with(|| self.get_member_and_peer_names(self.environment.peer_id).0);
+            conflict.check_names()?;
+        }
         let drive_key = self.get_drive_key(state.key_version)?;
         let entry = Entry {
             version,
@@ -261,9 +286,23 @@ impl Namespace {
             modified_ns: manifest.modified_ns,
             mode: manifest.mode,
             symlink: manifest.is_symlink,
+            base: manifest.base,
+            replaced_member: (manifest.replaced_author.filter(|_| manifest.base > Some(BaseKind::Named)))
+                .map(|author| self.get_member_and_peer_names(author).0),
+            conflict: self.find_conflict(version),
             moved_from: None,
             moved_to: None,
         }
+    }
+
+    fn find_conflict(&self, version: &FileVersion) -> Option<Box<Conflict>> {
+        if version.manifest.conflict.is_some() || !version.is_file() {
+            return version.manifest.conflict.clone();
+        }
+        let is_member = |name: &str| self.roster.get_roster().members.iter().any(|member| member.name == name);
+        let conflict = Conflict::parse_name(&version.manifest.name, is_member)?;
+        let (writer, _) = self.get_member_and_peer_names(version.entry.author);
+        Some(Box::new(Conflict { other_member: Some(writer).filter(|writer| *writer != conflict.member), ..conflict }))
     }
 
     pub(crate) fn get_member_and_peer_names(&self, peer: PeerId) -> (String, String) {

@@ -13,7 +13,7 @@ use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{FileKey, RequestId, Signature, Slot};
-use meshdrive_core::interface::{Consistency, DriveError, DriveResult, WriteOptions};
+use meshdrive_core::interface::{Attributes, BaseKind, Consistency, DriveError, DriveResult, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 
@@ -226,8 +226,14 @@ impl PendingWrite<'_> {
         }
     }
 
+    /// Returns the attributes of the new version. A base etag counts as named, unless the client says otherwise.
+    pub(crate) fn get_attributes(&self) -> Attributes {
+        let WriteOptions { attributes, base_etag, .. } = &self.options;
+        Attributes { base: attributes.base.or(base_etag.map(|_| BaseKind::Named)), ..attributes.clone() }
+    }
+
     pub(crate) fn build_write_draft(&self, state: &LogState, new_version: NewVersion) -> DriveResult<Draft> {
-        let new_version = new_version.with_attributes(self.options.attributes);
+        let new_version = new_version.with_attributes(self.get_attributes());
         let entry = self.namespace.seal_version(state, &new_version, self.request_id, self.get_fingerprint())?.entry;
         Ok(self.build_entry_draft(entry, new_version.content.receipts))
     }

@@ -1,6 +1,7 @@
 //! The route table. The router and the OpenAPI document are both built from it.
 
 mod administration;
+mod conflicts;
 mod directories;
 mod events;
 mod leases;
@@ -49,6 +50,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(directories::list_directory, directories::create_directory, directories::remove_directory),
         routes!(trees::search_tree, trees::restore_tree, trees::delete_tree),
         routes!(trees::list_changes),
+        routes!(conflicts::list_conflicts),
         routes!(leases::get_lease, leases::acquire_lease, leases::renew_lease, leases::release_lease),
         routes!(pins::list_pins),
         routes!(pins::add_pin, pins::remove_pin),

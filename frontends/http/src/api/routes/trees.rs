@@ -91,7 +91,7 @@ pub struct TreeFailure {
     problem: ProblemDetails,
 }
 
-fn select_limit(page: &PageRequest) -> usize {
+pub(super) fn select_limit(page: &PageRequest) -> usize {
     page.limit.unwrap_or(MAX_ITEM_COUNT).min(MAX_ITEM_COUNT)
 }
 

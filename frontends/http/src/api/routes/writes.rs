@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
 use meshdrive_core::interface::{
-    Attributes, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteMode, WriteOptions,
+    Attributes, BaseKind, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteMode, WriteOptions,
 };
 use utoipa::IntoResponses;
 
@@ -164,12 +164,14 @@ pub async fn write_file_set(
     Parsed(options): Parsed<WriteOptions>,
     Upload(body): Upload,
 ) -> ApiResult<Json<VersionList>> {
-    let defaults = options.attributes;
+    let defaults = options.attributes.clone();
     let parts = decode_file_set(body).map_ok(move |part| {
         let attributes = Attributes {
             modified_ns: part.attributes.modified_ns.or(defaults.modified_ns),
             mode: part.attributes.mode.or(defaults.mode),
             symlink: part.attributes.symlink.or(defaults.symlink),
+            base: part.attributes.base.or(defaults.base),
+            conflict: part.attributes.conflict.or(defaults.conflict.clone()),
         };
         FileSetPart { attributes, ..part }
     });
@@ -209,6 +211,7 @@ pub async fn delete_file(
     post, path = "/v1/moves", tag = "files", request_body = MoveRequest, responses(Saved),
     params(
         ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1),
+        ("Meshdrive-Base" = Option<BaseKind>, Header, nullable = false),
         ("Meshdrive-Lease-Epoch" = Option<u64>, Header, nullable = false,
             description = "Default for `to_lease_epoch` if `to` is leased, and otherwise for `from_lease_epoch`"),
     )
@@ -218,7 +221,9 @@ pub async fn move_entry(
     Parsed(options): Parsed<WriteOptions>,
     JsonBody(mut request): JsonBody<MoveRequest>,
 ) -> ApiResult<Saved> {
-    if options.releases_lease || options.attributes != Attributes::default() {
+    if options.releases_lease
+        || options.attributes != (Attributes { base: options.attributes.base, ..Attributes::default() })
+    {
         let detail = "a move sets no attributes and releases no lease; send those headers with another call";
         return Err(DriveError::InvalidRequest(detail.to_owned()).into());
     }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use meshdrive_client::Verdict;
+use meshdrive_client::{Evidence, Likelihood, OlderVersion, SaveDecision, decide_save};
 use meshdrive_core::interface::{DEFAULT_TIMEOUT, Etag, ReadOptions};
 use serde::Deserialize;
 
@@ -26,6 +26,7 @@ pub async fn compare_upload(
     Upload(mut body): Upload,
 ) -> ApiResult<Json<bool>> {
     let displaced = backend.drive.get_info(&path, ReadOptions { version: Some(version), ..Default::default() }).await?;
-    let verdict = Verdict::new(displaced, Vec::new(), vec![older_etag.to_string()]);
-    Ok(Json(verdict.plan_conflict_copy(&*backend.drive, &path, &mut body, DEFAULT_TIMEOUT).await?.is_some()))
+    let mut evidence = Evidence::new(displaced, [OlderVersion::new(older_etag, Likelihood::Unlikely)]);
+    evidence.compare_contents(&*backend.drive, &path, &mut body, DEFAULT_TIMEOUT).await?;
+    Ok(Json(decide_save(&evidence) == SaveDecision::SaveWithCopy))
 }

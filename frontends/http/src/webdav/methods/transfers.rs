@@ -123,10 +123,8 @@ impl WebDav {
         move_request: MoveRequest,
     ) -> DriveResult<VersionInfo> {
         let moved = source.get_existing()?;
-        match self.judge_save(request, destination, &mut self.create_body(&source.path, moved)).await? {
-            Some(copy) => copy.save_with_move(&*self.drive, &move_request, moved, DEFAULT_TIMEOUT).await,
-            None => self.drive.move_entry(move_request, WriteOptions::default()).await,
-        }
+        let plan = self.plan_save(request, destination, &mut self.create_body(&source.path, moved)).await?;
+        plan.move_file(&*self.drive, &move_request, moved, WriteOptions::default()).await
     }
 
     pub(super) async fn copy_file(
@@ -136,7 +134,7 @@ impl WebDav {
         destination: &Resource,
     ) -> DriveResult<()> {
         let info = self.drive.get_info(source, self.build_read_options(source)).await?;
-        let attributes = Attributes { modified_ns: None, mode: Some(info.mode), symlink: Some(info.symlink) };
+        let attributes = Attributes { mode: Some(info.mode), symlink: Some(info.symlink), ..Attributes::default() };
         let options = WriteOptions { attributes, ..self.create_write_options(request, destination) };
         self.save_body(request, destination, self.create_body(source, &info), options).await?;
         self.copy_dead_properties(source, &destination.path);

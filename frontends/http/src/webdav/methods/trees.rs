@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
+use meshdrive_client::Likelihood;
 use meshdrive_client::trees::{StartTime, TreeEntry, check_single_tree, list_tree};
 use meshdrive_core::interface::{
     Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
@@ -136,8 +137,9 @@ impl WebDav {
         }
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
         let current = self.drive.get_info(path, options).await?;
-        let verdict = bases.judge_save(&*self.drive, path, Some(&current), DEFAULT_TIMEOUT).await;
-        if verdict.inspect_err(|error| self.record_refusal(request, error))?.is_ambiguous() {
+        let evidence = bases.gather_evidence(&*self.drive, path, Some(&current), DEFAULT_TIMEOUT).await?;
+        evidence.check_refusal().inspect_err(|error| self.record_refusal(request, error))?;
+        if evidence.older_versions.iter().any(|version| version.likelihood >= Likelihood::Possible) {
             let detail = format!("a colleague saved {path} after this client read it; move or delete that file first");
             return Err(DriveError::PathConflict(detail));
         }

@@ -126,7 +126,7 @@ impl Volume {
                 for (index, version) in versions.iter().enumerate() {
                     if let Some(version) = version {
                         let copy = ConflictCopy::new(version.clone(), copy_name.create_path(index));
-                        parts.push(Ok(copy.create_part(&self.drive, self.timeout).await?));
+                        parts.push(Ok(copy.create_part()));
                     }
                 }
                 self.drive.write_file_set(stream::iter(parts).boxed(), options).await

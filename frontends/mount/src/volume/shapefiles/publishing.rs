@@ -268,7 +268,7 @@ impl Volume {
                 let mut parts =
                     Vec::from_iter(updates.iter().map(|update| update.create_part(self, main_path, lease_epoch)));
                 for copy in copies {
-                    parts.push(Ok(copy.create_part(&self.drive, self.timeout).await?));
+                    parts.push(Ok(copy.create_part()));
                 }
                 self.drive.write_file_set(stream::iter(parts).boxed(), options).await
             });
