@@ -9,21 +9,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::truncate_hash;
-use crate::ids::{BootId, Generation, PeerId, RecordHash, RosterVersion, ShardId};
+use crate::ids::{BootId, Generation, PeerId, RosterVersion, ShardId};
 
-/// Identifies an epoch. It is derived from the record that begins the epoch, since a restore would repeat a counter.
+/// Identifies an epoch. It is a hash of the record that begins the epoch, since a restore would repeat a counter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EpochId(pub u64);
 
 impl EpochId {
     /// The epoch of a new drive, and of all data that releases before 0.3.0 have stored.
     pub const INITIAL: Self = Self(0);
-
-    /// Returns the ID of the epoch that the record with `record_hash` begins.
-    pub fn from_record_hash(record_hash: RecordHash) -> Self {
-        Self(u64::from_le_bytes(truncate_hash(record_hash.0)).max(1))
-    }
 }
 
 impl fmt::Display for EpochId {
@@ -109,6 +103,12 @@ impl EpochTable {
     /// Returns the ID of the epoch that `generation` of `shard` belongs to.
     pub fn find_id(&self, shard: ShardId, generation: Generation) -> EpochId {
         let epoch = self.list_epochs(shard).iter().rfind(|epoch| epoch.first_generation <= generation);
+        epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
+    }
+
+    /// Returns the ID of the epoch that was the newest of `shard` in roster `version`.
+    pub fn find_id_at(&self, shard: ShardId, version: RosterVersion) -> EpochId {
+        let epoch = self.list_epochs(shard).iter().rfind(|epoch| epoch.roster_version <= version);
         epoch.map_or(EpochId::INITIAL, |epoch| epoch.id)
     }
 

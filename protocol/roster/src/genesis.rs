@@ -176,6 +176,8 @@ fn build_first_roster(spec: &DriveSpec, drive_id: DriveId) -> Result<Roster, Ros
         recovered_key_version: 0,
         purged_versions: Default::default(),
         merge_generations: BTreeSet::new(),
+        epochs: Default::default(),
+        record_ids: Vec::new(),
     };
     for (index, peer) in spec.peers.iter().enumerate() {
         peer.validate(&roster)?;

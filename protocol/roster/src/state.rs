@@ -5,6 +5,7 @@ pub(crate) mod rules;
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::codec::truncate_hash;
 use meshdrive_core::ids::RecordHash;
 use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::Roster;
@@ -18,6 +19,10 @@ use crate::open_tickets::Tickets;
 use crate::removal::Removal;
 use crate::roles::get_current_peer;
 
+fn derive_record_id(record_hash: RecordHash) -> u64 {
+    u64::from_le_bytes(truncate_hash(record_hash.0))
+}
+
 /// The result of applying a prefix of the log.
 #[derive(Clone, Debug)]
 pub(crate) struct LogState {
@@ -30,8 +35,9 @@ pub(crate) struct LogState {
 }
 
 impl LogState {
-    pub fn new(roster: Roster, first_record: Arc<CertifiedRecord>) -> Self {
+    pub fn new(mut roster: Roster, first_record: Arc<CertifiedRecord>) -> Self {
         let head_hash = first_record.compute_hash();
+        roster.record_ids = vec![derive_record_id(head_hash)];
         Self {
             roster: Arc::new(roster),
             head: first_record,
@@ -107,6 +113,7 @@ impl LogState {
         let (change, record_hash) = (RosterChange::from_record(&record)?, compute_original_hash(&record)?);
         let roster = Arc::make_mut(&mut self.roster);
         roster.version = record.slot;
+        roster.record_ids.push(derive_record_id(record_hash));
         if let Some(change) = &change {
             change.apply_to(roster);
             self.tickets.apply_change(change, roster);

@@ -70,6 +70,7 @@ declare_methods! {
     100 PULL_ROSTER: Guests,
     101 NOTIFY_ROSTER: Members,
     102 OFFER_ROSTER: Guests,
+    103 LOCATE_FORK: Members,
 
     // consensus::heads
     200 COMPARE_RANGES: Servers,
@@ -91,8 +92,11 @@ declare_methods! {
     315 READ_RECORDS: Members,
     316 READ_VERSIONS: Members,
     317 READ_OUTCOME: Members,
+    318 REQUEST_EPOCH: Servers,
     354 QUERY_SHARDS: Servers,
     355 AWAIT_CUTOVERS: Members,
+    356 READ_STATES: Servers,
+    357 LOOK_UP_HEADS: Members,
 
     // metadata::gossip
     400 HEARTBEAT: Servers,
