@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -68,7 +69,7 @@ struct RetryArguments {
 }
 
 fn open_store_in(session: &Session, directory: PathBuf) -> Result<UnsavedStore> {
-    UnsavedStore::open(directory, &get_unsaved_key_path()?, session.drive.clone(), session.timeout)
+    UnsavedStore::open(directory, &get_unsaved_key_path()?, Arc::new(session.drive.clone()), session.timeout)
 }
 
 async fn open_store(session: &Session) -> Result<UnsavedStore> {

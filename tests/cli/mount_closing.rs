@@ -165,7 +165,7 @@ async fn close_of_a_child_fails_if_the_shell_cannot_save() -> Result<()> {
 
 #[tokio::test]
 #[ignore = "needs FUSE"]
-async fn close_of_the_only_command_of_a_redirection_saves_before_the_shell_closes() -> Result<()> {
+async fn output_of_the_only_command_of_a_redirection_is_saved_by_the_last_close() -> Result<()> {
     let (_fleet, ana, ben) = launch_mounted_drive().await?;
     // The program stays alive after its `close`, so the shell still has the descriptor.
     std::fs::write(
@@ -173,15 +173,50 @@ async fn close_of_the_only_command_of_a_redirection_saves_before_the_shell_close
         r#"print @ARGV; close STDOUT or die; open F, ">&3"; syswrite F, "closed\n"; <STDIN>"#,
     )?;
     std::fs::write(ana.get_path("script"), "perl program script 3>&1 > drive/log\ntrue\n")?;
-    for (arguments, expected_content) in
-        [("-ec 'perl program text 3>&1 > drive/log; true'", "text"), ("script", "script")]
+    ana.run_script("printf old > drive/log").await?;
+    for (arguments, old_content, expected_content) in
+        [("-ec 'perl program text 3>&1 > drive/log; true'", "old", "text"), ("script", "text", "script")]
     {
         let mut shell = ana.spawn_command(&format!("dash {arguments}"))?;
         shell.read_until("closed").await?;
-        assert_eq!(ben.run_script(READ_LOG).await?, expected_content);
+        assert_eq!(ben.run_script(READ_LOG).await?, old_content);
         assert_eq!(shell.wait_for_exit_code().await?, Some(0));
+        assert_eq!(ben.run_script(READ_LOG).await?, expected_content);
     }
-    assert_eq!(ben.collect_field("meshdrive log --json --consistency latest log", "version").await?.len(), 2);
+    assert_eq!(ben.collect_field("meshdrive log --json --consistency latest log", "version").await?.len(), 3);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs FUSE"]
+async fn save_whose_failure_no_program_sees_is_retried_on_its_original_base() -> Result<()> {
+    let (fleet, mut ana, ben) = launch_mounted_drive().await?;
+    ana.run_script("cd drive; for name in group exit stale reported; do echo old > $name; done").await?;
+    let group = |name| format!("bash -c '{{ /bin/echo new; echo ready >&3; read line || :; }} 3>&1 > drive/{name}'");
+    let program = |name, end| {
+        format!(
+            r#"perl -MPOSIX -e '$| = 1; open F, ">drive/{name}"; syswrite F, "new\n"; print "ready\n"; <STDIN>; {end}'"#
+        )
+    };
+    let mut commands = Vec::new();
+    for command in [group("group"), group("stale"), program("exit", "_exit 0"), program("reported", "exit close F")] {
+        commands.push(ana.spawn_command(&command)?);
+        commands.last_mut().unwrap().read_until("ready").await?;
+    }
+    fleet.peers[4].kill()?;
+    for command in &mut commands {
+        assert_eq!(command.wait_for_exit_code().await?, Some(0));
+    }
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?.len(), 4);
+    ben.retry_script("echo ben | meshdrive put --force - stale").await?;
+    fleet.peers[4].start()?;
+    fleet.peers[4].wait_until_ready().await?;
+    ana.retry_script("[ $(meshdrive unsaved --json | wc -l) = 2 ]").await?;
+    ana.restart_mount().await?;
+    let script = "for name in group exit stale reported; do meshdrive cat --consistency latest $name; done";
+    assert_eq!(ben.run_script(script).await?, "new\nnew\nben\nold\n");
+    assert_eq!(ana.collect_field("meshdrive unsaved --json", "path").await?, ["stale", "reported"]);
+    assert_eq!(ana.run_script("echo next > drive/group; ls drive").await?, "exit\ngroup\nreported\nstale\n");
     Ok(())
 }
 

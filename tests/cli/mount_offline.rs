@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use meshdrive_client::HttpDrive;
@@ -109,7 +110,7 @@ async fn retry_of_an_edit_whose_reply_was_lost_adds_no_version() -> Result<()> {
     let drive = HttpDrive::from_data_directory(&laptop.data_directory)?;
     let directory = ana.run_script("ls -d $PWD/.local/share/meshdrive/unsaved/*/").await?;
     let key_path = ana.get_path(".local/share/meshdrive/unsaved.key");
-    let edits = UnsavedStore::open(directory.trim().into(), &key_path, drive, WAIT_TIMEOUT)?.list_edits()?;
+    let edits = UnsavedStore::open(directory.trim().into(), &key_path, Arc::new(drive), WAIT_TIMEOUT)?.list_edits()?;
     let edit = serde_json::to_value(edits.first().context("no edit is kept")?)?;
     let key = edit["idempotency_key"].as_str().context("the edit has no key")?;
     retry_until_ok(WAIT_TIMEOUT, || laptop.client.patch("plan", &base.etag, 0, "ana").with_idempotency_key(key))
@@ -135,7 +136,7 @@ async fn retry_saves_all_files_of_a_unit_although_the_separate_save_of_one_was_a
     let drive = HttpDrive::from_data_directory(&laptop.data_directory)?;
     let directory = ana.run_script("ls -d $PWD/.local/share/meshdrive/unsaved/*/").await?;
     let key_path = ana.get_path(".local/share/meshdrive/unsaved.key");
-    let store = UnsavedStore::open(directory.trim().into(), &key_path, drive, WAIT_TIMEOUT)?;
+    let store = UnsavedStore::open(directory.trim().into(), &key_path, Arc::new(drive), WAIT_TIMEOUT)?;
     let unit = store.list_units()?.remove(0);
     assert_eq!(unit.len(), 2);
     // Applies the first save, and keeps its edit.

@@ -94,14 +94,14 @@ async fn key_of_each_request_is_refused_for_every_other_request() -> Result<()> 
         for (index, request) in requests.iter().enumerate() {
             match send_request(&drives[index % 4], request.clone(), &files).await {
                 Ok(retry) if index == first_index => assert_eq!(retry, first),
-                Err(DriveError::InvalidRequest(detail)) if index != first_index => {
+                Err(DriveError::IdempotencyKeyReused(detail)) if index != first_index => {
                     assert!(detail.contains("another method or body"), "{detail}");
                 }
                 result => panic!("request {index} after request {first_index} returned {result:?}"),
             }
         }
         let result = drives[1].create_directory(&first.path, build_options("key")).await;
-        assert!(matches!(result, Err(DriveError::InvalidRequest(_))), "{result:?}");
+        assert!(matches!(result, Err(DriveError::IdempotencyKeyReused(_))), "{result:?}");
     }
     Ok(())
 }
@@ -121,7 +121,7 @@ async fn one_of_two_concurrent_appends_with_one_key_is_saved() -> Result<()> {
     assert_eq!(content.lines().count(), KEY_COUNT);
     for (index, result) in results.iter().enumerate() {
         let is_saved = content.contains(&format_line(index));
-        let is_refused = matches!(result, Err(DriveError::InvalidRequest(_)));
+        let is_refused = matches!(result, Err(DriveError::IdempotencyKeyReused(_)));
         assert_eq!((result.is_ok(), is_refused), (is_saved, !is_saved), "append {index}: {result:?}");
     }
     Ok(())
@@ -138,7 +138,7 @@ async fn key_of_a_move_is_refused_for_another_move_from_either_of_its_paths() ->
     let moved = send_move(&original, "b").await?;
     for source in [&original, &moved] {
         let result = send_move(source, "c").await;
-        assert!(matches!(result, Err(DriveError::InvalidRequest(_))), "{result:?}");
+        assert!(matches!(result, Err(DriveError::IdempotencyKeyReused(_))), "{result:?}");
     }
     assert_eq!(send_move(&original, "b").await?, moved);
     Ok(())

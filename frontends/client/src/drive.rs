@@ -1,9 +1,11 @@
 //! The route of each [`Drive`] method.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use eventsource_stream::{Event, Eventsource};
 use futures::{StreamExt, stream};
 use meshdrive_core::ids::FileKey;
@@ -42,6 +44,15 @@ impl Drive for HttpDrive {
             file_key: options.file_key,
             is_explicit_version: options.version.is_some() || options.at.is_some(),
         }))
+    }
+
+    async fn read_version(
+        &self,
+        info: &VersionInfo,
+        range: Range<u64>,
+        timeout: Duration,
+    ) -> DriveResult<DriveStream<Bytes>> {
+        self.open_version(info.clone()).read_range(range, timeout).await
     }
 
     async fn write_file(

@@ -7,7 +7,7 @@ use meshdrive_core::interface::{Drive, DriveError, DriveResult, LeaseGrant, Writ
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::read_boot_clock;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{find_moved_path, retry_write};
 
@@ -18,6 +18,26 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Tokio's timers stop during a suspend, so a wait reads the boot clock this often.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A reading of the boot clock, which counts a suspend, and of Tokio's, which a simulation advances.
+#[derive(Clone, Copy, Debug)]
+struct Timestamp(Duration, Instant);
+
+impl Timestamp {
+    fn now() -> Self {
+        Self(read_boot_clock(), Instant::now())
+    }
+
+    fn get_age(self) -> Duration {
+        read_boot_clock().saturating_sub(self.0).max(self.1.elapsed())
+    }
+
+    async fn sleep_until_age(self, age: Duration) {
+        while self.get_age() < age {
+            sleep(age.saturating_sub(self.get_age()).min(CLOCK_POLL_INTERVAL)).await;
+        }
+    }
+}
+
 /// An acquired lease. It expires unless [`Lease::renew_until_lost`] runs on it or on a clone.
 #[derive(Clone, Debug)]
 pub struct Lease {
@@ -25,8 +45,8 @@ pub struct Lease {
     pub path: DrivePath,
     /// The epoch, and the path's version at the acquisition.
     pub grant: LeaseGrant,
-    /// The boot clock before the last successful acquisition or renewal was requested.
-    renewal_time: Arc<Mutex<Duration>>,
+    /// The time before the last successful acquisition or renewal was requested.
+    renewal_time: Arc<Mutex<Timestamp>>,
 }
 
 impl Lease {
@@ -42,11 +62,11 @@ impl Lease {
         ttl: Duration,
         options: WriteOptions,
     ) -> DriveResult<Self> {
-        let (mut start_time, timeout) = (read_boot_clock(), options.timeout);
+        let (mut start_time, timeout) = (Timestamp::now(), options.timeout);
         let grant = retry_write(options, |options| drive.acquire_lease(path, ttl, options)).await?;
         // After a slow acquisition, too little of the lifetime is certain to remain.
-        if read_boot_clock() - start_time > ttl / RENEWALS_PER_TTL {
-            start_time = read_boot_clock();
+        if start_time.get_age() > ttl / RENEWALS_PER_TTL {
+            start_time = Timestamp::now();
             drive.renew_lease(path, grant.lease_epoch, timeout).await?;
         }
         Ok(Self { path: path.clone(), grant, renewal_time: Arc::new(Mutex::new(start_time)) })
@@ -54,7 +74,7 @@ impl Lease {
 
     /// Returns whether a whole lifetime has passed without a renewal. It is true at once after a long suspend or pause.
     pub fn is_expired(&self) -> bool {
-        read_boot_clock() >= *self.renewal_time.lock() + self.get_ttl()
+        self.renewal_time.lock().get_age() >= self.get_ttl()
     }
 
     /// Renews the lease at `path`, which is updated if a directory above it was moved.
@@ -81,11 +101,11 @@ impl Lease {
         let mut path = self.path.clone();
         loop {
             let renewal_time = *self.renewal_time.lock();
-            sleep_until_boot_time(renewal_time + renewal_interval).await;
-            let request_time = read_boot_clock();
+            renewal_time.sleep_until_age(renewal_interval).await;
+            let request_time = Timestamp::now();
             let result = tokio::select! {
                 biased;
-                () = sleep_until_boot_time(renewal_time + self.get_ttl()) => {
+                () = renewal_time.sleep_until_age(self.get_ttl()) => {
                     return DriveError::StaleLease(self.grant.lease_epoch);
                 }
                 result = self.renew_once(drive, &mut path, renewal_interval) => result,
@@ -103,12 +123,6 @@ impl Lease {
     }
 }
 
-async fn sleep_until_boot_time(deadline: Duration) {
-    while let Some(remaining_time) = deadline.checked_sub(read_boot_clock()) {
-        sleep(remaining_time.min(CLOCK_POLL_INTERVAL)).await;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
@@ -120,7 +134,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn lease_expires_while_timers_are_stopped() {
         let grant = LeaseGrant { file_id: Default::default(), lease_epoch: 4, ttl_ms: 30, version: 0, etag: None };
-        let lease = Lease { path: DrivePath::ROOT, grant, renewal_time: Arc::new(Mutex::new(read_boot_clock())) };
+        let lease = Lease { path: DrivePath::ROOT, grant, renewal_time: Arc::new(Mutex::new(Timestamp::now())) };
         std::thread::sleep(lease.get_ttl());
         assert!(lease.is_expired());
         let directory = tempfile::tempdir().unwrap();

@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hashlink::LruCache;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 
-use crate::processes::ProcessKey;
+use crate::processes::{ProcessKey, ProcessTable};
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS bases_v1 (
@@ -38,6 +39,7 @@ pub struct BaseStore(Mutex<StoreState>);
 
 struct StoreState {
     connection: Connection,
+    process_table: Arc<dyn ProcessTable>,
     unwritten_rows: LruCache<RowKey, Bases>,
     /// The processes that have rows.
     processes: HashSet<ProcessKey>,
@@ -57,17 +59,27 @@ type OpenedVersionsV1 = (String, Vec<(OpenerV1, Vec<(String, String)>)>);
 
 impl BaseStore {
     /// Opens the database in `directory` that all mounts of the drive and member in `status` share.
-    pub fn open(directory: &Path, status: &Status, mount_point: &Path) -> Result<Self> {
+    pub fn open(
+        directory: &Path,
+        status: &Status,
+        mount_point: &Path,
+        processes: Arc<dyn ProcessTable>,
+    ) -> Result<Self> {
         let hash_name = |domain, name: &[u8]| u64::from_be_bytes(truncate_hash(hash_value(domain, name)));
         let member_hash = hash_name("mounting member", &encode(&(&status.drive_id, &status.member)));
         let path = directory.join(format!("bases-{member_hash:016x}.sqlite"));
         let mount_hash = hash_name("mount point", mount_point.as_os_str().as_encoded_bytes());
         let boot_id = procfs::sys::kernel::random::boot_id().unwrap_or_default();
-        Self::open_database(&path, &directory.join(format!("opened-v1-{mount_hash:016x}")), &boot_id)
+        Self::open_database(&path, &directory.join(format!("opened-v1-{mount_hash:016x}")), &boot_id, processes)
             .with_context(|| format!("cannot open the base version database {}", path.display()))
     }
 
-    fn open_database(path: &Path, version_1_path: &Path, boot_id: &str) -> Result<Self> {
+    pub(crate) fn open_database(
+        path: &Path,
+        version_1_path: &Path,
+        boot_id: &str,
+        process_table: Arc<dyn ProcessTable>,
+    ) -> Result<Self> {
         let connection = open_local_database(path, SCHEMA)?;
         // Process IDs and start times are unique only within one boot.
         if !connection.prepare("SELECT 1 FROM boot_v1 WHERE boot_id = ?1")?.exists([boot_id])? {
@@ -81,7 +93,8 @@ impl BaseStore {
             })?
             .collect::<Result<_, _>>()?;
         let unwritten_rows = LruCache::new(MAX_UNWRITTEN_ROWS);
-        let mut state = StoreState { connection, unwritten_rows, processes, process_count_after_pruning: 0 };
+        let mut state =
+            StoreState { connection, process_table, unwritten_rows, processes, process_count_after_pruning: 0 };
         state.import_version_1(version_1_path, boot_id)?;
         Ok(Self(Mutex::new(state)))
     }
@@ -167,7 +180,7 @@ impl StoreState {
             return Ok(());
         }
         let transaction = self.connection.transaction()?;
-        for process in self.processes.extract_if(|process| !process.is_running()) {
+        for process in self.processes.extract_if(|process| !self.process_table.is_running(*process)) {
             let sql = "DELETE FROM bases_v1 WHERE process_id = ?1 AND start_time = ?2";
             transaction.prepare_cached(sql)?.execute(params![process.process_id, process.start_time.cast_signed()])?;
         }
@@ -202,6 +215,7 @@ impl StoreState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::processes::proc_files::ProcFiles;
 
     const EDITOR: ProcessKey = ProcessKey { process_id: 5, start_time: 9 };
     /// In boot `b`, the process [`EDITOR`] opened etag `1` of file `f`, its session `2`, and any process `3`.
@@ -217,7 +231,9 @@ mod tests {
         let [path, version_1_path] = ["bases.sqlite", "opened-v1"].map(|name| directory.path().join(name));
         std::fs::write(&version_1_path, VERSION_1_FILE).unwrap();
         for (boot_id, expected_process_etags) in [("b", &["1"][..]), ("b", &["1"]), ("c", &[])] {
-            let bases = BaseStore::open_database(&path, &version_1_path, boot_id).unwrap().get_bases(EDITOR, "f");
+            let bases = BaseStore::open_database(&path, &version_1_path, boot_id, Arc::new(ProcFiles))
+                .unwrap()
+                .get_bases(EDITOR, "f");
             assert_eq!(list_read_etags(&bases.user), ["2", "3"]);
             assert_eq!(list_read_etags(&bases.program), expected_process_etags);
             assert!(!version_1_path.exists());
@@ -228,13 +244,13 @@ mod tests {
     fn failed_write_is_kept_in_memory_and_repeated() {
         let directory = tempfile::tempdir().unwrap();
         let [path, version_1_path] = ["bases.sqlite", "opened-v1"].map(|name| directory.path().join(name));
-        let store = BaseStore::open_database(&path, &version_1_path, "b").unwrap();
+        let store = BaseStore::open_database(&path, &version_1_path, "b", Arc::new(ProcFiles)).unwrap();
         for (is_read_only, file_id) in [(true, "f"), (false, "g")] {
             store.0.lock().connection.pragma_update(None, "query_only", is_read_only).unwrap();
             store.update_bases(EDITOR, file_id, |bases| bases.record_read("1"));
             assert_eq!(list_read_etags(&store.get_bases(EDITOR, file_id).program), ["1"]);
         }
-        let reopened = BaseStore::open_database(&path, &version_1_path, "b").unwrap();
+        let reopened = BaseStore::open_database(&path, &version_1_path, "b", Arc::new(ProcFiles)).unwrap();
         assert_eq!(list_read_etags(&reopened.get_bases(EDITOR, "f").user), ["1"]);
     }
 }

@@ -1,14 +1,15 @@
 //! Reads saved versions in blocks, ahead of a sequential reader.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use hashlink::LruCache;
-use meshdrive_client::{HttpDrive, retry_during_outage};
-use meshdrive_core::interface::{DriveError, DriveResult, Etag, VersionInfo};
+use meshdrive_client::retry_during_outage;
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, Etag, VersionInfo};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,14 +25,14 @@ const CACHED_BLOCK_COUNT: usize = 96;
 type Block = Shared<BoxFuture<'static, DriveResult<Bytes>>>;
 
 pub struct BlockCache {
-    drive: HttpDrive,
+    drive: Arc<dyn Drive>,
     timeout: Duration,
     /// By etag and block index. Evicting a block that no one waits for cancels its fetch.
     blocks: Mutex<LruCache<(Etag, u64), Block>>,
 }
 
 impl BlockCache {
-    pub fn new(drive: HttpDrive, timeout: Duration) -> Self {
+    pub fn new(drive: Arc<dyn Drive>, timeout: Duration) -> Self {
         Self { drive, timeout, blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)) }
     }
 
@@ -84,9 +85,9 @@ impl BlockCache {
         {
             return block.clone();
         }
-        let (reader, timeout) = (self.drive.open_version(version.clone()), self.timeout);
+        let (drive, version, timeout) = (self.drive.clone(), version.clone(), self.timeout);
         let fetch = AbortOnDropHandle::new(tokio::spawn(async move {
-            let frames = reader.read_range(index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES, timeout).await?;
+            let frames = drive.read_version(&version, index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES, timeout).await?;
             Ok(Bytes::from(frames.try_collect::<Vec<_>>().await?.concat()))
         }));
         let block = fetch.map(|result| result.map_err(|error| DriveError::Unavailable(error.to_string()))?);

@@ -60,7 +60,7 @@ fn select_errno(error: &DriveError) -> Errno {
         PreconditionRequired(_) | PathConflict(_) => Errno::EEXIST,
         LeaseHeld(_) => Errno::EBUSY,
         NotFound { .. } => Errno::ENOENT,
-        InvalidRequest(_) => Errno::EINVAL,
+        InvalidRequest(_) | IdempotencyKeyReused(_) => Errno::EINVAL,
         Unauthorized(_) | Forbidden(_) => Errno::EACCES,
         TooLarge(_) => Errno::EFBIG,
         NoSpace(_) => Errno::ENOSPC,

@@ -17,17 +17,13 @@ use fuser::{
     LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
 };
 use meshdrive_client::shapefile::PartName;
-use meshdrive_core::interface::{Consistency, Drive};
-use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
-use crate::error::MountResult;
 use crate::inodes::{Inode, Metadata};
 use crate::kernel_entries::{LONG_TTL, SHORT_TTL};
 use crate::locks::{FileLock, LockKind};
-use crate::processes::get_program_name;
 use crate::sqlite::Sidecar;
-use crate::volume::{AttributeChanges, MIN_CACHED_NAME_COUNT, RenameGuard, Volume, get_current_time, select_file_type};
+use crate::volume::{AttributeChanges, MIN_CACHED_NAME_COUNT, Volume, get_current_time, select_file_type};
 
 /// The size of a read or write that the mount asks programs to use, and the largest that the kernel sends.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
@@ -114,7 +110,8 @@ impl FuseAdapter {
 
     /// `mv` sees two serial numbers for two spellings, because it refuses to rename a file to itself.
     async fn describe_attributes(&self, context: &Context, inode: &Inode) -> AttrResponse {
-        let is_shared = inode.serial_number != inode.number && get_program_name(context.pid()).await != "mv";
+        let is_shared =
+            inode.serial_number != inode.number && self.0.processes.get_program_name(context.pid()).await != "mv";
         let own_number = if is_shared { inode.serial_number } else { inode.number };
         let ino = self.0.find_first_serial_number(context.pid(), inode).unwrap_or(own_number);
         let ttl = select_attribute_ttl(inode, self.0.kernel_entries.select_ttl(inode.number));
@@ -154,44 +151,6 @@ impl FuseAdapter {
         let may_keep_cache = self.0.may_keep_cache(&file);
         Ok(OpenResponse::new(handle, if may_keep_cache { FopenFlags::FOPEN_KEEP_CACHE } else { FopenFlags::empty() }))
     }
-
-    /// Runs `change` of `paths`. No lookup during or after it uses an earlier listing, also when the kernel repeats it
-    /// after `ESTALE`.
-    async fn run_change<T>(&self, paths: &[DrivePath], change: impl Future<Output = MountResult<T>>) -> MountResult<T> {
-        let _call = self.0.kernel_entries.begin_directory_call();
-        let invalidate_listings = || {
-            self.0.listed_versions.lock().invalidate_all();
-            paths.iter().for_each(|path| self.0.invalidate_listing_of(path));
-        };
-        invalidate_listings();
-        let result = change.await;
-        invalidate_listings();
-        result
-    }
-
-    /// Runs `change`, which adds or removes the entry `name` of the directory `parent`.
-    async fn change_entry<T, F>(
-        &self,
-        (parent, name): (INodeNo, &OsStr),
-        consistency: Consistency,
-        change: impl Fn(Arc<Inode>, DrivePath, RenameGuard) -> F,
-    ) -> Result<T>
-    where
-        F: Future<Output = MountResult<T>>,
-    {
-        let _call = self.0.kernel_entries.begin_directory_call();
-        let rename_guard = Arc::new(Arc::clone(&self.0.rename_lock).read_owned().await);
-        let directory = self.0.get_inode(parent)?;
-        self.0.update_directory_path(&directory, consistency).await?;
-        let run_change = || async {
-            let path = self.0.get_child_path(parent, name)?;
-            let change = change(Arc::clone(&directory), path.clone(), Arc::clone(&rename_guard));
-            self.run_change(&[path], change).await
-        };
-        let result = self.0.run_in_directories(std::slice::from_ref(&directory), run_change).await?;
-        self.0.touch_directory(parent);
-        Ok(result)
-    }
 }
 
 impl AsyncFilesystem for FuseAdapter {
@@ -212,12 +171,7 @@ impl AsyncFilesystem for FuseAdapter {
         self.0.watch.record_use();
         let _call = self.0.kernel_entries.begin_directory_call();
         let epoch = self.0.metadata_cache.lock().get_epoch();
-        let result = self.0.look_up_child(context.pid(), parent, name).await;
-        let inode = self.0.record_read_result(context.pid(), result).await?;
-        self.0.creations.wait_for_acquisition(context.pid(), inode.number).await;
-        if !inode.is_directory() {
-            self.0.record_found_file(context.pid(), &inode).await;
-        }
+        let inode = self.0.handle_lookup(context.pid(), parent, name).await?;
         let is_second_spelling = |shared: Arc<Inode>| shared.number != inode.number;
         if inode.is_directory()
             && self.0.inodes.lock().find_directory(&inode.get_path()).is_some_and(is_second_spelling)
@@ -256,19 +210,7 @@ impl AsyncFilesystem for FuseAdapter {
         let modified_ns = changes.mtime.map(convert_to_nanoseconds).transpose()?;
         let changes =
             AttributeChanges { size: changes.size, mode: changes.mode.map(|mode| mode.bits().into()), modified_ns };
-        let file = handle.and_then(|handle| self.0.get_open_file(handle).ok());
-        if let Some(file) = &file {
-            file.record_writing_thread(context.pid()).await;
-        }
-        let _rename_guard = self.0.rename_lock.read().await;
-        if inode.is_directory() && !inode.state.lock().is_detached {
-            self.0.update_directory_path(&inode, Consistency::Latest).await?;
-        }
-        let paths = [inode.get_path()];
-        self.run_change(&paths, self.0.set_attributes(context.pid(), &inode, file.as_deref(), changes)).await?;
-        if clears_set_id_bits {
-            self.run_change(&paths, self.0.clear_set_id_bits(context.pid(), &inode)).await?;
-        }
+        self.0.handle_setattr(context.pid(), &inode, handle, changes, clears_set_id_bits).await?;
         Ok(self.describe_attributes(context, &inode).await)
     }
 
@@ -309,10 +251,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let create = |directory: Arc<Inode>, path, _| async move {
-            self.0.create_directory(&directory, path, mode.bits().into()).await
-        };
-        Ok(self.describe_entry(&*self.change_entry((parent, name), Consistency::Latest, create).await?))
+        Ok(self.describe_entry(&*self.0.handle_mkdir((parent, name), mode.bits().into()).await?))
     }
 
     async fn symlink(
@@ -325,11 +264,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let target = Bytes::copy_from_slice(target.as_os_str().as_bytes());
-        let target = &target;
-        let create = |directory: Arc<Inode>, path, _| async move {
-            self.0.create_symlink(context.pid(), &directory, path, target.clone()).await
-        };
-        Ok(self.describe_entry(&*self.change_entry((parent, name), Consistency::Latest, create).await?))
+        Ok(self.describe_entry(&*self.0.handle_symlink(context.pid(), (parent, name), &target).await?))
     }
 
     async fn create(
@@ -344,24 +279,17 @@ impl AsyncFilesystem for FuseAdapter {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let flags = convert_flags(flags);
-        let create = |_, path, rename_guard| {
-            self.0.create_file(context.pid(), parent, path, mode.bits().into(), flags, rename_guard)
-        };
-        let (inode, handle) = self.change_entry((parent, name), Consistency::Local, create).await?;
+        let (inode, handle) =
+            self.0.handle_create(context.pid(), (parent, name), mode.bits().into(), convert_flags(flags)).await?;
         Ok((self.describe_entry(&inode), self.describe_handle(handle)?))
     }
 
     async fn unlink(&self, context: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.change_entry((parent, name), Consistency::Local, |_, path, _| self.0.remove_file(context.pid(), path))
-            .await
+        self.0.handle_unlink(context.pid(), (parent, name)).await
     }
 
     async fn rmdir(&self, _: &Context, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.change_entry((parent, name), Consistency::Latest, |directory, path, _| async move {
-            self.0.remove_directory(&directory, &path).await
-        })
-        .await
+        self.0.handle_rmdir((parent, name)).await
     }
 
     async fn rename(
@@ -377,42 +305,7 @@ impl AsyncFilesystem for FuseAdapter {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        let _call = self.0.kernel_entries.begin_directory_call();
-        let source_path = self.0.get_child_path(parent, name)?;
-        let is_file = self.0.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
-        let _rename_guards = match is_file {
-            true => (Some(self.0.rename_lock.read().await), None),
-            false => (None, Some(self.0.acquire_exclusive_rename_lock().await)),
-        };
-        let directories = [self.0.get_inode(parent)?, self.0.get_inode(new_parent)?];
-        let get_paths =
-            || MountResult::Ok([self.0.get_child_path(parent, name)?, self.0.get_child_path(new_parent, new_name)?]);
-        let rename = || async {
-            self.0.update_directory_path(&directories[0], Consistency::Local).await?;
-            if new_parent != parent {
-                self.0.update_directory_path(&directories[1], Consistency::Latest).await?;
-            }
-            let paths = get_paths()?;
-            let [from, to] = paths.clone();
-            let source = self.0.inodes.lock().find_entry(&from);
-            let directory_id = directories[0].get_directory_id().unwrap_or_default();
-            if source.as_ref().is_some_and(|source| {
-                is_file && source.is_directory() || !source.state.lock().may_be_entry_of(&directory_id)
-            }) {
-                return Err(Errno::ESTALE.into());
-            }
-            let rename = self.0.rename_entry(context.pid(), from, (&directories[1], to), flags.is_empty());
-            self.run_change(&paths, rename).await.map(|()| source)
-        };
-        let result = self.0.run_in_directories(&directories, rename).await;
-        if let Some(error) = result.as_ref().err().filter(|_| flags.is_empty()) {
-            self.0.keep_renamed_file(context.pid(), &get_paths()?, error).await?;
-        }
-        let source = result?;
-        source.inspect(|source| self.0.kernel_entries.move_entry(source.number, new_parent, new_name.to_owned()));
-        self.0.touch_directory(parent);
-        self.0.touch_directory(new_parent);
-        Ok(())
+        self.0.handle_rename(context.pid(), (parent, name), (new_parent, new_name), flags.is_empty()).await
     }
 
     async fn open(
@@ -462,7 +355,7 @@ impl AsyncFilesystem for FuseAdapter {
         _: Option<LockOwner>,
     ) -> Result<u32> {
         let file = self.0.get_open_file(handle)?;
-        file.record_writing_thread(context.pid()).await;
+        self.0.record_writing_thread(&file, context.pid()).await;
         self.0.write_file(&file, offset, &data).await?;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             self.0.record_mapped_write(&file).await;

@@ -16,6 +16,7 @@ use std::sync::atomic::AtomicUsize;
 use fuser::{Errno, INodeNo};
 use hashlink::LruCache;
 use meshdrive_client::generate_idempotency_key;
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{DriveError, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
@@ -61,6 +62,8 @@ pub struct Writer {
     pub(super) updating_caller: Option<Caller>,
     /// Whether the next save is the last one, and so ends the lease.
     pub(super) is_closing: bool,
+    /// Whether no program gets the result of the save in progress, or only the parent of one whose `close` has succeeded.
+    pub(super) is_result_ignored: bool,
     /// What reads return instead of `draft`, for a database with a write-ahead log.
     pub(super) checkpointed_file: Option<CheckpointedFile>,
 }
@@ -81,6 +84,7 @@ impl Writer {
             replacing_caller: None,
             updating_caller: None,
             is_closing: false,
+            is_result_ignored: false,
             checkpointed_file: None,
         }
     }
@@ -96,6 +100,11 @@ impl Writer {
 
     pub fn is_interrupted(&self) -> bool {
         self.has_changes() && self.interrupted_key == self.change_key
+    }
+
+    /// Returns the error that the `close` of a child process has returned for the present changes.
+    pub fn find_failed_close(&self) -> Option<&DriveError> {
+        self.failed_close.as_ref().filter(|(key, _)| self.change_key.as_ref() == Some(key)).map(|(_, error)| error)
     }
 
     pub fn has_changes(&self) -> bool {
@@ -142,7 +151,7 @@ pub struct InodeState {
     pub metadata: Metadata,
     /// Whether this mount deleted or replaced the file. Its changes are then never saved.
     pub is_detached: bool,
-    /// Whether a process has deleted the file while it had it open, and so expects no save of its changes.
+    /// Whether the only process that had the file open has deleted it, and so expects no save of its changes.
     pub is_scratch_file: bool,
     /// Whether the lock of the writer is held only by an `open` that waits for the lease.
     pub is_awaiting_lease: bool,
@@ -181,9 +190,9 @@ impl InodeState {
     }
 
     /// Returns false if the inode is known to be an entry of another directory than the one with `directory_id`.
-    pub fn may_be_entry_of(&self, directory_id: &str) -> bool {
+    pub fn may_be_entry_of(&self, directory_id: DirectoryId) -> bool {
         let file_id = self.saved.as_ref().map(|saved| &saved.file_id).or(self.reserved_file_id.as_ref());
-        file_id.is_none_or(|file_id| file_id.get_directory().to_string() == *directory_id)
+        file_id.is_none_or(|file_id| file_id.get_directory() == directory_id)
     }
 
     pub fn set_path(&mut self, path: DrivePath) {
@@ -232,6 +241,11 @@ impl Inode {
     /// Returns the ID that a directory keeps when it is moved. The root has none, since it cannot move.
     pub fn get_directory_id(&self) -> Option<String> {
         self.state.lock().saved.as_ref()?.directory_id.clone()
+    }
+
+    /// Returns the directory ID that the file IDs of this directory's entries have.
+    pub fn get_id_for_entries(&self) -> DirectoryId {
+        self.get_directory_id().and_then(|text| text.parse().ok()).unwrap_or(DirectoryId::ROOT)
     }
 
     pub fn get_saved_version(&self) -> Option<Arc<VersionInfo>> {
@@ -360,19 +374,19 @@ impl InodeTable {
         let inodes = self.by_number.values().map(|(inode, _)| (inode.get_path(), Arc::clone(inode)));
         let mut inodes = Vec::from_iter(inodes.filter(|(inode_path, _)| inode_path.starts_with(&old_path)));
         inodes.sort_by_cached_key(|(inode_path, inode)| (inode_path.iterate_names().count(), inode.number.0));
-        let mut directory_ids: HashMap<String, Vec<String>> = HashMap::new();
+        let mut directory_ids: HashMap<String, Vec<DirectoryId>> = HashMap::new();
         for (inode_path, inode) in inodes {
             let names = Vec::from_iter(inode_path.iterate_names().skip(old_path.iterate_names().count()));
             let is_moved = match inode_path.split_last().filter(|_| !names.is_empty()) {
                 None => inode.get_directory_id() == directory.get_directory_id(),
                 Some((parent, _)) => (directory_ids.get(&parent.fold()).into_iter().flatten())
-                    .any(|directory_id| inode.state.lock().may_be_entry_of(directory_id)),
+                    .any(|directory_id| inode.state.lock().may_be_entry_of(*directory_id)),
             };
             if !is_moved {
                 continue;
             }
             if inode.is_directory() {
-                directory_ids.entry(inode_path.fold()).or_default().push(inode.get_directory_id().unwrap_or_default());
+                directory_ids.entry(inode_path.fold()).or_default().push(inode.get_id_for_entries());
             }
             match names.into_iter().try_fold(path.clone(), |parent, name| parent.join(name)) {
                 Ok(new_path) => self.update_path(&inode, new_path),

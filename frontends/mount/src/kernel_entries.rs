@@ -8,11 +8,12 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// How long the kernel keeps an entry that the mount does not expire. `open` always checks for a newer version.
 pub const SHORT_TTL: Duration = Duration::from_secs(1);

@@ -10,13 +10,14 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshdrive_client::{Lease, find_moved_path, generate_idempotency_key};
-use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, DriveError, DriveResult, LeaseGrant, WriteOptions};
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, DriveError, DriveResult, LeaseGrant, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::UnsavedStore;
 
@@ -124,7 +125,7 @@ impl LeaseRecords {
         let idempotency_key = generate_idempotency_key();
         let options = WriteOptions { idempotency_key: Some(idempotency_key.clone()), ..options };
         let mut record = self.create_record(Acquisition { path: path.clone(), idempotency_key, grant: None });
-        let result = Lease::acquire_with_options(&self.store.drive, path, DEFAULT_LEASE_TTL, options).await;
+        let result = Lease::acquire_with_options(&*self.store.drive, path, DEFAULT_LEASE_TTL, options).await;
         let lease = result.inspect_err(|error| *record.has_ended.get_mut() = !is_transient(error))?;
         record.acquisition.grant = Some(lease.grant.clone());
         self.write_acquisition(&record.acquisition);
@@ -136,7 +137,7 @@ impl LeaseRecords {
         let (UnsavedStore { drive, timeout, .. }, mut path) = (&self.store, path.clone());
         while let Err(error) = drive.release_lease(&path, grant.lease_epoch, *timeout).await {
             if matches!(error, DriveError::StaleLease(_))
-                && let Some(new_path) = find_moved_path(drive, grant.file_id, &path, *timeout).await
+                && let Some(new_path) = find_moved_path(&**drive, grant.file_id, &path, *timeout).await
             {
                 path = new_path;
             } else {

@@ -7,6 +7,7 @@
 
 mod base_store;
 mod block_cache;
+mod blocking;
 mod draft;
 mod encrypted_file;
 mod error;
@@ -21,11 +22,14 @@ mod metadata_cache;
 mod peer_view;
 mod processes;
 mod recent_drafts;
+#[cfg(test)]
+mod simulation;
 mod sqlite;
 mod unsaved;
 mod volume;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -61,10 +65,19 @@ impl Mount {
         }
         unsaved.reserve_space();
         let status = drive.get_status().await?;
-        let bases = base_store::BaseStore::open(unsaved.get_directory(), &status, &mount_point)?;
+        let (drive, processes) = (Arc::new(drive), Arc::new(processes::proc_files::ProcFiles));
+        let bases = base_store::BaseStore::open(unsaved.get_directory(), &status, &mount_point, processes.clone())?;
         let lease_records = lease_records::LeaseRecords::open(unsaved.clone(), status.peer.clone())
             .with_context(|| format!("cannot open the lease records in {}", unsaved.get_directory().display()))?;
-        let volume = volume::Volume::new(drive, mount_point.clone(), unsaved, bases.into(), lease_records, timeout);
+        let volume = volume::Volume::new(
+            (drive.clone(), drive),
+            processes,
+            mount_point.clone(),
+            unsaved,
+            bases.into(),
+            lease_records,
+            timeout,
+        );
         let adapter = AsyncAdapter::with_runtime(fuse::FuseAdapter(volume.clone()), tokio::runtime::Handle::current());
         let mut config = Config::default();
         config.mount_options = vec![
@@ -80,6 +93,7 @@ impl Mount {
             tokio::join!(
                 volume.watch_drive(&status.peer),
                 volume.follow_working_directories(),
+                volume.retry_unreported_edits(),
                 volume.kernel_entries.send_expiries(notifier)
             );
         });

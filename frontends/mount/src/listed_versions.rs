@@ -1,10 +1,11 @@
 //! Answers the lookups that follow a listing, as in `ls -l` or `find`, without one request for each file.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hashlink::LruCache;
 use meshdrive_core::interface::{DirectoryEntry, VersionInfo};
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
 /// It adds to the time for which the kernel caches the answer.
 const MAX_AGE: Duration = Duration::from_secs(1);

@@ -2,8 +2,9 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use async_trait::async_trait;
 use hashlink::LruCache;
 use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{
@@ -12,6 +13,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::base_store::BaseStore;
 
@@ -24,8 +26,27 @@ const OFFLINE_PROBLEM_CODES: [&str; 2] = ["too_few_servers", "removed"];
 /// An entry takes about 250 bytes.
 const MAX_MIN_VERSION_COUNT: usize = 262_144;
 
+/// The part of a peer's status that says whether it can save.
+pub struct Health {
+    pub is_ready: bool,
+    pub problems: Vec<Problem>,
+}
+
+#[async_trait]
+pub trait HealthSource: Send + Sync {
+    async fn get_health(&self) -> DriveResult<Health>;
+}
+
+#[async_trait]
+impl HealthSource for HttpDrive {
+    async fn get_health(&self) -> DriveResult<Health> {
+        self.get_status().await.map(|status| Health { is_ready: status.ready, problems: status.problems })
+    }
+}
+
 pub struct PeerView {
-    drive: HttpDrive,
+    drive: Arc<dyn Drive>,
+    pub health: Arc<dyn HealthSource>,
     /// Has the versions that the user read or saved in earlier mounts, and through other peers.
     bases: Arc<BaseStore>,
     timeout: Duration,
@@ -38,10 +59,11 @@ pub struct PeerView {
 }
 
 impl PeerView {
-    pub fn new(drive: HttpDrive, bases: Arc<BaseStore>, timeout: Duration) -> Self {
+    pub fn new(drive: Arc<dyn Drive>, health: Arc<dyn HealthSource>, bases: Arc<BaseStore>, timeout: Duration) -> Self {
         let min_versions = Mutex::new(LruCache::new(MAX_MIN_VERSION_COUNT));
         Self {
             drive,
+            health,
             bases,
             timeout,
             offline_start_time: Mutex::default(),
@@ -76,14 +98,14 @@ impl PeerView {
     /// Returns the problems that the peer reports, or `None` once it is unresponsive.
     async fn fetch_problems(&self) -> Option<Vec<Problem>> {
         self.silence_start_time.lock().get_or_insert_with(Instant::now);
-        let mut request = pin!(self.drive.get_status());
+        let mut request = pin!(self.health.get_health());
         // After a pause of the mount, the peer gets one more interval.
         let mut is_overdue = false;
         loop {
             match tokio::time::timeout(STATUS_POLL_INTERVAL, &mut request).await {
                 Ok(result) => {
                     *self.silence_start_time.lock() = None;
-                    return Some(result.map(|status| status.problems).unwrap_or_default());
+                    return Some(result.map(|health| health.problems).unwrap_or_default());
                 }
                 Err(_) if is_overdue && self.is_unresponsive() => return None,
                 Err(_) => is_overdue = self.is_unresponsive(),

@@ -17,15 +17,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest;
 use futures::TryStreamExt;
-use meshdrive_client::{HttpDrive, find_moved_path};
+use meshdrive_client::find_moved_path;
 use meshdrive_core::encryption::SecretKey;
-use meshdrive_core::interface::{Attributes, Body, DriveError, Etag, FileId, VersionInfo};
+use meshdrive_core::interface::{Attributes, Body, Drive, DriveError, Etag, FileId, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use self::provisional::is_provisional;
 use self::units::KeptUnit;
+use crate::blocking::run_blocking;
 use crate::draft::{Draft, create_body, split_into_blocks};
 use crate::encrypted_file::EncryptedFile;
 use crate::failed_saves::FailedSaves;
@@ -73,6 +74,9 @@ pub struct UnsavedEdit {
     /// Whether a signal ended the program before it had written all content.
     #[serde(default)]
     pub(crate) is_interrupted: bool,
+    /// Whether no program has seen the save fail. The mount then retries it.
+    #[serde(default)]
+    pub(crate) is_unreported: bool,
     /// The SHA-256 hash of the content outside `missing_ranges`. An edit in format 2 has none.
     #[serde(default)]
     pub(crate) checksum: Option<Vec<u8>>,
@@ -90,13 +94,13 @@ impl UnsavedEdit {
 pub struct UnsavedStore {
     directory: PathBuf,
     pub(crate) key: SecretKey,
-    pub(crate) drive: HttpDrive,
+    pub(crate) drive: Arc<dyn Drive>,
     pub(crate) timeout: Duration,
 }
 
 impl UnsavedStore {
     /// Opens the store in `directory` with the key in `key_path`. Both are created with access for the user alone.
-    pub fn open(directory: PathBuf, key_path: &Path, drive: HttpDrive, timeout: Duration) -> Result<Self> {
+    pub fn open(directory: PathBuf, key_path: &Path, drive: Arc<dyn Drive>, timeout: Duration) -> Result<Self> {
         let creation = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
         creation.with_context(|| format!("cannot create {}", directory.display()))?;
         let key = load_or_create_key(key_path).with_context(|| format!("cannot load {}", key_path.display()))?;
@@ -134,7 +138,7 @@ impl UnsavedStore {
     ) -> io::Result<()> {
         let edit_directory = self.directory.join(&edit.id);
         fs::create_dir(&edit_directory)?;
-        let result = tokio::task::block_in_place(|| {
+        let result = run_blocking(|| {
             let content = Arc::new(self.open_content_file(&edit, true)?);
             edit.missing_ranges = write_content(Arc::clone(&content))?;
             self.write_record(&mut edit, &content)
@@ -173,7 +177,7 @@ impl UnsavedStore {
     }
 
     fn write_record(&self, edit: &mut UnsavedEdit, content: &EncryptedFile) -> io::Result<()> {
-        tokio::task::block_in_place(|| {
+        run_blocking(|| {
             edit.checksum = Some(compute_checksum(edit, content)?);
             self.persist_record(edit, content)
         })
@@ -234,7 +238,7 @@ impl UnsavedStore {
             self.fetch_missing_ranges(edit, source.clone(), &content).await?;
         }
         if let Some(expected_checksum) = &edit.checksum {
-            let checksum = tokio::task::block_in_place(|| compute_checksum(edit, &content))?;
+            let checksum = run_blocking(|| compute_checksum(edit, &content))?;
             ensure!(checksum == *expected_checksum, "the content of the unsaved edit {} is damaged", edit.id);
         }
         if edit.source.is_some() && !edit.missing_ranges.is_empty() {
@@ -260,12 +264,12 @@ impl UnsavedStore {
             }
         }
         for range in request_ranges {
-            let mut blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;
+            let mut blocks = self.drive.read_version(&source, range.clone(), self.timeout).await;
             if matches!(blocks, Err(DriveError::NotFound { .. }))
-                && let Some(path) = find_moved_path(&self.drive, source.file_id, &source.path, self.timeout).await
+                && let Some(path) = find_moved_path(&*self.drive, source.file_id, &source.path, self.timeout).await
             {
                 source.path = path;
-                blocks = self.drive.open_version(source.clone()).read_range(range.clone(), self.timeout).await;
+                blocks = self.drive.read_version(&source, range.clone(), self.timeout).await;
             }
             let mut blocks = blocks.with_context(|| format!("cannot fetch the unchanged parts of {}", source.path))?;
             let mut offset = range.start;
@@ -328,7 +332,7 @@ mod tests {
     use super::*;
 
     fn open_store(directory: &Path) -> UnsavedStore {
-        let drive = HttpDrive::from_data_directory(directory).unwrap();
+        let drive = Arc::new(meshdrive_client::HttpDrive::from_data_directory(directory).unwrap());
         UnsavedStore::open(directory.join("edits"), &directory.join("key"), drive, Duration::ZERO).unwrap()
     }
 
@@ -348,6 +352,7 @@ mod tests {
             unit: None,
             failed_saves: FailedSaves::default(),
             is_interrupted: false,
+            is_unreported: false,
             checksum: None,
         }
     }

@@ -1,11 +1,10 @@
-//! Routes each [`Drive`] operation to the component that performs it.
+//! Adds metrics, and errors that users can act on, to the [`Drive`] of the services.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
@@ -13,42 +12,14 @@ use meshdrive_core::interface::{
     WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_metadata::namespace::BaseRule;
 
 use crate::Node;
 use crate::explanations::{LOCK_OUTCOME, READ_OUTCOME, REQUEST_OUTCOME, WRITE_OUTCOME};
 
-impl Node {
-    /// Withholds `result` until the versions that it names are durable here, so that no read after a crash is older.
-    async fn finish_reply<T>(&self, result: DriveResult<T>, failure_outcome: Option<&str>) -> DriveResult<T> {
-        self.namespace.sync_watermarks().await;
-        self.explain_result(result, failure_outcome)
-    }
-
-    async fn finish_read<T>(&self, result: DriveResult<T>) -> DriveResult<T> {
-        self.finish_reply(result, READ_OUTCOME).await
-    }
-
-    async fn finish_write<T>(&self, result: DriveResult<T>) -> DriveResult<T> {
-        self.finish_reply(result, WRITE_OUTCOME).await
-    }
-
-    /// Finishes a write to `path`. No later read shows a tree that was replaced before the state in `result`.
-    async fn finish_save(&self, path: &DrivePath, result: DriveResult<VersionInfo>) -> DriveResult<VersionInfo> {
-        self.pins.record_reply(path, &result);
-        self.finish_write(result).await
-    }
-}
-
 #[async_trait]
 impl Drive for Node {
     async fn get_info(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
-        if let Some(result) = self.describe_previous_version(path, options) {
-            return self.finish_read(result).await;
-        }
-        let result = self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await;
-        self.pins.record_read(path, options, &result, std::slice::from_ref);
-        self.finish_read(result).await
+        self.explain_result(self.services.get_info(path, options).await, READ_OUTCOME)
     }
 
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
@@ -63,8 +34,8 @@ impl Drive for Node {
         body: Body,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        let (length, save) = (body.length, pin!(self.saver.save_file(path, mode, body, options)));
-        self.finish_save(path, self.save_metrics.time_save(length, save).await).await
+        let (length, save) = (body.length, pin!(self.services.write_file(path, mode, body, options)));
+        self.explain_result(self.save_metrics.time_save(length, save).await, WRITE_OUTCOME)
     }
 
     async fn write_file_set(
@@ -72,17 +43,8 @@ impl Drive for Node {
         parts: DriveStream<FileSetPart>,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let save = pin!(self.saver.save_file_set(parts, options));
-        let result = self.save_metrics.time_save(None, save).await;
-        let versions = match &result {
-            Ok(saved) => saved.as_slice(),
-            Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)) => {
-                std::slice::from_ref(&**current)
-            }
-            Err(_) => &[],
-        };
-        versions.iter().for_each(|version| _ = self.pins.record_observation(&version.path));
-        self.finish_write(result).await
+        let save = pin!(self.services.write_file_set(parts, options));
+        self.explain_result(self.save_metrics.time_save(None, save).await, WRITE_OUTCOME)
     }
 
     async fn copy_version(
@@ -92,35 +54,27 @@ impl Drive for Node {
         version: u64,
         options: WriteOptions,
     ) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.save_copy(path, source, version, options).await).await
+        self.explain_result(self.services.copy_version(path, source, version, options).await, WRITE_OUTCOME)
     }
 
     async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let write = async {
-            self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await?.commit_attributes().await
-        };
-        self.finish_save(path, write.await).await
+        self.explain_result(self.services.set_attributes(path, options).await, WRITE_OUTCOME)
     }
 
     async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let write =
-            async { self.namespace.begin_write(path, BaseRule::Required, options).await?.commit_deletion().await };
-        self.finish_save(path, write.await).await
+        self.explain_result(self.services.delete_file(path, options).await, WRITE_OUTCOME)
     }
 
     async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
-        let (source, destination) = (request.from.clone(), request.to.clone());
-        let result = self.namespace.move_entry(request, options).await;
-        self.pins.record_reply(&source, &result);
-        self.finish_save(&destination, result).await
+        self.explain_result(self.services.move_entry(request, options).await, WRITE_OUTCOME)
     }
 
     async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.create_directory(path, options).await).await
+        self.explain_result(self.services.create_directory(path, options).await, WRITE_OUTCOME)
     }
 
     async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
-        self.finish_save(path, self.namespace.remove_directory(path, options).await).await
+        self.explain_result(self.services.remove_directory(path, options).await, WRITE_OUTCOME)
     }
 
     async fn list_directory(
@@ -129,7 +83,7 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<DirectoryPage> {
-        self.finish_read(self.list_pinned_directory(path, &page, options).await).await
+        self.explain_result(self.services.list_directory(path, page, options).await, READ_OUTCOME)
     }
 
     async fn list_history(
@@ -138,38 +92,31 @@ impl Drive for Node {
         page: PageRequest,
         options: ReadOptions,
     ) -> DriveResult<HistoryPage> {
-        self.explain_result(self.check_history_read(path, options), READ_OUTCOME)?;
-        let policy = self.build_read_policy(path, options);
-        let result = self.namespace.list_history(path, &page, options.into(), policy).await;
-        self.pins.record_read(path, options, &result, |history| &history.versions);
-        self.finish_read(result).await
+        self.explain_result(self.services.list_history(path, page, options).await, READ_OUTCOME)
     }
 
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
-        let result = self.namespace.locate_file(file_id, timeout).await;
-        self.finish_read(result.inspect(|directory| _ = self.pins.record_observation(directory))).await
+        self.explain_result(self.services.locate_file(file_id, timeout).await, READ_OUTCOME)
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
-        let result = self.namespace.acquire_lease(path, ttl, options).await;
-        self.pins.record_reply(path, &result);
-        self.finish_reply(result, LOCK_OUTCOME).await
+        self.explain_result(self.services.acquire_lease(path, ttl, options).await, LOCK_OUTCOME)
     }
 
     async fn renew_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<LeaseGrant> {
-        self.explain_result(self.namespace.renew_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
+        self.explain_result(self.services.renew_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
     }
 
     async fn release_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<()> {
-        self.explain_result(self.namespace.release_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
+        self.explain_result(self.services.release_lease(path, lease_epoch, timeout).await, REQUEST_OUTCOME)
     }
 
     async fn release_lease_once(&self, path: &DrivePath, lease_epoch: u64, options: WriteOptions) -> DriveResult<()> {
-        self.explain_result(self.namespace.release_lease_once(path, lease_epoch, options).await, REQUEST_OUTCOME)
+        self.explain_result(self.services.release_lease_once(path, lease_epoch, options).await, REQUEST_OUTCOME)
     }
 
     async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>> {
-        self.explain_result(self.namespace.get_lease_holder(path, timeout).await, READ_OUTCOME)
+        self.explain_result(self.services.get_lease_holder(path, timeout).await, READ_OUTCOME)
     }
 
     async fn add_pin(&self, path: &DrivePath) -> DriveResult<PinStatus> {
@@ -181,7 +128,7 @@ impl Drive for Node {
     }
 
     async fn list_pins(&self) -> DriveResult<Vec<PinStatus>> {
-        Ok(self.pins.list_pins())
+        self.services.list_pins().await
     }
 
     async fn get_space(&self) -> DriveResult<DriveSpace> {
@@ -190,24 +137,14 @@ impl Drive for Node {
     }
 
     async fn subscribe_events(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
-        let (pins, namespace) = (self.pins.clone(), self.namespace.clone());
-        let record_event = move |version: VersionInfo| {
-            let (has_ended_tree, namespace) = (pins.record_observation(&version.path), namespace.clone());
-            async move {
-                if has_ended_tree {
-                    namespace.sync_watermarks().await;
-                }
-                Ok(version)
-            }
-        };
-        Ok(self.namespace.subscribe_events(prefix).await?.and_then(record_event).boxed())
+        self.services.subscribe_events(prefix).await
     }
 
     async fn subscribe_lease_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
-        self.namespace.subscribe_lease_hints(prefix).await
+        self.services.subscribe_lease_hints(prefix).await
     }
 
     async fn subscribe_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
-        self.namespace.subscribe_hints(prefix).await
+        self.services.subscribe_hints(prefix).await
     }
 }

@@ -3,6 +3,7 @@
 //! `saving/save.rs` has the steps of one save in order, and `reading/read.rs` those of one read. `pins` keeps files
 //! readable offline. [`Services`] starts these and every service below them, in a real peer and in the simulator.
 
+mod operations;
 mod pins;
 mod reading;
 mod saving;
@@ -27,7 +28,7 @@ pub use self::pins::Pins;
 pub use self::saving::FileSaver;
 use self::saving::Uploader;
 
-/// The services of one run of one peer.
+/// The services of one run of one peer. `operations` implements `Drive` on them.
 #[expect(missing_docs, reason = "the type of each field describes it")]
 pub struct Services {
     pub environment: Environment,

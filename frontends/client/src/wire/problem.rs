@@ -37,6 +37,10 @@ pub struct ProblemDetails {
     /// With `lease_held`: the time until it expires, unless it is renewed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub remaining_ms: Option<u64>,
+    /// With `invalid_request`: true if a write with another method or body was applied with the `Idempotency-Key`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub key_reused: Option<bool>,
 }
 
 impl ProblemDetails {
@@ -59,7 +63,9 @@ fn classify_error(error: &DriveError) -> (StatusCode, &'static str) {
         DriveError::LeaseHeld(_) => (StatusCode::LOCKED, "lease_held"),
         DriveError::PathConflict(_) => (StatusCode::CONFLICT, "path_conflict"),
         DriveError::NotFound { .. } => (StatusCode::NOT_FOUND, "not_found"),
-        DriveError::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
+        DriveError::InvalidRequest(_) | DriveError::IdempotencyKeyReused(_) => {
+            (StatusCode::BAD_REQUEST, "invalid_request")
+        }
         DriveError::Unauthorized(_) => (StatusCode::UNAUTHORIZED, "unauthorized"),
         DriveError::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
         DriveError::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
@@ -83,6 +89,7 @@ impl From<DriveError> for ProblemDetails {
             DriveError::LeaseHeld(LeaseHolder { member, peer, remaining_ms }) => {
                 Self { member: Some(member), peer: Some(peer), remaining_ms: Some(remaining_ms), ..problem }
             }
+            DriveError::IdempotencyKeyReused(_) => Self { key_reused: Some(true), ..problem },
             _ => problem,
         }
     }
@@ -109,6 +116,7 @@ impl ProblemDetails {
                 self.detail
             )),
             "not_found" => DriveError::NotFound { detail: self.detail, version: self.version },
+            "invalid_request" if self.key_reused == Some(true) => DriveError::IdempotencyKeyReused(self.detail),
             "invalid_request" => DriveError::InvalidRequest(self.detail),
             "unauthorized" => DriveError::Unauthorized(self.detail),
             "forbidden" => DriveError::Forbidden(self.detail),
@@ -144,6 +152,7 @@ mod tests {
         let text_errors = [
             PathConflict,
             InvalidRequest,
+            IdempotencyKeyReused,
             Unauthorized,
             Forbidden,
             TooLarge,

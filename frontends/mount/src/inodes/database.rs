@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use fuser::{Errno, LockOwner};
 use meshdrive_core::interface::VersionInfo;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Inode;
 use crate::draft::Draft;

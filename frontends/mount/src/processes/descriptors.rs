@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use meshdrive_core::path::DrivePath;
+use procfs::ProcResult;
 use procfs::process::{FDPermissions, FDTarget, Process};
-use procfs::{Current, LoadAverage, ProcResult};
 use rustix::fs::OFlags;
 
-use super::query_proc;
+use super::proc_files::{query_proc, read_last_process_id};
 
 /// A child that has only been forked in order to run another program closes its `O_CLOEXEC` descriptors in this time.
 const EXEC_TIMEOUT: Duration = Duration::from_millis(100);
@@ -22,24 +22,16 @@ pub struct DescriptorTarget {
     inode_numbers: [INodeNo; 2],
 }
 
-/// Returns the process ID that the kernel has allocated last.
-pub fn read_last_process_id() -> Option<u32> {
-    LoadAverage::current().ok().map(|load| load.latest_pid)
-}
-
 impl DescriptorTarget {
     pub fn new(mount_point: &Path, path: &DrivePath, inode_numbers: [INodeNo; 2]) -> Self {
         Self { mount_point: mount_point.to_owned(), path: mount_point.join(path.as_str()), inode_numbers }
     }
 
-    /// Returns whether the process with `process_id` is known to have a writable descriptor of the file.
-    pub async fn find_in_process(self, process_id: i32) -> bool {
+    pub(super) async fn find_in_process(self, process_id: i32) -> bool {
         query_proc(move || Ok(!self.list_descriptors(process_id)?.is_empty())).await
     }
 
-    /// As [`Self::find_in_process`], for the processes that began after the one with `last_process_id`. Only those
-    /// can have inherited a descriptor that was opened then.
-    pub async fn find_in_later_processes(self, last_process_id: u32) -> bool {
+    pub(super) async fn find_in_later_processes(self, last_process_id: u32) -> bool {
         query_proc(move || {
             let Some(newest_id) = read_last_process_id().filter(|id| *id != last_process_id) else { return Ok(false) };
             // Process IDs wrap around.

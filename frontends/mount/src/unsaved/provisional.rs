@@ -7,6 +7,7 @@ use std::path::Path;
 use aws_lc_rs::digest;
 
 use super::{UnsavedEdit, UnsavedStore};
+use crate::blocking::run_blocking;
 use crate::draft::{Draft, split_into_blocks};
 use crate::encrypted_file::EncryptedFile;
 
@@ -39,7 +40,7 @@ impl UnsavedStore {
         draft: &mut Draft,
     ) -> io::Result<()> {
         let unchanged_size = draft.take_unchanged_size();
-        tokio::task::block_in_place(|| {
+        run_blocking(|| {
             if let Some(provisional) =
                 slot.as_mut().filter(|provisional| (1..=unchanged_size).contains(&provisional.edit.size))
             {

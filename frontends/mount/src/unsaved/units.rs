@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, PART_COUNT, PartName};
 use meshdrive_client::{find_moved_path, retry_write, write_on_same_content};
 use meshdrive_core::interface::{
-    Attributes, Consistency, Drive, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo,
-    WriteMode, WriteOptions,
+    Attributes, Consistency, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo, WriteMode,
+    WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde::{Deserialize, Serialize};
@@ -101,7 +101,7 @@ impl UnsavedStore {
         };
         let versions = match result {
             // Each change has its own key, so the save that seemed to fail was applied.
-            Err(error) if matches!(error.downcast_ref(), Some(DriveError::InvalidRequest(detail)) if detail.contains("another method or body")) => {
+            Err(error) if matches!(error.downcast_ref(), Some(DriveError::IdempotencyKeyReused(_))) => {
                 Vec::from_iter(self.find_version(&edits[0].path, None).await?)
             }
             result => result?,
@@ -135,7 +135,7 @@ impl UnsavedStore {
         self.complete_content(edit).await?;
         let mut edit = edit.clone();
         if let Some(file_id) = edit.get_file_id()
-            && let Some(path) = find_moved_path(&self.drive, file_id, &edit.path, self.timeout).await
+            && let Some(path) = find_moved_path(&*self.drive, file_id, &edit.path, self.timeout).await
         {
             edit.path = path;
         }
@@ -170,7 +170,7 @@ impl UnsavedStore {
     async fn save_file(&self, edit: &UnsavedEdit, options: WriteOptions) -> Result<Vec<VersionInfo>> {
         let content = Arc::new(self.complete_content(edit).await?);
         let options = WriteOptions { base_etag: edit.base_etag, attributes: edit.attributes.clone(), ..options };
-        let save = write_on_same_content(&self.drive, options, |options| {
+        let save = write_on_same_content(&*self.drive, options, |options| {
             self.drive.write_file(&edit.path, WriteMode::Replace, stream_content(Arc::clone(&content), edit), options)
         });
         Ok(vec![save.await?])

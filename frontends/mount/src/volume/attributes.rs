@@ -6,9 +6,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use fuser::Errno;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions,
-};
+use meshdrive_core::interface::{Attributes, DriveError, DriveResult, FileKind, VersionInfo, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::Mode;
 
@@ -16,7 +14,7 @@ use super::saving::{MAX_FILE_BYTES, convert_metadata};
 use super::{ContentChange, OpenFile, Volume, get_current_time};
 use crate::error::MountResult;
 use crate::inodes::{Inode, InodeState, Metadata, Writer};
-use crate::processes::{Caller, identify_caller};
+use crate::processes::Caller;
 
 /// The attributes that the drive stores. Owners and access times are not among them.
 #[derive(Clone, Copy)]
@@ -82,7 +80,7 @@ impl Volume {
             Err(Errno::ESTALE.into())
         } else if changes.size.is_some() {
             let mut writer = Writer::new(self.create_draft(metadata.size)?);
-            self.save_with_draft(identify_caller(thread_id).await, inode, &mut writer, changes).await
+            self.save_with_draft(self.processes.identify_caller(thread_id).await, inode, &mut writer, changes).await
         } else {
             let (mut path, file_id) = (path, saved.as_ref().map(|saved| saved.file_id));
             loop {
@@ -145,7 +143,7 @@ impl Volume {
             changes.apply_mode_and_time(inode);
             return self.save_database_attributes(&database, writer).await;
         }
-        let caller = identify_caller(thread_id).await;
+        let caller = self.processes.identify_caller(thread_id).await;
         let (InodeState { path, saved, is_detached, .. }, lease_epoch) = (inode.get_state(), writer.get_lease_epoch());
         let is_opened_by_caller = |other: &Arc<OpenFile>| {
             other.is_writer && (other.inode.number, other.opener.process) == (inode.number, caller.process)

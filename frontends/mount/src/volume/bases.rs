@@ -2,17 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::{ConflictCopy, FileBases};
-use meshdrive_core::interface::{
-    Body, Drive, DriveError, DriveResult, Etag, FileId, ReadOptions, VersionInfo, WriteMode,
-};
+use meshdrive_core::interface::{Body, DriveError, DriveResult, Etag, FileId, ReadOptions, VersionInfo, WriteMode};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
+use tokio::time::Instant;
 
 use super::saving::NewContent;
 use super::{OpenFile, Removal, Volume};
@@ -53,7 +51,7 @@ impl Volume {
     /// Returns whether the process of `caller` itself knows the file, and only in older content.
     pub(super) async fn has_read_only_older_content(&self, caller: Caller, inode: &Inode) -> bool {
         let Some(current) = inode.get_saved_version() else { return false };
-        self.get_judged_bases(caller, &current).check_removal(&self.drive, &current, self.timeout).await.is_err()
+        self.get_judged_bases(caller, &current).check_removal(&*self.drive, &current, self.timeout).await.is_err()
     }
 
     /// Refuses to let `caller` overwrite the file if its edit rests on older content.
@@ -69,9 +67,9 @@ impl Volume {
     pub(super) async fn check_replacement(&self, caller: Caller, current: &VersionInfo) -> DriveResult<()> {
         let bases = self.get_judged_bases(caller, current);
         if is_repository_change(caller, &current.path) {
-            bases.check_removal(&self.drive, current, self.timeout).await
+            bases.check_removal(&*self.drive, current, self.timeout).await
         } else {
-            bases.check_replacement(&self.drive, current, self.timeout).await
+            bases.check_replacement(&*self.drive, current, self.timeout).await
         }
     }
 
@@ -148,7 +146,7 @@ impl Volume {
             &file_id.to_string(),
             current.map(|current| current.etag.to_string()).as_deref(),
         );
-        let mut verdict = bases.judge_save(&self.drive, path, current, self.timeout).await?;
+        let mut verdict = bases.judge_save(&*self.drive, path, current, self.timeout).await?;
         if self.has_only_partial_read(&bases) {
             verdict.record_partial_read();
         }
@@ -158,7 +156,7 @@ impl Volume {
             verdict.record_load(etag);
         }
         let body = &mut self.create_whole_body(content.clone());
-        verdict.plan_conflict_copy(&self.drive, path, body, self.timeout).await
+        verdict.plan_conflict_copy(&*self.drive, path, body, self.timeout).await
     }
 
     /// As [`Self::judge_save`], for changes through a handle that has read `current` under its lease.
@@ -170,7 +168,7 @@ impl Volume {
     ) -> DriveResult<Option<ConflictCopy>> {
         let verdict = self.bases.get_bases(caller.process, &current.file_id.to_string()).judge_update(current);
         let body = &mut self.create_whole_body(content.clone());
-        verdict.plan_conflict_copy(&self.drive, &current.path, body, self.timeout).await
+        verdict.plan_conflict_copy(&*self.drive, &current.path, body, self.timeout).await
     }
 
     /// Judges a rewrite that is saved in two steps, of which the first only empties the file. That shows nothing of the
@@ -193,7 +191,7 @@ impl Volume {
         }
         let verdict = self.truncation_verdicts.lock().get(&key).filter(|_| draft.get_size() > 0).cloned();
         let body = &mut self.create_whole_body(content.clone());
-        verdict.unwrap_or_default().plan_conflict_copy(&self.drive, &current.path, body, self.timeout).await
+        verdict.unwrap_or_default().plan_conflict_copy(&*self.drive, &current.path, body, self.timeout).await
     }
 
     /// Returns the base with which a failed replacement of `current` is kept. If it may rest on an older version, a retry
@@ -248,7 +246,7 @@ impl Volume {
             });
         }
         let source_bases = self.get_judged_bases(caller, moved);
-        let has_older_base = source_bases.has_older_base(&self.drive, moved, self.timeout).await;
+        let has_older_base = source_bases.has_older_base(&*self.drive, moved, self.timeout).await;
         self.record_removal(caller, moved);
         self.update_bases_for_save(caller, replaced, version, |bases| match has_older_base {
             true => bases
@@ -273,10 +271,9 @@ impl Volume {
     /// Streams all of `content`. The parts that only the saved version has are fetched from the peer.
     pub(super) fn create_whole_body(&self, NewContent { draft, saved }: NewContent) -> Body {
         let size = draft.as_ref().map(Draft::get_size).or(saved.as_ref().map(|saved| saved.size)).unwrap_or(0);
-        let reader = saved.map(|saved| self.drive.open_version(Arc::unwrap_or_clone(saved)));
-        let timeout = self.timeout;
+        let (drive, timeout) = (self.drive.clone(), self.timeout);
         let blocks = stream::iter(split_into_blocks(std::iter::once(0..size))).then(move |block| {
-            let (draft, reader) = (draft.clone(), reader.clone());
+            let (drive, draft, saved) = (drive.clone(), draft.clone(), saved.clone());
             async move {
                 let describe_error = |error| DriveError::Unavailable(format!("cannot read the local copy: {error}"));
                 let (mut buffer, missing_ranges) = match draft {
@@ -284,8 +281,8 @@ impl Volume {
                     None => (vec![0; (block.end - block.start) as usize], vec![block.clone()]),
                 };
                 if let (Some(first), Some(last)) = (missing_ranges.first(), missing_ranges.last()) {
-                    let reader = reader.as_ref().ok_or(DriveError::StaleVersion(None))?;
-                    let frames = reader.read_range(first.start..last.end, timeout).await?;
+                    let saved = saved.as_deref().ok_or(DriveError::StaleVersion(None))?;
+                    let frames = drive.read_version(saved, first.start..last.end, timeout).await?;
                     let bytes = frames.try_collect::<Vec<_>>().await?.concat();
                     for range in &missing_ranges {
                         let get_indexes = |start: u64| (range.start - start) as usize..(range.end - start) as usize;

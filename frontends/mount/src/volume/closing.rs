@@ -10,24 +10,10 @@ use rustix::process::Signal;
 use super::{OpenFile, Volume};
 use crate::error::MountResult;
 use crate::inodes::Writer;
+use crate::processes::ChildRole;
 use crate::processes::descriptors::DescriptorTarget;
-use crate::processes::shells::has_only_simple_redirections;
-use crate::processes::{
-    ChildRole, find_child_role, find_fatal_signal, find_parent_id, find_process_id, is_exiting, is_killed,
-};
 
 impl OpenFile {
-    /// Records that the thread changes the file through this handle.
-    pub async fn record_writing_thread(&self, thread_id: u32) {
-        self.has_been_written.store(true, Ordering::Relaxed);
-        if self.last_writing_thread.load(Ordering::Relaxed) != thread_id
-            && let Some(process_id) = find_process_id(thread_id).await
-        {
-            self.writing_processes.lock().insert(process_id);
-            self.last_writing_thread.store(thread_id, Ordering::Relaxed);
-        }
-    }
-
     fn has_opener_written(&self) -> bool {
         self.writing_processes.lock().contains(&self.opener.process.process_id)
     }
@@ -44,12 +30,23 @@ impl OpenFile {
 }
 
 impl Volume {
+    /// Records that the thread changes the file through `file`.
+    pub async fn record_writing_thread(&self, file: &OpenFile, thread_id: u32) {
+        file.has_been_written.store(true, Ordering::Relaxed);
+        if file.last_writing_thread.load(Ordering::Relaxed) != thread_id
+            && let Some(process_id) = self.processes.find_process_id(thread_id).await
+        {
+            file.writing_processes.lock().insert(process_id);
+            file.last_writing_thread.store(thread_id, Ordering::Relaxed);
+        }
+    }
+
     /// Handles the `close` of one descriptor.
     ///
     /// A shell's `>` closes a duplicate before anything is written, and each child process closes what it inherited.
     /// Saving then would publish an empty or partial version. So a save needs the last descriptor of the opener, or of a
-    /// process whose parent has none. What another process has written is saved only if it is appended or no other
-    /// command can follow, and else becomes durable on the local disk.
+    /// process whose parent has none. What another process has written is saved only if it is appended, and else
+    /// becomes durable on the local disk.
     pub async fn flush_file(&self, thread_id: u32, file: &OpenFile, owner: LockOwner) -> MountResult<()> {
         if file.inode.is_database_file() {
             return self.flush_database_file(thread_id, file, owner).await;
@@ -61,10 +58,10 @@ impl Volume {
             return self.flush_part(thread_id, file).await;
         }
         let opener_id = file.opener.process.process_id;
-        let closer_id = find_process_id(thread_id).await.filter(|_| opener_id != 0).unwrap_or(opener_id);
+        let closer_id = self.processes.find_process_id(thread_id).await.filter(|_| opener_id != 0).unwrap_or(opener_id);
         let (is_opener, has_written) = (closer_id == opener_id, file.writing_processes.lock().contains(&closer_id));
         if !is_opener && !has_written {
-            if !is_exiting(thread_id).await {
+            if !self.processes.is_exiting(thread_id).await {
                 return Ok(());
             }
             if !file.is_closed_by_opener.load(Ordering::SeqCst) || self.is_open_in_parent(thread_id, file).await {
@@ -72,7 +69,7 @@ impl Volume {
                 return Ok(());
             }
         }
-        let is_open_in_closer = self.create_descriptor_target(file).find_in_process(closer_id).await;
+        let is_open_in_closer = self.processes.has_descriptor(closer_id, self.create_descriptor_target(file)).await;
         file.is_closed_by_opener.fetch_or(is_opener && !is_open_in_closer, Ordering::SeqCst);
         let is_open_in_opener = !is_opener && self.is_still_open(file).await;
         let has_later_close = is_open_in_opener || !is_opener && self.is_open_in_parent(thread_id, file).await;
@@ -92,26 +89,26 @@ impl Volume {
         if !is_only_handle && self.is_other_overwrite(file, writer) {
             return Ok(());
         }
-        if is_pending_overwrite(file, writer) && is_killed(thread_id).await {
+        if is_pending_overwrite(file, writer) && self.processes.is_killed(thread_id).await {
             // The overwrite belongs to another process, whose `close` decides whether it is complete.
             if is_open_in_opener && file.has_opener_written() || !is_only_handle && !file.may_have_overwritten() {
                 return Ok(());
             }
             writer.interrupted_key.clone_from(&writer.change_key);
         }
-        if has_later_close
-            && file.is_replacing()
-            && !writer.is_interrupted()
-            && !self.is_only_command(thread_id, file).await
-        {
-            return self.defer_save(file.opener, &file.inode, writer, !is_exiting(thread_id).await).await;
+        let is_exiting = writer.has_changes() && self.processes.is_exiting(thread_id).await;
+        if has_later_close && file.is_replacing() && !writer.is_interrupted() {
+            return self.defer_save(file.opener, &file.inode, writer, !is_exiting).await;
         }
+        // A shell ignores the result of its `close`, after that of its command has succeeded.
+        writer.is_result_ignored = writer.provisional_edit.is_some() || is_exiting;
         // The kernel sends the release after `close` has returned. By then a colleague must be able to write.
-        if is_only_handle && (!is_still_open || file.is_layer) {
-            self.save_and_release(file.opener, &file.inode, writer).await
-        } else {
-            self.save_or_keep(file.opener, &file.inode, writer).await
-        }
+        let result = match is_only_handle && (!is_still_open || file.is_layer) {
+            true => self.save_and_release(file.opener, &file.inode, writer).await,
+            false => self.save_or_keep(file.opener, &file.inode, writer).await,
+        };
+        writer.is_result_ignored = false;
+        result
     }
 
     /// Handles the exit of a child process that has inherited `file` and not written to it.
@@ -122,7 +119,7 @@ impl Volume {
                 && other.may_have_overwritten()
                 && !other.has_opener_written()
         };
-        if is_interrupting_exit(thread_id, file).await
+        if self.is_interrupting_exit(thread_id, file).await
             && let Some(writer) = file.inode.writer.write().await.as_mut()
             && writer.handle_count == self.open_files.lock().values().filter(is_of_same_command).count()
             && is_pending_overwrite(file, writer)
@@ -135,7 +132,7 @@ impl Volume {
     /// ended that process. Its exit waits for this write.
     pub async fn record_mapped_write(&self, file: &OpenFile) {
         if file.is_closed_by_opener.load(Ordering::SeqCst)
-            && is_killed(file.opener.process.process_id.cast_unsigned()).await
+            && self.processes.is_killed(file.opener.process.process_id.cast_unsigned()).await
             && let Some(writer) = file.inode.writer.write().await.as_mut()
             && writer.handle_count == 1
             && is_pending_overwrite(file, writer)
@@ -164,25 +161,17 @@ impl Volume {
 
     /// Returns whether the opener of `file` has a writable descriptor of it besides one that it is closing.
     pub(super) async fn is_still_open(&self, file: &OpenFile) -> bool {
-        self.create_descriptor_target(file).find_in_process(file.opener.process.process_id).await
+        self.processes.has_descriptor(file.opener.process.process_id, self.create_descriptor_target(file)).await
     }
 
     async fn is_open_in_parent(&self, thread_id: u32, file: &OpenFile) -> bool {
-        let Some(parent_id) = find_parent_id(thread_id).await else { return false };
-        self.create_descriptor_target(file).find_in_process(parent_id).await
-    }
-
-    /// Returns whether the parent of the thread is a shell that has opened `file` for this command alone.
-    async fn is_only_command(&self, thread_id: u32, file: &OpenFile) -> bool {
-        let opener_id = file.opener.process.process_id;
-        let Some(arguments) = file.shell_arguments.clone() else { return false };
-        find_parent_id(thread_id).await == Some(opener_id)
-            && has_only_simple_redirections(opener_id, arguments, self.mount_point.clone()).await
+        let Some(parent_id) = self.processes.find_parent_id(thread_id).await else { return false };
+        self.processes.has_descriptor(parent_id, self.create_descriptor_target(file)).await
     }
 
     async fn is_inherited(&self, file: &OpenFile) -> bool {
         let Some(last_process_id) = file.last_process_id else { return false };
-        self.create_descriptor_target(file).find_in_later_processes(last_process_id).await
+        self.processes.has_inherited_descriptor(last_process_id, self.create_descriptor_target(file)).await
     }
 
     /// A unit of several files is saved by the call that completes its state, and not by the `fsync` of one of them.
@@ -228,6 +217,7 @@ impl Volume {
             self.release_lease(writer).await;
         }
         let Some(mut writer) = writer_slot.take_if(|writer| writer.handle_count == 0) else { return Ok(()) };
+        writer.is_result_ignored = true;
         // Changes that are already kept were reported as failed, and so are not saved now.
         let result =
             if writer.is_kept() { Ok(()) } else { self.save_and_release(file.opener, &file.inode, &mut writer).await };
@@ -242,39 +232,39 @@ impl Volume {
         *writer_slot = Some(writer).filter(|writer| writer.has_changes());
         result
     }
+
+    /// Returns whether the exit of a child process that has inherited `file` and not written to it interrupts an overwrite.
+    ///
+    /// A command's death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
+    /// signals also end the helpers of a program that succeeds.
+    async fn is_interrupting_exit(&self, thread_id: u32, file: &OpenFile) -> bool {
+        let is_interruption = |signal, role: ChildRole| {
+            // A copy of the opener is a subshell. A copy of another program is its worker, which it may end with `SIGINT`.
+            let is_part_of_command = role.is_command || role.parent_id == file.opener.process.process_id;
+            signal == Signal::INT.as_raw() && role.is_in_foreground && is_part_of_command
+                || signal != Signal::PIPE.as_raw() && role.is_command && !file.has_been_written.load(Ordering::Relaxed)
+        };
+        if !file.may_have_overwritten() || file.has_opener_written() {
+            return false;
+        }
+        let Some(signal) = self.processes.find_fatal_signal(thread_id).await else { return false };
+        is_interruption(signal, self.processes.find_child_role(thread_id).await)
+    }
+
+    /// Returns whether the thread closes `file` because a signal interrupts a command for which its parent has opened it.
+    pub(super) async fn is_interrupted_child(&self, thread_id: u32, file: &OpenFile) -> bool {
+        let closer_id = self.processes.find_process_id(thread_id).await;
+        let Some(closer_id) = closer_id.filter(|id| *id != file.opener.process.process_id) else { return false };
+        if file.writing_processes.lock().contains(&closer_id) {
+            !file.has_opener_written() && self.processes.is_killed(thread_id).await
+        } else {
+            self.is_interrupting_exit(thread_id, file).await
+        }
+    }
 }
 
 /// Returns whether the draft of `writer` overwrites saved bytes, and is not kept yet.
 fn is_pending_overwrite(file: &OpenFile, writer: &Writer) -> bool {
     let saved_size = file.inode.get_saved_version().map_or(0, |saved| saved.size);
     writer.has_changes() && !writer.is_kept() && writer.draft.is_overwriting(saved_size)
-}
-
-/// Returns whether the exit of a child process that has inherited `file` and not written to it interrupts an overwrite.
-///
-/// A command's death interrupts an overwrite that has no content yet, and Ctrl-C interrupts a shell's whole command. Other
-/// signals also end the helpers of a program that succeeds.
-async fn is_interrupting_exit(thread_id: u32, file: &OpenFile) -> bool {
-    let is_interruption = |signal, role: ChildRole| {
-        // A copy of the opener is a subshell. A copy of another program is its worker, which it may end with `SIGINT`.
-        let is_part_of_command = role.is_command || role.parent_id == file.opener.process.process_id;
-        signal == Signal::INT.as_raw() && role.is_in_foreground && is_part_of_command
-            || signal != Signal::PIPE.as_raw() && role.is_command && !file.has_been_written.load(Ordering::Relaxed)
-    };
-    if !file.may_have_overwritten() || file.has_opener_written() {
-        return false;
-    }
-    let Some(signal) = find_fatal_signal(thread_id).await else { return false };
-    is_interruption(signal, find_child_role(thread_id).await)
-}
-
-/// Returns whether the thread closes `file` because a signal interrupts a command for which its parent has opened it.
-pub(super) async fn is_interrupted_child(thread_id: u32, file: &OpenFile) -> bool {
-    let closer_id = find_process_id(thread_id).await;
-    let Some(closer_id) = closer_id.filter(|id| *id != file.opener.process.process_id) else { return false };
-    if file.writing_processes.lock().contains(&closer_id) {
-        !file.has_opener_written() && is_killed(thread_id).await
-    } else {
-        is_interrupting_exit(thread_id, file).await
-    }
 }

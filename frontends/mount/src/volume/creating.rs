@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use hashlink::LruCache;
@@ -15,13 +15,13 @@ use meshdrive_core::interface::{DEFAULT_LEASE_TTL, DriveError, FileKind};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use tokio::time::Instant;
 
 use super::{MAX_RECENT_CALLERS, OpenFile, RenameGuard, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Writer};
 use crate::lease_records::RecordedLease;
-use crate::processes::shells::read_shell_arguments;
-use crate::processes::{Caller, has_loaded_library, identify_caller};
+use crate::processes::Caller;
 use crate::sqlite::Sidecar;
 
 pub(super) const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -145,7 +145,7 @@ impl Volume {
         let Ok(backup_path) = format!("{path}.ogr_bak").parse::<DrivePath>() else { return Ok(()) };
         let is_remover =
             self.removed_files.lock().get(&path.fold()).is_some_and(|removal| removal.process == caller.process);
-        if is_remover || !has_loaded_library(caller.process, "libgdal").await {
+        if is_remover || !self.processes.has_loaded_library(caller.process, "libgdal").await {
             return Ok(());
         }
         match self.read_latest_info(&backup_path).await {
@@ -176,8 +176,7 @@ impl Volume {
         if let Some(created) = self.create_part(thread_id, &path, mode, flags).await? {
             return Ok(created);
         }
-        let opener = identify_caller(thread_id).await;
-        let shell_arguments = read_shell_arguments(opener.process.process_id).await;
+        let opener = self.processes.identify_caller(thread_id).await;
         let lease = match self
             .take_earlier_lease(thread_id, &path)
             .map(Ok)
@@ -190,7 +189,7 @@ impl Volume {
             }
             None => return Err(self.begin_acquisition(thread_id, opener, directory, path, rename_guard)),
         };
-        if directory.get_directory_id().is_some_and(|id| id != lease.grant.file_id.get_directory().to_string()) {
+        if lease.grant.file_id.get_directory() != directory.get_id_for_entries() {
             lease.release_lease().await;
             return Err(Errno::ESTALE.into());
         }
@@ -217,7 +216,7 @@ impl Volume {
         inode.state.lock().reserved_file_id = writer.get_file_id(None);
         *inode.writer.write().await = Some(writer);
         self.last_created_files.lock().insert(opener.process, Arc::downgrade(&inode));
-        let file = OpenFile { shell_arguments, ..OpenFile::from_creation(Arc::clone(&inode), opener, flags) };
+        let file = OpenFile::from_creation(Arc::clone(&inode), opener, flags);
         Ok((inode, self.register_open_file(file)))
     }
 }

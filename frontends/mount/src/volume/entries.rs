@@ -1,18 +1,18 @@
 //! Creating directories and symbolic links, and removing entries.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::Errno;
 use meshdrive_client::retry_write;
-use meshdrive_core::interface::{Attributes, Drive, DriveError, WriteMode, WriteOptions};
+use meshdrive_core::interface::{Attributes, DriveError, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
-use super::{OpenFile, Volume, get_current_time};
+use super::{Volume, get_current_time};
 use crate::error::MountResult;
 use crate::inodes::Inode;
-use crate::processes::{Caller, has_loaded_library, identify_caller};
+use crate::processes::Caller;
 use crate::sqlite::DATABASE_MAGIC;
 
 /// Each of the calls between a failed read and a deletion may wait for one timeout.
@@ -46,7 +46,7 @@ impl Volume {
         let options = WriteOptions { attributes, ..self.create_entry_options(Some(parent)) };
         let write = |options| self.drive.write_file(&path, WriteMode::Replace, target.clone().into(), options);
         let version = retry_write(options, write).await?;
-        self.record_save(identify_caller(thread_id).await, None, &version, true);
+        self.record_save(self.processes.identify_caller(thread_id).await, None, &version, true);
         Ok(self.inodes.lock().resolve_version(path, version))
     }
 
@@ -56,7 +56,7 @@ impl Volume {
         if result.as_ref().is_err_and(|errno| *errno == Errno::ESTALE) {
             self.creations.record_repetition(thread_id);
         } else if result.as_ref().is_err_and(|errno| *errno == Errno::EIO) {
-            let process = identify_caller(thread_id).await.process;
+            let process = self.processes.identify_caller(thread_id).await.process;
             self.read_failure_times.lock().insert(process, Instant::now());
             self.fail_edits_of(process).await;
         }
@@ -80,7 +80,7 @@ impl Volume {
             failure_time.is_some_and(|time| time.elapsed() < self.timeout * READ_FAILURE_DURATION_IN_TIMEOUTS);
         if (has_failed || has_moved)
             && !self.is_editing_shapefile(caller.process, path).await
-            && has_loaded_library(caller.process, "libgdal").await
+            && self.processes.has_loaded_library(caller.process, "libgdal").await
             && (has_failed || is_database().await)
         {
             tracing::warn!("{:?} is not deleted, because GDAL may just have failed to open it", path.as_str());
@@ -93,7 +93,7 @@ impl Volume {
         if self.remove_sidecar(thread_id, &path).await? {
             return Ok(());
         }
-        let caller = identify_caller(thread_id).await;
+        let caller = self.processes.identify_caller(thread_id).await;
         self.check_read_failures(caller, &path).await?;
         if self.remove_part(thread_id, &path).await? {
             return Ok(());
@@ -111,10 +111,9 @@ impl Volume {
                 writer.remove_ended_lease();
             }
         }
-        let is_callers =
-            |file: &Arc<OpenFile>| (file.inode.number, file.opener.process) == (inode.number, caller.process);
-        let is_scratch_file = self.open_files.lock().values().any(is_callers);
-        inode.state.lock().is_scratch_file = is_scratch_file;
+        let openers = self.list_openers(&inode);
+        inode.state.lock().is_scratch_file =
+            !openers.is_empty() && openers.iter().all(|process| *process == caller.process);
         self.kernel_entries.remove_entry(inode.number);
         self.inodes.lock().detach_inode(&inode);
         if let Some(writer) = writer_slot.as_mut() {

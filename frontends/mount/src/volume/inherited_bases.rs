@@ -4,7 +4,7 @@
 use meshdrive_client::shapefile::PartName;
 use meshdrive_client::{Bases, FileBases};
 use meshdrive_core::codec::truncate_hash;
-use meshdrive_core::interface::{Drive, DriveResult, MoveTracing, PageRequest, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{DriveResult, MoveTracing, PageRequest, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::Volume;

@@ -55,7 +55,7 @@ impl Volume {
 
     pub(super) fn hold_lease(&self, writer: &mut Writer, lease: RecordedLease) {
         let (drive, renewed_lease) = (self.drive.clone(), Lease::clone(&lease));
-        let renewal = tokio::spawn(async move { renewed_lease.renew_until_lost(&drive).await });
+        let renewal = tokio::spawn(async move { renewed_lease.renew_until_lost(&*drive).await });
         writer.lease = Some((lease, AbortOnDropHandle::new(renewal)));
     }
 
@@ -136,7 +136,7 @@ impl Volume {
     /// Updates `path`, and returns true, if a directory above the file with `file_id` was moved.
     pub(super) async fn follow_move(&self, path: &mut DrivePath, file_id: Option<FileId>) -> bool {
         let Some(file_id) = file_id else { return false };
-        let lookup = find_moved_path(&self.drive, file_id, path, self.timeout);
+        let lookup = find_moved_path(&*self.drive, file_id, path, self.timeout);
         let new_path = self.peer_view.run_unless_offline(lookup).await.flatten();
         new_path.map(|new_path| *path = new_path).is_some()
     }

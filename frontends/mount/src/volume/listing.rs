@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use fuser::{Errno, FileHandle, FileType, INodeNo};
 use meshdrive_core::interface::{DirectoryEntry, FileKind, PageRequest, VersionInfo};
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
 use super::Volume;
 use super::watching::MIN_CACHED_NAME_COUNT;
@@ -135,10 +135,10 @@ impl Volume {
 
     /// Returns the names in `directory` of the files that exist only on this mount.
     pub(super) fn list_new_files(&self, directory: &Inode) -> Vec<String> {
-        let (directory_id, directory) = (directory.get_directory_id().unwrap_or_default(), &directory.get_path());
+        let (directory_id, directory) = (directory.get_id_for_entries(), &directory.get_path());
         let mut inodes = self.list_open_inodes(|state| {
             state.saved.is_none()
-                && state.may_be_entry_of(&directory_id)
+                && state.may_be_entry_of(directory_id)
                 && state.database_role.as_ref().is_none_or(|role| matches!(role, DatabaseRole::Main(_)))
         });
         inodes.extend(self.list_sidecars());

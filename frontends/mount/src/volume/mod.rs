@@ -2,6 +2,7 @@
 
 mod attributes;
 mod bases;
+mod calls;
 mod closing;
 mod content;
 mod creating;
@@ -18,6 +19,7 @@ mod partial_reads;
 mod qgis;
 mod renaming;
 mod replaced_directories;
+mod retrying;
 mod saving;
 mod serial_numbers;
 mod shapefiles;
@@ -29,20 +31,23 @@ use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use hashlink::LruCache;
 use meshdrive_client::shapefile::PartName;
-use meshdrive_client::{FileBases, HttpDrive, Verdict};
+use meshdrive_client::{FileBases, Verdict};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rustix::fs::OFlags;
-use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
+use tokio::time::Instant;
 
 pub use self::attributes::AttributeChanges;
+#[cfg(test)]
+pub use self::calls::Entry;
 use self::content::ContentChange;
 use self::creating::Creations;
 pub use self::listing::select_file_type;
@@ -63,9 +68,8 @@ use crate::lease_records::LeaseRecords;
 use crate::listed_versions::ListedVersions;
 use crate::locks::LockTable;
 use crate::metadata_cache::MetadataCache;
-use crate::peer_view::PeerView;
-use crate::processes::descriptors::read_last_process_id;
-use crate::processes::{Caller, ProcessKey, may_be_renaming};
+use crate::peer_view::{HealthSource, PeerView};
+use crate::processes::{Caller, ProcessKey, ProcessTable};
 use crate::recent_drafts::RecentDrafts;
 
 /// The bound of each table that has an entry for a recent thread or process.
@@ -89,8 +93,6 @@ pub struct OpenFile {
     is_counting_reads: AtomicBool,
     /// The process ID that the kernel had allocated last when the file was opened for writing.
     last_process_id: Option<u32>,
-    /// The command line of the shell that has opened the file for writing. Its process may execute another script later.
-    shell_arguments: Option<Vec<String>>,
     /// The processes that have changed the file through this handle and not closed it.
     writing_processes: Mutex<HashSet<i32>>,
     last_writing_thread: AtomicU32,
@@ -111,8 +113,7 @@ impl OpenFile {
             is_direct: false,
             has_been_read: false.into(),
             is_counting_reads: false.into(),
-            last_process_id: flags.intersects(OFlags::WRONLY | OFlags::RDWR).then(read_last_process_id).flatten(),
-            shell_arguments: None,
+            last_process_id: None,
             writing_processes: Mutex::default(),
             last_writing_thread: AtomicU32::default(),
             has_been_written: false.into(),
@@ -162,10 +163,13 @@ pub struct Volume {
     shared_self: Weak<Self>,
     /// Set once the drive is mounted.
     pub notifier: OnceLock<Notifier>,
-    pub(crate) drive: HttpDrive,
+    pub drive: Arc<dyn Drive>,
+    pub processes: Arc<dyn ProcessTable>,
     mount_point: PathBuf,
     timeout: Duration,
     pub unsaved: UnsavedStore,
+    /// Signals a new edit for [`Self::retry_unreported_edits`].
+    retry_request: Notify,
     peer_view: PeerView,
     lease_records: Arc<LeaseRecords>,
     pub locks: LockTable,
@@ -223,7 +227,8 @@ pub struct Volume {
 
 impl Volume {
     pub fn new(
-        drive: HttpDrive,
+        (drive, health): (Arc<dyn Drive>, Arc<dyn HealthSource>),
+        processes: Arc<dyn ProcessTable>,
         mount_point: PathBuf,
         unsaved: UnsavedStore,
         bases: Arc<BaseStore>,
@@ -239,7 +244,8 @@ impl Volume {
             shapefile_edits: ShapefileEdits::default(),
             removed_shapefiles: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
             shapefile_snapshots: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            peer_view: PeerView::new(drive.clone(), bases.clone(), timeout),
+            peer_view: PeerView::new(drive.clone(), health, bases.clone(), timeout),
+            retry_request: Notify::new(),
             locks: LockTable::default(),
             blocks: BlockCache::new(drive.clone(), timeout),
             inodes: Mutex::new(InodeTable::new(create_metadata(FileKind::Directory, 0o755), kernel_entries.clone())),
@@ -268,6 +274,7 @@ impl Volume {
             refused_creations: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             read_ranges: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             drive,
+            processes,
             mount_point,
             timeout,
             unsaved,
@@ -312,7 +319,7 @@ impl Volume {
         }
         let shared_path = self.inodes.lock().find_directory(&path).map(|directory| directory.get_path());
         if let Some(shared_path) = shared_path.filter(|shared_path| *shared_path != path)
-            && !may_be_renaming(thread_id).await
+            && !self.processes.may_be_renaming(thread_id).await
         {
             let inode = self.look_up_spelling(thread_id, shared_path).await?;
             if inode.is_directory() {

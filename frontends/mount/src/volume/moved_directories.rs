@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
 use meshdrive_core::interface::{
-    Consistency, DirectoryPage, Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions,
+    Consistency, DirectoryPage, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
 use super::Volume;
 use crate::error::{MountError, MountResult};
@@ -28,11 +29,11 @@ impl Volume {
     /// Returns the inode that the thread sees as `name` in the directory `parent`, with one more reference.
     pub async fn look_up_child(&self, thread_id: u32, parent: INodeNo, name: &OsStr) -> MountResult<Arc<Inode>> {
         let directory = self.get_inode(parent)?;
-        let directory_id = directory.get_directory_id().unwrap_or_default();
+        let directory_id = directory.get_id_for_entries();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let path = directory.get_path();
             match self.look_up_entry(thread_id, path.join(name.to_str().ok_or(Errno::EILSEQ)?)?).await {
-                Ok(inode) if !inode.state.lock().may_be_entry_of(&directory_id) => {
+                Ok(inode) if !inode.state.lock().may_be_entry_of(directory_id) => {
                     let has_moved = self.follow_directory(&directory, &path).await;
                     let mut inodes = self.inodes.lock();
                     // The inode or the cached listing then belongs to an earlier directory at this path.
@@ -59,12 +60,12 @@ impl Volume {
         directory: &Arc<Inode>,
         request: PageRequest,
     ) -> MountResult<(DrivePath, DirectoryPage)> {
-        let directory_id = directory.get_directory_id().unwrap_or_default();
+        let directory_id = directory.get_id_for_entries();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let path = directory.get_path();
             let result = self.peer_view.list_directory(&path, request.clone()).await;
             let first_entry = result.as_ref().ok().and_then(|page| page.entries.first());
-            let is_own_page = first_entry.map(|entry| entry.file_id.get_directory().to_string() == directory_id);
+            let is_own_page = first_entry.map(|entry| entry.file_id.get_directory() == directory_id);
             let is_other_error = result.as_ref().is_err_and(|error| !is_missing(error));
             if is_own_page == Some(true)
                 || is_other_error
@@ -149,7 +150,7 @@ impl Volume {
         let mut inodes = self.inodes.lock();
         if directory.get_path() == *old_path && path.fold() != old_path.fold() {
             inodes.move_tree(directory, &path);
-            self.directory_move_times.lock().insert(path.fold(), std::time::Instant::now());
+            self.directory_move_times.lock().insert(path.fold(), Instant::now());
             self.trigger_lookup(&path);
         }
         Ok(())

@@ -14,7 +14,7 @@ use meshdrive_core::path::DrivePath;
 use super::listing::DirectoryListing;
 use super::{MAX_RECENT_CALLERS, Volume};
 use crate::inodes::Inode;
-use crate::processes::are_inodes_unlocked;
+use crate::processes::proc_files::are_inodes_unlocked;
 
 type SharedListing = Arc<tokio::sync::Mutex<DirectoryListing>>;
 

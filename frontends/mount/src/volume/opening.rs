@@ -2,22 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use meshdrive_client::shapefile::{MAIN_PART, PartName};
 use meshdrive_core::interface::{DriveError, FileId};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
+use tokio::time::Instant;
 
 use super::leases::is_lease_on_version;
-use super::qgis::is_layer_opening;
 use super::{OpenFile, Volume};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState, Writer};
 use crate::lease_records::RecordedLease;
-use crate::processes::identify_caller;
-use crate::processes::shells::read_shell_arguments;
+use crate::processes::ProcessKey;
 
 /// The repeated `open` follows its lookup at once. A later one is a new call, and checks the version itself.
 const MAX_REOPENING_DELAY: Duration = Duration::from_secs(1);
@@ -35,7 +34,16 @@ impl Volume {
         self.open_files.lock().get(&handle).cloned().ok_or(Errno::EBADF)
     }
 
-    pub(super) fn register_open_file(&self, file: OpenFile) -> FileHandle {
+    /// Returns the process that has opened each handle of `inode`.
+    pub(super) fn list_openers(&self, inode: &Inode) -> Vec<ProcessKey> {
+        let open_files = self.open_files.lock();
+        open_files.values().filter(|file| file.inode.number == inode.number).map(|file| file.opener.process).collect()
+    }
+
+    pub(super) fn register_open_file(&self, mut file: OpenFile) -> FileHandle {
+        if file.flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
+            file.last_process_id = self.processes.get_last_process_id();
+        }
         // The mount changes the attributes of such a file without a reply to the kernel.
         if file.is_writable() {
             self.kernel_entries.expire_entry(file.inode.number);
@@ -76,12 +84,9 @@ impl Volume {
     }
 
     pub async fn open_file(&self, thread_id: u32, inode: Arc<Inode>, flags: OFlags) -> MountResult<FileHandle> {
-        let opener = identify_caller(thread_id).await;
-        let is_layer = is_layer_opening(opener, &inode.get_path(), flags).await;
+        let opener = self.processes.identify_caller(thread_id).await;
+        let is_layer = self.is_layer_opening(opener, &inode.get_path(), flags).await;
         let mut file = OpenFile { is_layer, ..OpenFile::new(Arc::clone(&inode), opener, flags) };
-        if file.is_writable() {
-            file.shell_arguments = read_shell_arguments(opener.process.process_id).await;
-        }
         if inode.is_sidecar() {
             return self.open_sidecar(file).await;
         }

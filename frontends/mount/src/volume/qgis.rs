@@ -5,42 +5,27 @@
 //! saved with a conflict copy.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures::FutureExt;
 use meshdrive_client::{Verdict, advance_base, retry_write};
 use meshdrive_core::interface::{
-    DEFAULT_LEASE_TTL, Drive, DriveError, DriveResult, Etag, FileId, VersionInfo, WriteMode, WriteOptions,
+    DEFAULT_LEASE_TTL, DriveError, DriveResult, Etag, FileId, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
+use tokio::time::Instant;
 
 use super::creating::LEASE_POLL_INTERVAL;
 use super::saving::{NewContent, convert_metadata};
 use super::{OpenFile, Volume};
 use crate::inodes::{Inode, InodeState, Writer};
-use crate::processes::{Caller, has_loaded_library};
+use crate::processes::Caller;
 
 const PROJECT_EXTENSIONS: [&str; 2] = ["qgs", "qgz"];
 /// QGIS keeps some other formats open too, but does not close them at a commit, so their lease guards unsaved changes.
 const LAYER_EXTENSIONS: [&str; 2] = ["geojson", "json"];
 /// A commit truncates such a layer and writes it from memory. It reports success also if that `open` fails.
 const REWRITTEN_LAYER_EXTENSIONS: [&str; 2] = ["kml", "kmz"];
-
-async fn is_qgis_file(caller: Caller, path: &DrivePath, extensions: &[&str]) -> bool {
-    path.fold().rsplit_once('.').is_some_and(|(_, extension)| extensions.contains(&extension))
-        && has_loaded_library(caller.process, "libqgis_core").await
-}
-
-/// Returns whether `caller` is QGIS, and `path` may be a GeoJSON file.
-pub(super) async fn is_layer(caller: Caller, path: &DrivePath) -> bool {
-    is_qgis_file(caller, path, &LAYER_EXTENSIONS).await
-}
-
-/// Returns whether an `open` with `flags` loads a layer.
-pub(super) async fn is_layer_opening(caller: Caller, path: &DrivePath, flags: OFlags) -> bool {
-    flags.contains(OFlags::RDWR) && !flags.contains(OFlags::TRUNC) && is_layer(caller, path).await
-}
 
 impl Writer {
     /// Returns whether the file is open for writing only as a loaded layer.
@@ -58,7 +43,7 @@ impl Volume {
             let suffix = if other.is_layer { "" } else { "~" };
             other.opener.process == process && other.inode.get_path().fold() == path.fold() + suffix
         };
-        if (file.is_layer || !file.is_writable() && is_qgis_file(file.opener, &path, &PROJECT_EXTENSIONS).await)
+        if (file.is_layer || !file.is_writable() && self.is_qgis_file(file.opener, &path, &PROJECT_EXTENSIONS).await)
             && !self.open_files.lock().values().any(shows_earlier_load)
             && let Some(version) = file.inode.get_saved_version()
         {
@@ -69,7 +54,7 @@ impl Volume {
     /// Makes the stale rewrite of a layer by QGIS leave a conflict copy instead of being refused.
     pub(super) async fn allow_layer_rewrite(&self, caller: Caller, inode: &Inode) {
         if let Some(current) = inode.get_saved_version()
-            && is_qgis_file(caller, &current.path, &REWRITTEN_LAYER_EXTENSIONS).await
+            && self.is_qgis_file(caller, &current.path, &REWRITTEN_LAYER_EXTENSIONS).await
             && self.check_opened_version(caller, inode).await.is_err()
         {
             self.update_file_bases(caller, &current, |bases| {
@@ -102,7 +87,7 @@ impl Volume {
         let (mut current, mut base_etag) =
             (state.saved.as_deref().cloned(), state.saved.as_ref().map(|saved| saved.etag));
         while Instant::now() < deadline {
-            advance_base(&self.drive, &mut base_etag, &error, self.timeout).await;
+            advance_base(&*self.drive, &mut base_etag, &error, self.timeout).await;
             match error {
                 DriveError::LeaseHeld(_) => tokio::time::sleep(LEASE_POLL_INTERVAL).await,
                 DriveError::StaleVersion(version) => {
@@ -116,11 +101,11 @@ impl Volume {
                 Verdict::new(current, Vec::from_iter(older_etag.map(String::from)), Vec::new())
             });
             let create_body = || self.create_whole_body(content.clone());
-            let copy = verdict.plan_conflict_copy(&self.drive, &state.path, &mut create_body(), self.timeout).await?;
+            let copy = verdict.plan_conflict_copy(&*self.drive, &state.path, &mut create_body(), self.timeout).await?;
             let attributes = convert_metadata(state.metadata);
             let options = WriteOptions { attributes, ..self.create_write_options(current.as_ref()) };
             let save = retry_write(options, |options| match &copy {
-                Some(copy) => copy.save_with_file(&self.drive, create_body(), options).boxed(),
+                Some(copy) => copy.save_with_file(&*self.drive, create_body(), options).boxed(),
                 None => self.drive.write_file(&state.path, WriteMode::Replace, create_body(), options),
             });
             match save.await {
@@ -129,5 +114,20 @@ impl Volume {
             }
         }
         Err(error)
+    }
+
+    async fn is_qgis_file(&self, caller: Caller, path: &DrivePath, extensions: &[&str]) -> bool {
+        path.fold().rsplit_once('.').is_some_and(|(_, extension)| extensions.contains(&extension))
+            && self.processes.has_loaded_library(caller.process, "libqgis_core").await
+    }
+
+    /// Returns whether `caller` is QGIS, and `path` may be a GeoJSON file.
+    pub(super) async fn is_layer(&self, caller: Caller, path: &DrivePath) -> bool {
+        self.is_qgis_file(caller, path, &LAYER_EXTENSIONS).await
+    }
+
+    /// Returns whether an `open` with `flags` loads a layer.
+    pub(super) async fn is_layer_opening(&self, caller: Caller, path: &DrivePath, flags: OFlags) -> bool {
+        flags.contains(OFlags::RDWR) && !flags.contains(OFlags::TRUNC) && self.is_layer(caller, path).await
     }
 }

@@ -10,19 +10,16 @@ use std::time::Duration;
 use fuser::Errno;
 use futures::future::OptionFuture;
 use meshdrive_client::{generate_idempotency_key, retry_write};
-use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, Etag, FileKind, MoveRequest, VersionInfo, WriteOptions,
-};
+use meshdrive_core::interface::{Attributes, DriveError, Etag, FileKind, MoveRequest, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::RwLockWriteGuard;
 
-use super::qgis::is_layer;
 use super::saving::{NewContent, convert_metadata, describe_edit};
 use super::{Removal, Volume};
 use crate::UnsavedEdit;
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState};
-use crate::processes::{Caller, identify_caller};
+use crate::processes::Caller;
 
 /// Each attempt to acquire the exclusive rename lock has a timeout that is longer by this than the previous one.
 const LOCK_TIMEOUT_STEP: Duration = Duration::from_millis(200);
@@ -60,11 +57,11 @@ impl Volume {
             return Err(Errno::EINVAL.into());
         }
         let target = if may_replace && !is_respelling { self.find_target(thread_id, &to).await } else { None };
-        let parent_id = new_parent.get_directory_id().unwrap_or_default();
-        if target.as_ref().is_some_and(|target| !target.state.lock().may_be_entry_of(&parent_id)) {
+        let parent_id = new_parent.get_id_for_entries();
+        if target.as_ref().is_some_and(|target| !target.state.lock().may_be_entry_of(parent_id)) {
             return Err(DriveError::StaleVersion(None).into());
         }
-        let (caller, kind) = (identify_caller(thread_id).await, source.state.lock().metadata.kind);
+        let (caller, kind) = (self.processes.identify_caller(thread_id).await, source.state.lock().metadata.kind);
         if kind == FileKind::File {
             for path in [&from, &to] {
                 self.remove_snapshot(caller.process, path);
@@ -115,7 +112,7 @@ impl Volume {
         // The pending changes of a file are kept by their own save.
         match source.filter(|source| !source.has_pending_changes()).zip(original) {
             Some((source, original)) => {
-                self.keep_temporary_file(identify_caller(thread_id).await, &source, &original, error)
+                self.keep_temporary_file(self.processes.identify_caller(thread_id).await, &source, &original, error)
             }
             None => Ok(()),
         }
@@ -181,7 +178,7 @@ impl Volume {
         let moved = source.get_saved_version().ok_or(Errno::ESTALE)?;
         let replaced = target.and_then(Inode::get_saved_version);
         // The file that QGIS puts in the place of a layer is judged as a creation.
-        if !is_layer(caller, &moved.path).await {
+        if !self.is_layer(caller, &moved.path).await {
             self.check_removal(caller, &moved).await?;
         }
         let request = MoveRequest {
@@ -245,7 +242,7 @@ impl Volume {
         }
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
         match self.judge_save(caller, &request.to, replaced, &content).await? {
-            Some(copy) => copy.save_with_move(&self.drive, request, moved, self.timeout).await,
+            Some(copy) => copy.save_with_move(&*self.drive, request, moved, self.timeout).await,
             None => self.commit_move(new_parent, request).await,
         }
     }
@@ -300,7 +297,7 @@ impl Volume {
     /// Refuses to let a process delete `current` or rename it away, if that process has read only older content.
     pub(super) async fn check_removal(&self, caller: Caller, current: &VersionInfo) -> MountResult<()> {
         let bases = self.get_judged_bases(caller, current);
-        let Err(error) = bases.check_removal(&self.drive, current, self.timeout).await else { return Ok(()) };
+        let Err(error) = bases.check_removal(&*self.drive, current, self.timeout).await else { return Ok(()) };
         let last_created = self.last_created_files.lock().get(&caller.process).and_then(|inode| inode.upgrade());
         let get_directory = |path: &DrivePath| path.split_last().map(|(directory, _)| directory.fold());
         let is_sibling = |state: InodeState| {

@@ -54,7 +54,7 @@ impl Volume {
         // The parts of a shapefile share one copy, so the copies are saved one at a time.
         for (path, version) in displaced_versions.into_iter().flatten() {
             if !self.copy_removed_shapefile(&path, &version.path).await? {
-                ConflictCopy::save_version(&self.drive, &version, self.timeout).await?;
+                ConflictCopy::save_version(&*self.drive, &version, self.timeout).await?;
             }
             self.invalidate_listing_of(&version.path);
             // The repetition of a rename that fails saves no second copy.

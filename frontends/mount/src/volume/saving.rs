@@ -6,9 +6,7 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::FutureExt;
 use meshdrive_client::{generate_idempotency_key, retry_write};
-use meshdrive_core::interface::{
-    Administration, Attributes, Drive, DriveError, DriveResult, VersionInfo, WriteOptions,
-};
+use meshdrive_core::interface::{Attributes, DriveError, DriveResult, VersionInfo, WriteOptions};
 
 use super::creating::LEASE_POLL_INTERVAL;
 use super::{Volume, get_current_time};
@@ -54,6 +52,7 @@ pub fn describe_edit(state: InodeState, idempotency_key: String, reason: String)
         unit: None,
         failed_saves: FailedSaves::default(),
         is_interrupted: false,
+        is_unreported: false,
         checksum: None,
         source: state.saved.map(Arc::unwrap_or_clone),
     }
@@ -138,10 +137,10 @@ impl Volume {
         }
         let wait_until_ready = async {
             loop {
-                if let Ok(status) = self.drive.get_status().await {
-                    match status.problems.into_iter().find(|problem| problem.code == "no_space") {
+                if let Ok(health) = self.peer_view.health.get_health().await {
+                    match health.problems.into_iter().find(|problem| problem.code == "no_space") {
                         Some(problem) => return Err(DriveError::NoSpace(problem.detail)),
-                        None if status.ready => return Ok(()),
+                        None if health.is_ready => return Ok(()),
                         None => {}
                     }
                 }
@@ -168,6 +167,8 @@ impl Volume {
             let mut edit = self.describe_changes(inode, writer, change_key, error.to_string());
             writer.failed_saves.record_attempt(&self.lease_records.own_peer, edit.size, modified_ns);
             (edit.failed_saves, edit.is_interrupted) = (writer.failed_saves.clone(), writer.is_interrupted());
+            edit.is_unreported =
+                writer.is_result_ignored && !writer.is_interrupted() && writer.find_failed_close().is_none();
             match self.keep_edit(&edit, &writer.draft) {
                 Err(error) if writer.is_closing && is_disk_full(&error) => {
                     self.unsaved.move_edit(edit.clone(), &mut writer.draft).inspect_err(|_| {
@@ -177,6 +178,9 @@ impl Volume {
                     log_kept_edit(&edit);
                 }
                 result => result?,
+            }
+            if edit.is_unreported {
+                self.retry_request.notify_one();
             }
             self.replace_kept_edit(writer, Some(edit));
         }
@@ -217,9 +221,7 @@ impl Volume {
         if writer.is_interrupted() {
             return Err(DriveError::Unavailable("a signal ended the program while it overwrote the file".to_owned()));
         }
-        if let Some((_, error)) =
-            writer.failed_close.as_ref().filter(|(key, _)| writer.change_key.as_ref() == Some(key))
-        {
+        if let Some(error) = writer.find_failed_close() {
             return Err(error.clone());
         }
         let version = loop {
@@ -324,7 +326,7 @@ impl Volume {
             ..self.create_write_options(state.saved.as_deref())
         };
         let save = retry_write(options, |options| match &conflict_copy {
-            Some(copy) => copy.save_with_file(&self.drive, self.create_whole_body(content.clone()), options).boxed(),
+            Some(copy) => copy.save_with_file(&*self.drive, self.create_whole_body(content.clone()), options).boxed(),
             None => {
                 let (mode, body) = self.create_write(&writer.draft, state.saved.clone());
                 self.drive.write_file(&state.path, mode, body, options)

@@ -9,14 +9,14 @@ use meshdrive_core::path::DrivePath;
 
 use super::Volume;
 use crate::inodes::Inode;
-use crate::processes::get_program_name;
 
 impl Volume {
     /// Records that the thread has found the file `inode` at its path.
     pub async fn record_found_file(&self, thread_id: u32, inode: &Inode) {
         let key = (thread_id, inode.get_path());
         let first_number = self.first_serial_numbers.lock().get(&key).copied();
-        if first_number.is_some_and(|number| number != inode.serial_number) && get_program_name(thread_id).await == "cp"
+        if first_number.is_some_and(|number| number != inode.serial_number)
+            && self.processes.get_program_name(thread_id).await == "cp"
         {
             inode.state.lock().has_other_serial_numbers = true;
         } else {

@@ -3,14 +3,15 @@
 use std::convert::Infallible;
 use std::ffi::OsStr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::TryStreamExt;
-use meshdrive_core::interface::{Drive, DriveResult, FileKind, VersionInfo};
+use meshdrive_core::interface::{DriveResult, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::{Volume, get_current_time};
 use crate::inodes::Inode;

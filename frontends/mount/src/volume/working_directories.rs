@@ -10,7 +10,7 @@ use meshdrive_core::interface::Consistency;
 use meshdrive_core::path::DrivePath;
 
 use super::Volume;
-use crate::processes::list_working_directories;
+use crate::processes::proc_files::list_working_directories;
 
 /// Covers the moves that no event reports, because the mount is idle or its peer has restarted.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -44,6 +44,9 @@ impl Volume {
     /// Makes the kernel look up `path`. Another process does that, because a mount that is killed while it waits for its
     /// own reply could never exit.
     pub(super) fn trigger_lookup(&self, path: &DrivePath) {
+        if self.notifier.get().is_none() {
+            return;
+        }
         let mut command = Command::new("test");
         command.arg("-e").arg(self.mount_point.join(path.as_str())).stdin(Stdio::null());
         tokio::task::spawn_blocking(move || {

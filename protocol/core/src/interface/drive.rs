@@ -10,8 +10,8 @@ use futures::stream::BoxStream;
 
 use crate::ids::FileKey;
 use crate::interface::{
-    Body, DirectoryPage, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder,
-    MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    Body, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage,
+    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
 
@@ -26,6 +26,25 @@ pub trait Drive: Send + Sync {
 
     /// Opens one version of the file at `path`.
     async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>>;
+
+    /// Reads `range` of a version that the caller has been shown, as [`FileReader::read_range`] does. Fails with
+    /// [`DriveError::NotFound`] if its path no longer leads to its file.
+    async fn read_version(
+        &self,
+        info: &VersionInfo,
+        range: Range<u64>,
+        timeout: Duration,
+    ) -> DriveResult<DriveStream<Bytes>> {
+        // The etag fixes the content, so the peer need not have caught up.
+        let (consistency, version) = (Consistency::Offline, Some(info.version));
+        let reader =
+            self.open_file(&info.path, ReadOptions { consistency, version, timeout, ..Default::default() }).await?;
+        if reader.get_info().etag != info.etag {
+            let detail = format!("version {} of {} is gone: a directory above it was moved", info.version, info.path);
+            return Err(DriveError::NotFound { detail, version: None });
+        }
+        reader.read_range(range, timeout).await
+    }
 
     /// Saves a new version of the file at `path`, and creates missing parent directories.
     async fn write_file(
@@ -117,7 +136,7 @@ pub trait Drive: Send + Sync {
     async fn get_space(&self) -> DriveResult<DriveSpace>;
 
     /// Streams each version that is exposed here after this call returns, if its folded path starts with the folded
-    /// text `prefix`. A subscriber that falls too far behind gets [`crate::interface::DriveError::Overloaded`].
+    /// text `prefix`. A subscriber that falls too far behind gets [`DriveError::Overloaded`].
     async fn subscribe_events(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>>;
 
     /// Streams the files below `prefix` whose lease may have been acquired or released. A hint can be lost, and none

@@ -65,6 +65,9 @@ pub enum DriveError {
     /// The write may have been applied. A retry with the same idempotency key settles it.
     #[error("the write may or may not have been saved; retry it with the same idempotency key")]
     OutcomeUnknown,
+    /// A write with another method or body has been applied with this idempotency key.
+    #[error("{0}")]
+    IdempotencyKeyReused(String),
 }
 
 fn describe_version(version: Option<&VersionInfo>) -> String {

@@ -110,7 +110,7 @@ impl FileSaver {
         };
         // A forwarded request or a fast proposal may still be applied, unless its request ID was decided for another body.
         attempts.await.map_err(|error| match error {
-            DriveError::InvalidRequest(_) => error,
+            DriveError::InvalidRequest(_) | DriveError::IdempotencyKeyReused(_) => error,
             DriveError::LeaseHeld(_) if open_slot <= known_slot => error,
             _ if open_slot > 0 => DriveError::OutcomeUnknown,
             _ => error,

@@ -9,9 +9,10 @@
 //! SQLite reports a failure of each of these calls as a failed commit, whatever `synchronous` is.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::Errno;
+use tokio::time::Instant;
 
 use crate::draft::Draft;
 use crate::error::MountResult;

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, LockOwner, LockType};
 use meshdrive_core::interface::DriveError;
+use tokio::time::Instant;
 
 use crate::error::{MountError, MountResult};
 use crate::inodes::database::Database;

@@ -6,15 +6,17 @@
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, LockType};
 use meshdrive_core::interface::{DriveResult, VersionInfo};
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
 use super::locking::is_overlapping;
 use crate::block_cache::BlockCache;
+use crate::blocking::run_blocking;
 use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::database::{CheckpointedFile, Database};
@@ -166,7 +168,7 @@ impl Volume {
         // The kernel waits for reads of the pages that it drops, and those need the lock.
         drop(writer_slot);
         let notifier = self.notifier.get().ok_or(Errno::EIO)?;
-        tokio::task::block_in_place(|| {
+        run_blocking(|| {
             [Some(&main), log.as_ref(), journal.as_ref()]
                 .into_iter()
                 .flatten()

@@ -8,7 +8,7 @@ use meshdrive_client::sqlite_files::{
     DATABASE_HEADER_BYTES, SidecarOrigin, find_sidecar_origin, has_active_sidecar_prefix, is_mismatched_sidecar,
 };
 use meshdrive_client::{ConflictCopy, is_outdated_log, retry_write};
-use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
@@ -16,7 +16,7 @@ use crate::draft::split_into_blocks;
 use crate::error::{MountError, MountResult};
 use crate::inodes::database::{CheckpointedFile, Database, DatabaseRole};
 use crate::inodes::{Inode, Writer};
-use crate::processes::{Caller, identify_caller};
+use crate::processes::Caller;
 use crate::sqlite::{CHANGE_COUNTER_RANGES, LogCursor, Sidecar};
 use crate::volume::saving::NewContent;
 use crate::volume::{OpenFile, Volume, create_metadata};
@@ -78,7 +78,7 @@ impl Volume {
         flags: OFlags,
     ) -> MountResult<Option<(Arc<Inode>, FileHandle)>> {
         let Some((main_path, sidecar)) = Sidecar::parse_path(path) else { return Ok(None) };
-        let opener = identify_caller(thread_id).await;
+        let opener = self.processes.identify_caller(thread_id).await;
         let open_files = Vec::from_iter(self.open_files.lock().values().cloned());
         // `/proc` may have failed to identify the caller, and a journal must not be saved as an ordinary file then.
         let thread_main =
@@ -236,11 +236,11 @@ impl Volume {
             let header = self.blocks.read_range(saved, 0..DATABASE_HEADER_BYTES).await?;
             let is_mismatched = is_mismatched_sidecar(&header, |range| Ok(draft.read_range(range)?.0))?;
             // Offline, the peer may lack the history. The replay is then not saved.
-            origin = find_sidecar_origin(&self.drive, saved, (sidecar, stored), self.timeout).await.unwrap_or(origin);
+            origin = find_sidecar_origin(&*self.drive, saved, (sidecar, stored), self.timeout).await.unwrap_or(origin);
             if is_mismatched
                 || origin == SidecarOrigin::OtherState
                 || (origin, sidecar) == (SidecarOrigin::Unknown, Sidecar::Log)
-                    && is_outdated_log(&self.drive, saved, stored, self.timeout).await?
+                    && is_outdated_log(&*self.drive, saved, stored, self.timeout).await?
             {
                 tracing::warn!("{:?} is ignored, because its database is in another state", stored.path.as_str());
                 // A journal has no commit of its own.
@@ -282,7 +282,7 @@ impl Volume {
             self.require_lease(main, writer).await?;
             let displaced_versions = std::mem::take(&mut database.state.lock().displaced_versions);
             for version in &displaced_versions {
-                ConflictCopy::save_version(&self.drive, version, self.timeout).await?;
+                ConflictCopy::save_version(&*self.drive, version, self.timeout).await?;
             }
             self.save_changes(caller, main, writer).await?;
             for stored in &stored_sidecars {

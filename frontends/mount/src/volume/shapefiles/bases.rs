@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, MAIN_PART, PartName, RECORD_PART_COUNT};
 use meshdrive_client::{ConflictCopy, insert_label, retry_write};
-use meshdrive_core::interface::{Drive, DriveError, DriveResult, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::PartVersions;

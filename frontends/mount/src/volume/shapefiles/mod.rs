@@ -10,7 +10,6 @@ mod snapshots;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Instant;
 
 use fuser::{Errno, FileHandle};
 use futures::TryStreamExt;
@@ -20,16 +19,16 @@ use meshdrive_core::path::DrivePath;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::OFlags;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 
 pub use self::bases::RemovedShapefile;
 pub use self::snapshots::Snapshot;
-use super::closing::is_interrupted_child;
 use super::leases::is_lease_on_version;
 use super::saving::NewContent;
 use super::{OpenFile, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Metadata, Writer};
-use crate::processes::{Caller, ProcessKey, identify_caller, is_killed};
+use crate::processes::{Caller, ProcessKey};
 
 /// The saved version of each part, by index.
 pub type PartVersions = [Option<VersionInfo>; PART_COUNT];
@@ -326,7 +325,7 @@ impl Volume {
         flags: OFlags,
     ) -> MountResult<Option<(Arc<Inode>, FileHandle)>> {
         let Some(name) = PartName::parse(path) else { return Ok(None) };
-        let opener = identify_caller(thread_id).await;
+        let opener = self.processes.identify_caller(thread_id).await;
         let Some(mut guard) = self.join_edit(thread_id, opener, &name).await? else { return Ok(None) };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
         if edit.exists(name.index) {
@@ -370,7 +369,7 @@ impl Volume {
     /// Deletes a part of a shapefile, and returns whether `path` is one.
     pub async fn remove_part(&self, thread_id: u32, path: &DrivePath) -> MountResult<bool> {
         let Some(name) = PartName::parse(path) else { return Ok(false) };
-        let caller = identify_caller(thread_id).await;
+        let caller = self.processes.identify_caller(thread_id).await;
         let Some(mut guard) = self.join_edit(thread_id, caller, &name).await? else { return Ok(false) };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;
         let result = match edit.bases[name.index].clone() {
@@ -468,14 +467,14 @@ impl Volume {
     /// Handles the `close` of a writable descriptor of a part.
     pub(super) async fn flush_part(&self, thread_id: u32, file: &OpenFile) -> MountResult<()> {
         if self.is_still_open(file).await {
-            if is_interrupted_child(thread_id, file).await
+            if self.is_interrupted_child(thread_id, file).await
                 && let Some(writer) = file.inode.writer.write().await.as_mut()
             {
                 writer.interrupted_key.clone_from(&writer.change_key);
             }
             return Ok(());
         }
-        let is_interrupted = is_killed(thread_id).await
+        let is_interrupted = self.processes.is_killed(thread_id).await
             || file.inode.writer.read().await.as_ref().is_some_and(|writer| writer.is_interrupted());
         let Some(mut guard) = self.lock_edit_of(&file.inode).await else { return Ok(()) };
         let edit = guard.as_mut().ok_or(Errno::ESTALE)?;

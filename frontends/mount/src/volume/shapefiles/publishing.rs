@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -11,16 +11,17 @@ use meshdrive_client::shapefile::{
 };
 use meshdrive_client::{ConflictCopy, generate_idempotency_key, retry_write};
 use meshdrive_core::interface::{
-    Attributes, Drive, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
+    Attributes, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
 use super::{EditGuard, ShapefileEdit};
 use crate::UnsavedEdit;
 use crate::draft::Draft;
 use crate::error::MountResult;
 use crate::inodes::{Inode, InodeState, Metadata};
-use crate::processes::{Caller, has_ended, list_argument_names};
+use crate::processes::Caller;
 use crate::unsaved::units::KeptUnit;
 use crate::volume::Volume;
 use crate::volume::saving::{NewContent, convert_metadata, describe_edit};
@@ -113,7 +114,7 @@ impl Volume {
         if !edit.handles.is_empty() {
             return false;
         }
-        if has_ended(edit.caller.process).await {
+        if self.processes.has_ended(edit.caller.process).await {
             if edit.has_replaced_part() && !self.is_awaiting_parts(edit).await {
                 return true;
             }
@@ -139,7 +140,7 @@ impl Volume {
     async fn is_copying_directory_of(&self, edit: &ShapefileEdit) -> bool {
         let (directory, _) = edit.main_path.split_last().unwrap_or_default();
         let last_path = self.last_written_paths.lock().get(&edit.caller.process).cloned();
-        last_path.is_some_and(|path| path.starts_with(&directory)) && is_copying_other_parts(edit).await
+        last_path.is_some_and(|path| path.starts_with(&directory)) && self.is_copying_other_parts(edit).await
     }
 
     /// Ends the edit if no part is open, unless a replaced part is waiting for the others. That part is kept meanwhile.
@@ -166,12 +167,12 @@ impl Volume {
         let existing_count = (0..RECORD_PART_COUNT).filter(|index| edit.exists(*index)).count();
         if !edit.has_replaced_part() {
             // Some copying programs delete a file before they write it.
-            return (1..RECORD_PART_COUNT).contains(&existing_count) && is_copying_other_parts(edit).await;
+            return (1..RECORD_PART_COUNT).contains(&existing_count) && self.is_copying_other_parts(edit).await;
         }
         if existing_count < RECORD_PART_COUNT || edit.replaced_parts.len() == RECORD_PART_COUNT {
             return (1..RECORD_PART_COUNT).contains(&existing_count);
         }
-        is_copying_other_parts(edit).await || self.has_mismatched_parts(edit).await
+        self.is_copying_other_parts(edit).await || self.has_mismatched_parts(edit).await
     }
 
     /// Returns whether a part with records is deleted, or their headers disagree. Some programs write headers that never
@@ -380,19 +381,19 @@ impl Volume {
         }
         Ok(())
     }
-}
 
-/// Returns whether the arguments of the last member show that it may replace another part with records: they name one, or
-/// they name no part and so a whole directory or archive. The headers of two states can agree.
-async fn is_copying_other_parts(edit: &ShapefileEdit) -> bool {
-    let names = list_argument_names(edit.caller.process).await;
-    let (directory, _) = edit.main_path.split_last().unwrap_or_default();
-    let parts = Vec::from_iter(names.iter().filter_map(|name| PartName::parse(&directory.join(name).ok()?)));
-    let is_remaining = |part: &PartName| {
-        part.key == edit.key && part.index < RECORD_PART_COUNT && !edit.replaced_parts.contains(&part.index)
-    };
-    names.first().is_some_and(|program| COPYING_PROGRAMS.contains(&program.as_str()))
-        && (parts.is_empty() || parts.iter().any(is_remaining))
+    /// Returns whether the arguments of the last member show that it may replace another part with records: they name one, or
+    /// they name no part and so a whole directory or archive. The headers of two states can agree.
+    async fn is_copying_other_parts(&self, edit: &ShapefileEdit) -> bool {
+        let names = self.processes.list_argument_names(edit.caller.process).await;
+        let (directory, _) = edit.main_path.split_last().unwrap_or_default();
+        let parts = Vec::from_iter(names.iter().filter_map(|name| PartName::parse(&directory.join(name).ok()?)));
+        let is_remaining = |part: &PartName| {
+            part.key == edit.key && part.index < RECORD_PART_COUNT && !edit.replaced_parts.contains(&part.index)
+        };
+        names.first().is_some_and(|program| COPYING_PROGRAMS.contains(&program.as_str()))
+            && (parts.is_empty() || parts.iter().any(is_remaining))
+    }
 }
 
 /// Returns the changes of `edit`, with the `.shp` first.

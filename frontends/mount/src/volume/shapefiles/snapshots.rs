@@ -1,18 +1,19 @@
 //! Gives each process all parts of a shapefile from one state, although it opens them one at a time.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::Errno;
 use futures::future::try_join_all;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, HEADER_BYTES, MAIN_PART, PART_COUNT, PartName};
 use meshdrive_core::interface::{DriveError, DriveResult, Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
+use tokio::time::Instant;
 
 use super::PartVersions;
 use crate::error::MountResult;
 use crate::inodes::{Inode, Metadata};
-use crate::processes::{ProcessKey, identify_caller};
+use crate::processes::ProcessKey;
 use crate::volume::{OpenFile, Volume};
 
 /// A snapshot outlasts its last `open` by this much, for programs such as `cp` that close each part before the next.
@@ -79,7 +80,7 @@ impl Volume {
 
     /// Returns the inode that the caller sees at `path`, which has the name of a part, with one more reference.
     pub async fn look_up_part(&self, thread_id: u32, path: DrivePath, name: &PartName) -> MountResult<Arc<Inode>> {
-        let process = identify_caller(thread_id).await.process;
+        let process = self.processes.identify_caller(thread_id).await.process;
         let mut is_member = false;
         if let Some(guard) = self.lock_edit(name).await
             && let Some(edit) = guard.as_ref()

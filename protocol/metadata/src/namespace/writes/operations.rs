@@ -147,7 +147,7 @@ impl PendingWrite<'_> {
     }
 
     pub(crate) fn build_key_reuse_error(&self) -> DriveError {
-        DriveError::InvalidRequest(format!(
+        DriveError::IdempotencyKeyReused(format!(
             "idempotency key {:?} was used with another method or body than this write of {:?}",
             self.options.idempotency_key.as_deref().unwrap_or_default(),
             self.location.path.as_str()

@@ -1,0 +1,171 @@
+//! The kernel's requests that take a name or change attributes. Each holds its locks, and follows moved directories.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, INodeNo};
+use meshdrive_core::interface::Consistency;
+use meshdrive_core::path::DrivePath;
+use rustix::fs::OFlags;
+
+use super::{AttributeChanges, RenameGuard, Volume};
+use crate::error::MountResult;
+use crate::inodes::Inode;
+
+type Result<T> = std::result::Result<T, Errno>;
+/// A directory, and a name in it.
+pub type Entry<'a> = (INodeNo, &'a OsStr);
+
+impl Volume {
+    /// Runs `change` of `paths`. No lookup during or after it uses an earlier listing, also when the kernel repeats it
+    /// after `ESTALE`.
+    async fn run_change<T>(&self, paths: &[DrivePath], change: impl Future<Output = MountResult<T>>) -> MountResult<T> {
+        let _call = self.kernel_entries.begin_directory_call();
+        let invalidate_listings = || {
+            self.listed_versions.lock().invalidate_all();
+            paths.iter().for_each(|path| self.invalidate_listing_of(path));
+        };
+        invalidate_listings();
+        let result = change.await;
+        invalidate_listings();
+        result
+    }
+
+    /// Runs `change`, which adds or removes the entry `name` of the directory `parent`.
+    async fn change_entry<T, F>(
+        &self,
+        (parent, name): Entry<'_>,
+        consistency: Consistency,
+        change: impl Fn(Arc<Inode>, DrivePath, RenameGuard) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = MountResult<T>>,
+    {
+        let _call = self.kernel_entries.begin_directory_call();
+        let rename_guard = Arc::new(Arc::clone(&self.rename_lock).read_owned().await);
+        let directory = self.get_inode(parent)?;
+        self.update_directory_path(&directory, consistency).await?;
+        let run_change = || async {
+            let path = self.get_child_path(parent, name)?;
+            let change = change(Arc::clone(&directory), path.clone(), Arc::clone(&rename_guard));
+            self.run_change(&[path], change).await
+        };
+        let result = self.run_in_directories(std::slice::from_ref(&directory), run_change).await?;
+        self.touch_directory(parent);
+        Ok(result)
+    }
+
+    pub async fn handle_lookup(&self, thread_id: u32, parent: INodeNo, name: &OsStr) -> Result<Arc<Inode>> {
+        let result = self.look_up_child(thread_id, parent, name).await;
+        let inode = self.record_read_result(thread_id, result).await?;
+        self.creations.wait_for_acquisition(thread_id, inode.number).await;
+        if !inode.is_directory() {
+            self.record_found_file(thread_id, &inode).await;
+        }
+        Ok(inode)
+    }
+
+    /// `handle` is that of an `ftruncate`.
+    pub async fn handle_setattr(
+        &self,
+        thread_id: u32,
+        inode: &Arc<Inode>,
+        handle: Option<FileHandle>,
+        changes: AttributeChanges,
+        clears_set_id_bits: bool,
+    ) -> Result<()> {
+        let file = handle.and_then(|handle| self.get_open_file(handle).ok());
+        if let Some(file) = &file {
+            self.record_writing_thread(file, thread_id).await;
+        }
+        let _rename_guard = self.rename_lock.read().await;
+        if inode.is_directory() && !inode.state.lock().is_detached {
+            self.update_directory_path(inode, Consistency::Latest).await?;
+        }
+        let paths = [inode.get_path()];
+        self.run_change(&paths, self.set_attributes(thread_id, inode, file.as_deref(), changes)).await?;
+        if clears_set_id_bits {
+            self.run_change(&paths, self.clear_set_id_bits(thread_id, inode)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn handle_mkdir(&self, entry: Entry<'_>, mode: u32) -> Result<Arc<Inode>> {
+        let create =
+            |directory: Arc<Inode>, path, _| async move { self.create_directory(&directory, path, mode).await };
+        self.change_entry(entry, Consistency::Latest, create).await
+    }
+
+    pub async fn handle_symlink(&self, thread_id: u32, entry: Entry<'_>, target: &Bytes) -> Result<Arc<Inode>> {
+        let create = |directory: Arc<Inode>, path, _| async move {
+            self.create_symlink(thread_id, &directory, path, target.clone()).await
+        };
+        self.change_entry(entry, Consistency::Latest, create).await
+    }
+
+    pub async fn handle_create(
+        &self,
+        thread_id: u32,
+        entry: Entry<'_>,
+        mode: u32,
+        flags: OFlags,
+    ) -> Result<(Arc<Inode>, FileHandle)> {
+        let create = |_, path, rename_guard| self.create_file(thread_id, entry.0, path, mode, flags, rename_guard);
+        self.change_entry(entry, Consistency::Local, create).await
+    }
+
+    pub async fn handle_unlink(&self, thread_id: u32, entry: Entry<'_>) -> Result<()> {
+        self.change_entry(entry, Consistency::Local, |_, path, _| self.remove_file(thread_id, path)).await
+    }
+
+    pub async fn handle_rmdir(&self, entry: Entry<'_>) -> Result<()> {
+        let remove = |directory: Arc<Inode>, path, _| async move { self.remove_directory(&directory, &path).await };
+        self.change_entry(entry, Consistency::Latest, remove).await
+    }
+
+    pub async fn handle_rename(
+        &self,
+        thread_id: u32,
+        (parent, name): Entry<'_>,
+        (new_parent, new_name): Entry<'_>,
+        may_replace: bool,
+    ) -> Result<()> {
+        let _call = self.kernel_entries.begin_directory_call();
+        let source_path = self.get_child_path(parent, name)?;
+        let is_file = self.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
+        let _rename_guards = match is_file {
+            true => (Some(self.rename_lock.read().await), None),
+            false => (None, Some(self.acquire_exclusive_rename_lock().await)),
+        };
+        let directories = [self.get_inode(parent)?, self.get_inode(new_parent)?];
+        let get_paths =
+            || MountResult::Ok([self.get_child_path(parent, name)?, self.get_child_path(new_parent, new_name)?]);
+        let rename = || async {
+            self.update_directory_path(&directories[0], Consistency::Local).await?;
+            if new_parent != parent {
+                self.update_directory_path(&directories[1], Consistency::Latest).await?;
+            }
+            let paths = get_paths()?;
+            let [from, to] = paths.clone();
+            let source = self.inodes.lock().find_entry(&from);
+            let directory_id = directories[0].get_id_for_entries();
+            if source.as_ref().is_some_and(|source| {
+                is_file && source.is_directory() || !source.state.lock().may_be_entry_of(directory_id)
+            }) {
+                return Err(Errno::ESTALE.into());
+            }
+            let rename = self.rename_entry(thread_id, from, (&directories[1], to), may_replace);
+            self.run_change(&paths, rename).await.map(|()| source)
+        };
+        let result = self.run_in_directories(&directories, rename).await;
+        if let Some(error) = result.as_ref().err().filter(|_| may_replace) {
+            self.keep_renamed_file(thread_id, &get_paths()?, error).await?;
+        }
+        let source = result?;
+        source.inspect(|source| self.kernel_entries.move_entry(source.number, new_parent, new_name.to_owned()));
+        self.touch_directory(parent);
+        self.touch_directory(new_parent);
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! Retries the saves whose failure no program could see, such as that in a shell's `close` or during an exit.
+//!
+//! A failure that a program has seen is never retried: the program may have rolled its change back.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use meshdrive_core::interface::DriveError;
+
+use super::Volume;
+use crate::{RetryBase, UnsavedEdit};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Returns whether a save that has failed with `error` can succeed later on the same base.
+fn is_temporary(error: &anyhow::Error) -> bool {
+    use DriveError::{CatchingUp, LeaseHeld, NoSpace, OutcomeUnknown, Overloaded, Unavailable};
+    matches!(
+        error.downcast_ref(),
+        Some(CatchingUp(_) | LeaseHeld(_) | NoSpace(_) | OutcomeUnknown | Overloaded(_) | Unavailable(_))
+    )
+}
+
+impl Volume {
+    /// Saves each such edit on its original base, also one of an earlier mount. It never returns.
+    pub async fn retry_unreported_edits(&self) {
+        let mut refused_ids = HashSet::new();
+        loop {
+            let mut edits = self.unsaved.list_edits().unwrap_or_default();
+            edits.retain(|edit| edit.is_unreported && !refused_ids.contains(&edit.id));
+            if edits.is_empty() {
+                self.retry_request.notified().await;
+            }
+            // Of two edits on one base only one can be saved, and that must be the later one.
+            let mut waiting_paths = HashSet::new();
+            for edit in edits.into_iter().rev() {
+                if waiting_paths.contains(&edit.path.fold()) {
+                    continue;
+                }
+                match self.retry_edit(&edit).await {
+                    Ok(()) => tracing::warn!("{:?} is saved now, from the edit {}", edit.path.as_str(), edit.id),
+                    Err(error) if is_temporary(&error) => drop(waiting_paths.insert(edit.path.fold())),
+                    Err(error) => {
+                        tracing::warn!("the edit {} remains unsaved: {error:#}", edit.id);
+                        refused_ids.insert(edit.id);
+                    }
+                }
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn retry_edit(&self, edit: &UnsavedEdit) -> anyhow::Result<()> {
+        for version in self.unsaved.retry_unit(std::slice::from_ref(edit), RetryBase::Original).await? {
+            let (base_etag, etag) = (edit.base_etag.map(|etag| etag.to_string()), version.etag.to_string());
+            self.bases.update_user_bases(&version.file_id.to_string(), |bases| match base_etag.as_deref() {
+                // An append leaves its user as stale as they were.
+                Some(base_etag) if bases.find_older_base(base_etag).is_some() => {
+                    bases.record_own_change(base_etag, &etag)
+                }
+                base_etag => bases.record_save(base_etag, &etag),
+            });
+            self.peer_view.record_version(&version);
+            self.invalidate_listing_of(&version.path);
+        }
+        Ok(())
+    }
+}

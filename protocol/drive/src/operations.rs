@@ -1,0 +1,199 @@
+//! Routes each [`Drive`] operation to the component that performs it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::interface::{
+    Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode,
+    WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+use meshdrive_metadata::namespace::BaseRule;
+
+use crate::Services;
+
+impl Services {
+    /// Withholds `result` until the versions that it names are durable here, so that no read after a crash is older.
+    async fn finish_reply<T>(&self, result: DriveResult<T>) -> DriveResult<T> {
+        self.namespace.sync_watermarks().await;
+        result
+    }
+
+    /// Finishes a write to `path`. No later read shows a tree that was replaced before the state in `result`.
+    async fn finish_save(&self, path: &DrivePath, result: DriveResult<VersionInfo>) -> DriveResult<VersionInfo> {
+        self.pins.record_reply(path, &result);
+        self.finish_reply(result).await
+    }
+}
+
+#[async_trait]
+impl Drive for Services {
+    async fn get_info(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<VersionInfo> {
+        if let Some(result) = self.describe_previous_version(path, options) {
+            return self.finish_reply(result).await;
+        }
+        let result = self.namespace.describe_path(path, options.into(), self.build_read_policy(path, options)).await;
+        self.pins.record_read(path, options, &result, std::slice::from_ref);
+        self.finish_reply(result).await
+    }
+
+    async fn open_file(&self, path: &DrivePath, options: ReadOptions) -> DriveResult<Arc<dyn FileReader>> {
+        self.open_pinned_file(path, options).await
+    }
+
+    async fn write_file(
+        &self,
+        path: &DrivePath,
+        mode: WriteMode,
+        body: Body,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        self.finish_save(path, self.saver.save_file(path, mode, body, options).await).await
+    }
+
+    async fn write_file_set(
+        &self,
+        parts: DriveStream<FileSetPart>,
+        options: WriteOptions,
+    ) -> DriveResult<Vec<VersionInfo>> {
+        let result = self.saver.save_file_set(parts, options).await;
+        let versions = match &result {
+            Ok(saved) => saved.as_slice(),
+            Err(DriveError::StaleVersion(Some(current)) | DriveError::PreconditionRequired(current)) => {
+                std::slice::from_ref(&**current)
+            }
+            Err(_) => &[],
+        };
+        versions.iter().for_each(|version| _ = self.pins.record_observation(&version.path));
+        self.finish_reply(result).await
+    }
+
+    async fn copy_version(
+        &self,
+        path: &DrivePath,
+        source: FileKey,
+        version: u64,
+        options: WriteOptions,
+    ) -> DriveResult<VersionInfo> {
+        self.finish_save(path, self.namespace.save_copy(path, source, version, options).await).await
+    }
+
+    async fn set_attributes(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let write = async {
+            self.namespace.begin_write(path, BaseRule::OptionalButExists, options).await?.commit_attributes().await
+        };
+        self.finish_save(path, write.await).await
+    }
+
+    async fn delete_file(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let write =
+            async { self.namespace.begin_write(path, BaseRule::Required, options).await?.commit_deletion().await };
+        self.finish_save(path, write.await).await
+    }
+
+    async fn move_entry(&self, request: MoveRequest, options: WriteOptions) -> DriveResult<VersionInfo> {
+        let (source, destination) = (request.from.clone(), request.to.clone());
+        let result = self.namespace.move_entry(request, options).await;
+        self.pins.record_reply(&source, &result);
+        self.finish_save(&destination, result).await
+    }
+
+    async fn create_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.finish_save(path, self.namespace.create_directory(path, options).await).await
+    }
+
+    async fn remove_directory(&self, path: &DrivePath, options: WriteOptions) -> DriveResult<VersionInfo> {
+        self.finish_save(path, self.namespace.remove_directory(path, options).await).await
+    }
+
+    async fn list_directory(
+        &self,
+        path: &DrivePath,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<DirectoryPage> {
+        self.finish_reply(self.list_pinned_directory(path, &page, options).await).await
+    }
+
+    async fn list_history(
+        &self,
+        path: &DrivePath,
+        page: PageRequest,
+        options: ReadOptions,
+    ) -> DriveResult<HistoryPage> {
+        self.check_history_read(path, options)?;
+        let policy = self.build_read_policy(path, options);
+        let result = self.namespace.list_history(path, &page, options.into(), policy).await;
+        self.pins.record_read(path, options, &result, |history| &history.versions);
+        self.finish_reply(result).await
+    }
+
+    async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
+        let result = self.namespace.locate_file(file_id, timeout).await;
+        self.finish_reply(result.inspect(|directory| _ = self.pins.record_observation(directory))).await
+    }
+
+    async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {
+        let result = self.namespace.acquire_lease(path, ttl, options).await;
+        self.pins.record_reply(path, &result);
+        self.finish_reply(result).await
+    }
+
+    async fn renew_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<LeaseGrant> {
+        self.namespace.renew_lease(path, lease_epoch, timeout).await
+    }
+
+    async fn release_lease(&self, path: &DrivePath, lease_epoch: u64, timeout: Duration) -> DriveResult<()> {
+        self.namespace.release_lease(path, lease_epoch, timeout).await
+    }
+
+    async fn release_lease_once(&self, path: &DrivePath, lease_epoch: u64, options: WriteOptions) -> DriveResult<()> {
+        self.namespace.release_lease_once(path, lease_epoch, options).await
+    }
+
+    async fn get_lease_holder(&self, path: &DrivePath, timeout: Duration) -> DriveResult<Option<LeaseHolder>> {
+        self.namespace.get_lease_holder(path, timeout).await
+    }
+
+    async fn add_pin(&self, path: &DrivePath) -> DriveResult<PinStatus> {
+        self.pins.add_pin(path).await
+    }
+
+    async fn remove_pin(&self, path: &DrivePath) -> DriveResult<()> {
+        self.pins.remove_pin(path).await
+    }
+
+    async fn list_pins(&self) -> DriveResult<Vec<PinStatus>> {
+        Ok(self.pins.list_pins())
+    }
+
+    async fn get_space(&self) -> DriveResult<DriveSpace> {
+        Err(DriveError::Unavailable("only a node collects the servers' reports of their free space".to_owned()))
+    }
+
+    async fn subscribe_events(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
+        let (pins, namespace) = (self.pins.clone(), self.namespace.clone());
+        let record_event = move |version: VersionInfo| {
+            let (has_ended_tree, namespace) = (pins.record_observation(&version.path), namespace.clone());
+            async move {
+                if has_ended_tree {
+                    namespace.sync_watermarks().await;
+                }
+                Ok(version)
+            }
+        };
+        Ok(self.namespace.subscribe_events(prefix).await?.and_then(record_event).boxed())
+    }
+
+    async fn subscribe_lease_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
+        self.namespace.subscribe_lease_hints(prefix).await
+    }
+
+    async fn subscribe_hints(&self, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
+        self.namespace.subscribe_hints(prefix).await
+    }
+}
