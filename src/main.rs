@@ -1,6 +1,7 @@
 //! The `meshdrive` command. `serve` runs a peer; the file and membership commands are clients of its HTTP API.
 
 mod arguments;
+mod background_settings;
 mod base_versions;
 mod cluster;
 mod commands;
@@ -13,6 +14,7 @@ mod session;
 mod supervisor;
 mod sync;
 mod terminal;
+mod text_input;
 mod transfer;
 mod tree;
 mod version_checker;

@@ -15,6 +15,8 @@ use crate::locations::{
 };
 
 const DATA_DIRECTORY_VARIABLE: &str = "MESHDRIVE_DATA_DIR";
+/// Far above the length of a token.
+const MAX_TOKEN_BYTES: u64 = 64 << 10;
 const API_VARIABLE: &str = "MESHDRIVE_API";
 const TOKEN_VARIABLE: &str = "MESHDRIVE_TOKEN";
 
@@ -82,8 +84,9 @@ impl PeerSelection {
     fn read_token(&self) -> Result<String> {
         let (text, source) = match &self.token_file {
             Some(path) => {
-                let text = fs::read_to_string(path);
-                (text.with_context(|| format!("cannot read {} as UTF-8", path.display()))?, path.display().to_string())
+                let source = path.display().to_string();
+                let file = fs::File::open(path).with_context(|| format!("cannot read {source}"))?;
+                (crate::text_input::read_text(file, MAX_TOKEN_BYTES, &source)?, source)
             }
             None => {
                 let text = env::var(TOKEN_VARIABLE).ok();

@@ -1,6 +1,6 @@
 //! `init`, `join` and `keygen`: the commands that create a data directory.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use crate::arguments::{GlobalOptions, STANDARD_STREAM, create_variant_parser};
 use crate::failure::create_usage_error;
 use crate::locations::SYSTEM_DATA_DIRECTORY;
 use crate::terminal::{OutputFormat, format_variant, print_line, quote_argument};
+use crate::text_input::read_text;
 
 /// Far above the length of any ticket.
 const MAX_TICKET_BYTES: u64 = 64 << 10;
@@ -118,8 +119,9 @@ pub async fn enrol_peer(
     options: &GlobalOptions,
 ) -> Result<JoinedPeer> {
     let ticket =
-        if ticket == STANDARD_STREAM { io::read_to_string(io::stdin().take(MAX_TICKET_BYTES))? } else { ticket };
-    let (data_directory, ticket) = (options.selection.get_data_directory()?, ticket.trim());
+        if ticket == STANDARD_STREAM { read_text(io::stdin(), MAX_TICKET_BYTES, "the ticket")? } else { ticket };
+    let (data_directory, ticket) =
+        (options.selection.get_data_directory()?, ticket.trim_start_matches('\u{feff}').trim());
     Ok(match new_peer {
         Some(peer) => {
             meshdrive_node::provision::join_drive(&data_directory, ticket, &peer.into_options(options)?).await?

@@ -1,6 +1,6 @@
 //! `recovery-key`.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -13,6 +13,7 @@ use super::administration::retry_change;
 use crate::arguments::GlobalOptions;
 use crate::session::Session;
 use crate::terminal::{OutputFormat, print_diagnostic};
+use crate::text_input::read_text;
 
 const TICKET_TTL_SECONDS: u64 = 600;
 /// Far above the length of a key.
@@ -62,7 +63,7 @@ pub async fn run_recovery_key_command(command: RecoveryKeyCommand, options: &Glo
         }
         RecoveryKeyCommand::Use { roster, listen } => {
             let (key, directory) =
-                (io::read_to_string(io::stdin().take(MAX_KEY_BYTES))?, options.selection.get_data_directory()?);
+                (read_text(io::stdin(), MAX_KEY_BYTES, "the recovery key")?, options.selection.get_data_directory()?);
             let peer = meshdrive_node::provision::use_recovery_key(&directory, &key, &roster, listen).await?;
             Ok(format.print_result(
                 &peer,

@@ -1,5 +1,6 @@
 //! `setup`, `start` and `stop`: the peer and the synchronized directories of a laptop, in the background.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf, absolute};
@@ -9,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::Administration;
+use meshdrive_core::interface::{Administration, SyncStatus};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     SocketPath, add_login_command, create_private_directory, open_directory_lock, remove_login_command, spawn_detached,
@@ -18,11 +19,14 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
 use super::enrolment::{JoinArguments, enrol_peer, print_site_hint};
-use super::sync::{check_local_root, parse_exclusion, resolve_local_root};
 use crate::arguments::{GlobalOptions, parse_drive_path};
+use crate::background_settings::{DirectorySettings, SETTINGS_FILE, Settings};
+use crate::failure::create_usage_error;
 use crate::locations::get_user_directory;
-use crate::peer_selection::PeerLocation;
-use crate::supervisor::{DirectorySettings, Settings, run_supervisor};
+use crate::supervisor::{describe_invalid_directories, run_supervisor};
+use crate::sync::registry::check_disjoint_roots;
+use crate::sync::root_arguments::{parse_exclusion, resolve_local_root};
+use crate::terminal::print_diagnostic;
 
 const LOG_FILE: &str = "meshdrive.log";
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -61,14 +65,10 @@ pub async fn set_up_laptop(
     options: &GlobalOptions,
 ) -> Result<()> {
     let (directory, local) = (create_background_directory()?, absolute(local)?);
-    let (data_directory, resolved_local) =
-        (absolute(options.selection.get_data_directory()?)?, resolve_local_root(&local)?);
-    check_local_root(&PeerLocation::DataDirectory(data_directory.clone()), &resolved_local)?;
-    // The directories of another peer, or of a deleted one, may belong to another drive.
-    let old_settings = Settings::read_file(&directory)?
-        .filter(|old| old.data_directory == data_directory && data_directory.join("config.toml").exists());
-    let mut directories = old_settings.map(|old| old.directories).unwrap_or_default();
-    directories.retain(|old| !resolve_local_root(&old.local).is_ok_and(|old_local| old_local == resolved_local));
+    let data_directory = absolute(options.selection.get_data_directory()?)?;
+    let exclude = exclude.iter().map(DrivePath::to_string).collect();
+    let entry = DirectorySettings { local: local.clone(), path: path.to_string(), exclude };
+    let settings = add_directory(&directory, data_directory, entry)?;
     fs::create_dir_all(&local).with_context(|| format!("cannot create the directory {}", local.display()))?;
     let was_running = stop_supervisor(&directory).await?;
     let joined = match enrol_peer(join, options).await {
@@ -81,12 +81,61 @@ pub async fn set_up_laptop(
         joined.name,
         local.display()
     );
-    directories.push(DirectorySettings { local, path, exclude });
-    Settings { data_directory, directories }.write_file(&directory)?;
+    settings.write_file(&directory)?;
     start_supervisor(&directory).await?;
     add_login_command(&std::env::current_exe()?, "start").context("meshdrive runs, but cannot start at login")?;
     options.get_output_format().print_result(&joined, text)?;
-    print_site_hint(&joined, options.get_output_format())
+    print_site_hint(&joined, options.get_output_format())?;
+    check_directories(&directory, &settings)
+}
+
+/// Returns the settings in `directory` with `entry`. It never ends or redirects a pair that an earlier `setup` has made.
+fn add_directory(directory: &Path, data_directory: PathBuf, mut entry: DirectorySettings) -> Result<Settings> {
+    let roots = entry.resolve_roots(&data_directory)?;
+    let Some(old_settings) = Settings::read_file(directory)? else {
+        return Ok(Settings { data_directory, directories: vec![entry] });
+    };
+    let settings_path = directory.join(SETTINGS_FILE).display().to_string();
+    let has_old_peer = old_settings.data_directory.join("config.toml").exists();
+    if has_old_peer && resolve_local_root(&old_settings.data_directory)? != resolve_local_root(&data_directory)? {
+        bail!(create_usage_error(format!(
+            "the peer in {} is set up already, and only one can run in the background; use `join`, `serve` and `sync` with --data-dir for another, or run `meshdrive stop` and delete {settings_path}",
+            old_settings.data_directory.display()
+        )));
+    }
+    let mut directories = Vec::new();
+    for old_entry in old_settings.directories {
+        match old_entry.resolve_roots(&data_directory) {
+            Ok(old_roots) if (&old_roots.local, old_roots.remote.fold()) == (&roots.local, roots.remote.fold()) => {
+                entry.exclude =
+                    BTreeSet::from_iter(entry.exclude.into_iter().chain(old_entry.exclude)).into_iter().collect();
+                continue;
+            }
+            Ok(old_roots) => check_disjoint_roots(&roots, &old_roots)
+                .with_context(|| format!("{settings_path} has another directory"))?,
+            Err(_) => {}
+        }
+        // The directories of a deleted peer may belong to another drive.
+        if has_old_peer {
+            directories.push(old_entry);
+        } else {
+            print_diagnostic(format!(
+                "note: {} belonged to a deleted peer, and needs a new `setup`",
+                old_entry.local.display()
+            ));
+        }
+    }
+    directories.push(entry);
+    Ok(Settings { data_directory, directories })
+}
+
+/// Fails with the reason for each directory of `settings` that cannot be synchronized.
+fn check_directories(directory: &Path, settings: &Settings) -> Result<()> {
+    let describe_report = |report: SyncStatus| {
+        format!("{} is not synchronized: {}", report.local_path, report.paused.unwrap_or_default())
+    };
+    let details = Vec::from_iter(describe_invalid_directories(directory, settings).into_iter().map(describe_report));
+    if details.is_empty() { Ok(()) } else { Err(create_usage_error(details.join("; "))) }
 }
 
 pub async fn start_processes(StartArguments { foreground }: StartArguments, options: &GlobalOptions) -> Result<()> {
@@ -96,7 +145,8 @@ pub async fn start_processes(StartArguments { foreground }: StartArguments, opti
     }
     start_supervisor(&directory).await?;
     let text = format!("meshdrive runs in the background. Its log is {}.", directory.join(LOG_FILE).display());
-    Ok(options.get_output_format().print_result(&json!({"running": true}), text)?)
+    options.get_output_format().print_result(&json!({"running": true}), text)?;
+    check_directories(&directory, &require_settings(&directory)?)
 }
 
 pub async fn stop_processes(StopArguments { disable }: StopArguments, options: &GlobalOptions) -> Result<()> {

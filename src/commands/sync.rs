@@ -1,28 +1,26 @@
 //! `sync`.
 
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use clap::Args;
 use futures::future::OptionFuture;
 use meshdrive_client::is_outage;
-use meshdrive_core::interface::{Administration, DriveResult, Status};
+use meshdrive_core::interface::{Administration, DriveResult, Status, SyncStatus};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::ShutdownSignals;
 
 use crate::arguments::parse_drive_path;
-use crate::failure::{SilentExit, create_usage_error};
-use crate::peer_selection::PeerLocation;
+use crate::failure::SilentExit;
 use crate::session::Session;
 use crate::sync::engine::{Engine, SyncOptions};
+use crate::sync::registry::open_registered_store;
+use crate::sync::root_arguments::{create_roots, parse_exclusion};
 use crate::sync::roots::Roots;
-use crate::sync::store::{Answer, Store, compute_sync_id, get_state_directory, send_answer};
-use crate::terminal::print_diagnostic;
+use crate::sync::store::{Answer, compute_sync_id, get_state_directory, send_answer};
+use crate::terminal::{initialize_logging, print_diagnostic};
 use crate::transfer::batch::BatchOptions;
-use crate::transfer::local_tree::list_drive_mount_points;
-use crate::transfer::secrets::Secrets;
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -52,45 +50,14 @@ pub struct SyncArguments {
     batch: BatchOptions,
 }
 
-pub fn parse_exclusion(text: &str) -> Result<DrivePath> {
-    let path = parse_drive_path(&text.replace(std::path::MAIN_SEPARATOR, "/"))?;
-    if path.is_root() || text.contains(['*', '?']) {
-        bail!("expected the path of a subdirectory or file, without wildcards");
+/// Another process synchronizes this local directory with the same path, and reports its status.
+#[derive(Debug)]
+struct AlreadyRunning(PathBuf);
+
+impl std::fmt::Display for AlreadyRunning {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "another process is synchronizing {}", self.0.display())
     }
-    Ok(path)
-}
-
-/// Returns the keys of `exclusions`. One that begins with one of `local_paths` also counts as an absolute path.
-fn list_excluded_keys(exclusions: &[DrivePath], local_paths: &[PathBuf]) -> Vec<String> {
-    let mut keys = BTreeSet::from_iter(exclusions.iter().map(DrivePath::fold));
-    for root in local_paths.iter().filter_map(|path| parse_exclusion(path.to_str()?).ok()) {
-        let prefix = format!("{}/", root.fold());
-        keys.extend(exclusions.iter().filter_map(|path| path.fold().strip_prefix(&prefix).map(str::to_owned)));
-    }
-    keys.into_iter().collect()
-}
-
-/// Resolves the symbolic links in the existing part of `path`, so that a missing directory keeps its identifier.
-pub fn resolve_local_root(path: &Path) -> Result<PathBuf> {
-    let path = std::path::absolute(path)?;
-    let resolve_below = |ancestor: &Path| Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?));
-    let resolved =
-        path.ancestors().find_map(resolve_below).with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(resolved.components().collect())
-}
-
-pub fn check_local_root(location: &PeerLocation, path: &Path) -> Result<()> {
-    let secrets = Secrets::load(location);
-    let reason = if path.exists() && !path.is_dir() {
-        "it is not a directory"
-    } else if path.ancestors().any(|directory| secrets.is_private_directory(directory)) {
-        "it holds private keys of meshdrive"
-    } else if list_drive_mount_points().iter().any(|mount_point| path.starts_with(mount_point)) {
-        "a drive is mounted there"
-    } else {
-        return Ok(());
-    };
-    Err(create_usage_error(format!("cannot synchronize {}: {reason}", path.display())))
 }
 
 /// Returns the peer's status and its history ID.
@@ -119,12 +86,28 @@ async fn wait_for_peer(session: &Session, answer: &mut Option<Answer>) -> Result
 }
 
 pub async fn synchronize_directory(session: &Session, arguments: SyncArguments) -> Result<()> {
-    let SyncArguments { local, path, once, exclude, confirm, restore, stop_on_stdin_close, batch } = arguments;
-    let local_paths = [resolve_local_root(&local)?, std::path::absolute(&local)?];
-    let excluded_keys = list_excluded_keys(&exclude, &local_paths);
-    let [local, _] = local_paths;
-    let roots = Roots { local, remote: path, excluded_keys };
-    check_local_root(&session.location, &roots.local)?;
+    let roots = create_roots(&session.location, &arguments.local, arguments.path.clone(), &arguments.exclude)?;
+    initialize_logging("error")?;
+    let is_supervised = arguments.stop_on_stdin_close;
+    let result = run_engines(session, &roots, arguments).await;
+    // Nobody reads the output of a process in the background.
+    if let Some(error) = result.as_ref().err().filter(|error| is_supervised && !error.is::<AlreadyRunning>())
+        && let Ok(history_id) = session.drive.get_history_id().await
+    {
+        let (id, local_path) = (compute_sync_id(&history_id, &roots), roots.local.display().to_string());
+        let paused = Some(format!("{error:#}"));
+        session
+            .drive
+            .report_sync(SyncStatus { id, local_path, path: roots.remote, paused, ..SyncStatus::default() })
+            .await
+            .ok();
+    }
+    result
+}
+
+/// Runs one engine for each history of the drive.
+async fn run_engines(session: &Session, roots: &Roots, arguments: SyncArguments) -> Result<()> {
+    let SyncArguments { once, confirm, restore, stop_on_stdin_close, batch, .. } = arguments;
     let mut answer = confirm.then_some(Answer::Confirm).or(restore.then_some(Answer::Restore));
     let mut stdin_end =
         std::pin::pin!(async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await });
@@ -136,10 +119,9 @@ pub async fn synchronize_directory(session: &Session, arguments: SyncArguments) 
             _ = &mut stdin_end, if stop_on_stdin_close => return Ok(()),
             Some(_) = OptionFuture::from(signals.as_mut().map(ShutdownSignals::receive_signal)) => return Ok(()),
         };
-        let state_directory = get_state_directory(&compute_sync_id(&history_id, &roots))?;
-        let Some(store) = Store::open(&state_directory)? else {
-            let answer =
-                answer.with_context(|| format!("another process is synchronizing {}", roots.local.display()))?;
+        let state_directory = get_state_directory(&compute_sync_id(&history_id, roots))?;
+        let Some(store) = open_registered_store(&state_directory, &peer.drive_id, roots)? else {
+            let answer = answer.with_context(|| AlreadyRunning(roots.local.clone()))?;
             print_diagnostic("note: the running process gets this answer");
             return send_answer(&state_directory, answer);
         };

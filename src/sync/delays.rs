@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshdrive_client::sync::keys::Key;
 use meshdrive_client::sync::names::{list_unit_keys, parse_shapefile_part};
-use meshdrive_client::sync::{Kind, Tree};
+use meshdrive_client::sync::{Kind, Node, Tree};
 use tokio::time::Instant;
 
 use super::local_entries::compute_age;
@@ -14,13 +14,14 @@ use super::local_entries::compute_age;
 const FILE_DELAY: Duration = Duration::from_millis(10);
 /// The wait for the next step of a change that has several: a rename, a save by rename, or a copy of a shapefile.
 pub const STEP_DELAY: Duration = Duration::from_secs(1);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);
 
 /// The last attempt of an action.
 pub struct Failure {
     pub keys: Vec<Key>,
     pub error: anyhow::Error,
     attempt_count: u32,
+    /// The nodes of `keys` after the attempt, and the number of consecutive attempts that have left them so.
+    outcome: (Vec<Node>, u32),
     /// `None` if there will be no further attempt.
     retry_time: Option<Instant>,
 }
@@ -28,6 +29,7 @@ pub struct Failure {
 /// How often and how soon an action is repeated.
 pub struct RetryPolicy {
     pub max_attempt_count: u32,
+    pub first_delay: Duration,
     pub max_delay: Duration,
 }
 
@@ -61,12 +63,23 @@ impl Delays {
         }
     }
 
-    pub fn record_failure(&mut self, keys: &[Key], error: anyhow::Error, policy: RetryPolicy) {
+    /// Returns how many of the last failures of `keys` have left their nodes as they are in `tree`.
+    pub fn count_repetitions(&self, tree: &Tree, keys: &[Key]) -> u32 {
+        let outcome = self.failures.get(&keys[0]).map(|failure| &failure.outcome);
+        outcome
+            .filter(|(nodes, _)| nodes.iter().eq(keys.iter().map(|key| tree.get_node(key))))
+            .map_or(0, |(_, count)| *count)
+    }
+
+    pub fn record_failure(&mut self, tree: &Tree, keys: &[Key], error: anyhow::Error, policy: RetryPolicy) {
+        let nodes = keys.iter().map(|key| tree.get_node(key).clone()).collect();
+        let outcome = (nodes, self.count_repetitions(tree, keys).saturating_add(1));
         let previous = self.failures.remove(&keys[0]);
         let attempt_count = previous.map_or(0, |previous| previous.attempt_count).saturating_add(1);
-        let delay = FIRST_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(attempt_count - 1)).min(policy.max_delay);
+        let delay = policy.first_delay.saturating_mul(2_u32.saturating_pow(attempt_count - 1)).min(policy.max_delay);
         let retry_time = (attempt_count < policy.max_attempt_count).then(|| Instant::now() + delay);
-        self.failures.insert(keys[0].clone(), Failure { keys: keys.to_vec(), error, attempt_count, retry_time });
+        self.failures
+            .insert(keys[0].clone(), Failure { keys: keys.to_vec(), error, attempt_count, outcome, retry_time });
     }
 
     /// Ends the backoff of the unit of `key` if `has_ended` says that the cause of its failure may have.

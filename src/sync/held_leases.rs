@@ -4,19 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use meshdrive_client::sync::keys::{Key, get_descendant_range, split_key};
 use meshdrive_client::sync::names::list_unit_keys;
 use meshdrive_client::sync::{Kind, Tree};
 use meshdrive_client::{HttpDrive, Lease, find_moved_path};
-use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, Etag, FileId, LeaseGrant, WriteOptions};
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, DriveError, Etag, FileId, LeaseGrant, WriteOptions};
 use meshdrive_core::path::DrivePath;
-use meshdrive_platform::{OpenState, get_open_state};
+use meshdrive_platform::is_open_for_writing;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::ancestors::Ancestor;
 use super::roots::Roots;
+use super::watcher::Watcher;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Further open files get no lease. Their stale edits are still refused.
@@ -26,6 +28,8 @@ const MAX_LEASE_COUNT: usize = 1000;
 struct HeldLease {
     base: watch::Sender<LeaseBase>,
     epoch: Arc<Mutex<Option<u64>>>,
+    /// Whether someone has ended the lease by force. It is not acquired again before the next write.
+    is_revoked: bool,
 }
 
 /// The etag of the recorded version, and the directory of the file.
@@ -39,7 +43,8 @@ pub struct HeldLeases {
     pub candidate_keys: BTreeSet<Key>,
     /// By the key of the main file, also while the lease could not be acquired.
     leases: BTreeMap<Key, HeldLease>,
-    tasks: JoinSet<()>,
+    /// Each returns its key if the lease was revoked.
+    tasks: JoinSet<Option<Key>>,
 }
 
 impl HeldLeases {
@@ -56,30 +61,59 @@ impl HeldLeases {
         self.leases.range(get_descendant_range(directory)).next().is_some()
     }
 
+    /// Returns the main files whose leases someone has ended by force since the last call.
+    pub fn take_revoked_keys(&mut self) -> Vec<Key> {
+        let mut keys = Vec::new();
+        while let Some(result) = self.tasks.try_join_next() {
+            if let Ok(Some(key)) = result
+                && let Some(lease) = self.leases.get_mut(&key).filter(|lease| lease.base.is_closed())
+            {
+                lease.is_revoked = true;
+                keys.push(key);
+            }
+        }
+        keys
+    }
+
+    /// Allows a new lease after a revoked one, because a program has changed the file `key`.
+    pub fn reinstate_lease(&mut self, key: &str) {
+        let main_key = &list_unit_keys(key)[0];
+        if self.leases.get(main_key).is_some_and(|lease| lease.is_revoked) {
+            self.leases.remove(main_key);
+        }
+    }
+
     /// Acquires and releases leases. A unit keeps its lease while `is_being_saved` is true of one of its keys.
     pub fn update_leases(
         &mut self,
         tree: &Tree,
         root_entry_id: Option<FileId>,
         locked_keys: &BTreeSet<Key>,
+        watcher: Option<&Watcher>,
         is_being_saved: impl Fn(&str) -> bool,
     ) {
-        while self.tasks.try_join_next().is_some() {}
         let candidate_keys = std::mem::take(&mut self.candidate_keys);
         let keys = candidate_keys.iter().chain(locked_keys).chain(self.leases.keys());
         for unit in BTreeSet::from_iter(keys.map(|key| list_unit_keys(key))) {
-            let is_written = |key: &Key| {
+            let query_writer = |key: &Key| {
                 let is_file = tree
                     .get_node(key)
                     .local
                     .as_ref()
                     .is_some_and(|local| local.kind == Kind::File && !local.stamp.is_symlink);
-                let get_state = || get_open_state(&self.roots.get_local_path(tree, key)).ok();
-                locked_keys.contains(key) || is_file && get_state() == Some(OpenState::OpenForWriting)
+                if !is_file || locked_keys.contains(key) {
+                    return Some(locked_keys.contains(key));
+                }
+                let path = self.roots.get_local_path(tree, key);
+                watcher.map_or_else(
+                    || Some(is_open_for_writing(&path).unwrap_or(false)),
+                    |watcher| watcher.query_writer(&path),
+                )
             };
-            if unit.iter().any(is_written) {
+            let answers = Vec::from_iter(unit.iter().map(query_writer));
+            if answers.contains(&Some(true)) {
                 self.hold_lease(tree, root_entry_id, &unit[0]);
-            } else if !unit.iter().any(|key| is_being_saved(key)) {
+            } else if !answers.contains(&None) && !unit.iter().any(|key| is_being_saved(key)) {
                 self.leases.remove(&unit[0]);
             }
         }
@@ -97,14 +131,13 @@ impl HeldLeases {
             && self.leases.len() < MAX_LEASE_COUNT
             && let Ok(path) = self.roots.get_remote_path(tree, key)
         {
-            let lease = HeldLease { base: watch::Sender::new((base_etag, ancestor)), epoch: Arc::default() };
-            self.tasks.spawn(keep_lease(
-                self.drive.clone(),
-                path,
-                lease.base.subscribe(),
-                lease.epoch.clone(),
-                self.timeout,
-            ));
+            let lease =
+                HeldLease { base: watch::Sender::new((base_etag, ancestor)), epoch: Arc::default(), is_revoked: false };
+            let (task, task_key) = (
+                keep_lease(self.drive.clone(), path, lease.base.subscribe(), lease.epoch.clone(), self.timeout),
+                key.clone(),
+            );
+            self.tasks.spawn(async move { task.await.then_some(task_key) });
             self.leases.insert(key.clone(), lease);
         } else {
             self.candidate_keys.insert(key.clone());
@@ -118,14 +151,14 @@ impl HeldLeases {
 }
 
 /// Holds the lease of `path` until the sender of `base` is dropped. An edit of an older version will be refused,
-/// so it gets no lease.
+/// so it gets no lease. Returns true, and earlier, if someone has ended the lease by force.
 async fn keep_lease(
     drive: HttpDrive,
     path: DrivePath,
     base: watch::Receiver<LeaseBase>,
     epoch: Arc<Mutex<Option<u64>>>,
     timeout: Duration,
-) {
+) -> bool {
     let mut receiver = base.clone();
     let mut end_of_writing = std::pin::pin!(async move { while receiver.changed().await.is_ok() {} });
     let last_grant = loop {
@@ -141,14 +174,21 @@ async fn keep_lease(
         *epoch.lock() = lease.as_ref().map(|lease| lease.grant.lease_epoch);
         let next_attempt = async {
             match &lease {
-                Some(lease) => drop(lease.renew_until_lost(&drive).await),
-                None => tokio::time::sleep(RETRY_INTERVAL).await,
+                Some(lease) => {
+                    matches!(lease.renew_until_lost(&drive).await, DriveError::StaleLease(_)) && !lease.is_expired()
+                }
+                None => tokio::time::sleep(RETRY_INTERVAL).map(|()| false).await,
             }
         };
         tokio::select! {
             biased;
             () = &mut end_of_writing => break lease.as_ref().map(|lease| lease.grant.clone()),
-            () = next_attempt => *epoch.lock() = None,
+            is_revoked = next_attempt => {
+                *epoch.lock() = None;
+                if is_revoked {
+                    return true;
+                }
+            }
         }
     };
     if let Some(LeaseGrant { file_id, lease_epoch, .. }) = last_grant {
@@ -156,4 +196,5 @@ async fn keep_lease(
         let path = find_moved_path(&drive, file_id, &path, timeout).await.unwrap_or(path);
         drive.release_lease(&path, lease_epoch, timeout).await.ok();
     }
+    false
 }

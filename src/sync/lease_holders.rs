@@ -32,6 +32,14 @@ pub struct LeaseHolders {
     queries: JoinSet<(Key, Option<LeaseHolder>)>,
 }
 
+/// Returns whether `record` is the first of `key`, and has the content of a file that a lease has made read-only. A copy
+/// or a rename has then given it that flag.
+pub fn is_copy_of_marked_file(tree: &Tree, key: &str, record: &Record) -> bool {
+    let has_same_content =
+        |key: &Key| tree.get_node(key).record.as_ref().is_some_and(|other| other.hash == record.hash);
+    tree.get_node(key).record.is_none() && tree.get_read_only_keys().iter().any(has_same_content)
+}
+
 impl LeaseHolders {
     pub fn new(drive: HttpDrive, roots: Arc<Roots>, own_peer: String, timeout: Duration) -> Self {
         let (holders, query_times, queried_keys, queries) = Default::default();
@@ -72,6 +80,14 @@ impl LeaseHolders {
     pub fn update_flags(&self, tree: &mut Tree, store: &Store, busy_keys: &BTreeSet<Key>) -> Result<Vec<Key>> {
         let leased_keys = BTreeSet::from_iter(self.holders.keys().flat_map(|key| list_unit_keys(key)));
         let mut changed_keys = Vec::new();
+        for (key, identity) in tree.take_unrecorded_read_only_files() {
+            let path = self.roots.get_local_path(tree, &key);
+            if read_stamp(&path).is_ok_and(|stamp| stamp.identity == identity && !stamp.is_symlink)
+                && set_read_only(&path, false).is_ok()
+            {
+                changed_keys.push(key);
+            }
+        }
         for key in &(&leased_keys | tree.get_read_only_keys()) - busy_keys {
             let (path, is_leased) = (self.roots.get_local_path(tree, &key), leased_keys.contains(&key));
             let status = get_path_status(&path).ok().filter(|status| status.kind == LocalKind::File);

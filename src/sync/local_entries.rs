@@ -9,7 +9,8 @@ use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar, has_sidecar_prefix
 use meshdrive_client::sync::names::strip_sidecar_suffix;
 use meshdrive_client::sync::{Kind, Stamp};
 use meshdrive_platform::{
-    FileStatus, HAS_DEFERRED_DELETION, LocalKind, OpenState, get_open_state, get_path_status, is_mount_point,
+    FileStatus, HAS_DEFERRED_DELETION, LocalKind, get_path_status, is_mount_point, is_open_for_writing,
+    open_without_access_time,
 };
 
 pub const SIDECAR_PREFIX_BYTES: usize = 8;
@@ -61,7 +62,7 @@ pub fn reset_access_time(path: &Path) -> Option<i64> {
         read_accessed_ns(path)
     };
     let unread_ns = (!path.is_symlink()).then(backdate)??;
-    read_prefix(path, 1).ok()?;
+    File::open(path).ok()?.take(1).read_to_end(&mut Vec::new()).ok()?;
     (read_accessed_ns(path)? != unread_ns).then(backdate)?
 }
 
@@ -77,7 +78,7 @@ pub fn is_missing(error: &io::Error) -> bool {
 /// Reads at most the first `length` bytes of the file at `path`.
 pub fn read_prefix(path: &Path, length: usize) -> io::Result<Vec<u8>> {
     let mut prefix = Vec::new();
-    File::open(path)?.take(length as u64).read_to_end(&mut prefix).map(|_| prefix)
+    open_without_access_time(path)?.take(length as u64).read_to_end(&mut prefix).map(|_| prefix)
 }
 
 /// SQLite takes an empty file for a new database.
@@ -124,10 +125,10 @@ fn inspect_entry(path: &Path, is_database: fn(&Path) -> bool) -> io::Result<Opti
 
 /// Returns whether `path` has the name of a sidecar of a database that is open for writing.
 fn is_sidecar_in_use(path: &Path) -> bool {
-    path.to_str().and_then(strip_sidecar_suffix).map(Path::new).is_some_and(|database_path| {
-        get_open_state(database_path).is_ok_and(|state| state == OpenState::OpenForWriting)
-            && is_database(database_path)
-    })
+    path.to_str()
+        .and_then(strip_sidecar_suffix)
+        .map(Path::new)
+        .is_some_and(|database_path| is_open_for_writing(database_path).unwrap_or(false) && is_database(database_path))
 }
 
 /// A name such as `field-journal` is a sidecar's only with a sidecar's content.

@@ -9,10 +9,13 @@ pub mod engine;
 mod exclusions;
 mod executor;
 mod held_leases;
+mod ignored_files;
 mod lease_holders;
 mod local_entries;
+pub mod registry;
 mod remote;
 pub mod report;
+pub mod root_arguments;
 pub mod roots;
 mod scanner;
 pub mod store;
@@ -20,7 +23,7 @@ mod watcher;
 use std::path::{Path, PathBuf};
 
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::names::create_conflict_name;
+use meshdrive_client::sync::names::{create_conflict_name, create_git_conflict_name, is_git_state};
 use meshdrive_client::sync::{Kind, LocalEntry, Node, Record, RemoteEntry, Update};
 use meshdrive_core::interface::{Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
@@ -63,7 +66,8 @@ impl Part {
     }
 
     fn get_conflict_path(&self, label: &str) -> PathBuf {
-        self.local_path.with_file_name(escape_name(&create_conflict_name(self.get_name(), label)))
+        let create_name = if is_git_state(&self.key) { create_git_conflict_name } else { create_conflict_name };
+        self.local_path.with_file_name(escape_name(&create_name(self.get_name(), label)))
     }
 
     /// Returns the update that says that the drive has `info` there now.

@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use meshdrive_client::sync::Tree;
 use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key, split_key};
-use meshdrive_client::sync::names::is_local_only;
+use meshdrive_client::sync::names::{classify_ignored_file, is_reserved_name};
+use meshdrive_client::sync::{Kind, Tree};
 use meshdrive_core::path::{DrivePath, PathError};
 use meshdrive_platform::{escape_name, unescape_name};
 
@@ -55,9 +55,14 @@ impl Roots {
             .try_fold(Key::new(), |key, name| Some(join_key(&key, &unescape_name(name)?)))
     }
 
-    /// Returns whether `key` is left alone on both sides.
+    /// Returns whether an entry of `kind` at `key` is neither saved nor fetched.
+    pub fn is_ignored(&self, key: &str, kind: Kind) -> bool {
+        self.is_excluded(key) || kind != Kind::Directory && classify_ignored_file(key).is_some()
+    }
+
+    /// Returns whether `key` is left alone on both sides, whatever kind of entry it is.
     pub fn is_excluded(&self, key: &str) -> bool {
         let is_listed = |key: &str| self.excluded_keys.iter().any(|excluded| excluded == key);
-        is_local_only(split_key(key).1) || iterate_ancestors(key).chain([key]).any(is_listed)
+        iterate_ancestors(key).chain([key]).any(|key| is_listed(key) || is_reserved_name(split_key(key).1))
     }
 }

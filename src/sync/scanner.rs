@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use meshdrive_client::lock_files::LockName;
 use meshdrive_client::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
 use meshdrive_client::sync::{Identity, Kind, LocalEntry, Stamp, Tree};
 use meshdrive_platform::{LocalKind, escape_name, get_path_status, unescape_name};
 
 use super::exclusions::Exclusions;
+use super::ignored_files::IgnoredFiles;
 use super::local_entries::{inspect_path, is_missing, read_stamp};
 use super::roots::{Roots, get_name};
 use crate::transfer::local_tree::list_drive_mount_points;
@@ -29,7 +29,7 @@ pub struct Scanner {
     secrets: Arc<Secrets>,
     pub exclusions: Exclusions,
     mount_points: Vec<PathBuf>,
-    lock_keys: BTreeSet<Key>,
+    pub ignored: IgnoredFiles,
     /// The directories in which a scan has seen a temporary file.
     partial_directories: BTreeSet<PathBuf>,
     /// The entries that cannot be saved, with the reason.
@@ -45,14 +45,14 @@ fn is_local_directory(tree: &Tree, key: &str) -> bool {
 }
 
 impl Scanner {
-    pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>, exclusions: Exclusions) -> Self {
-        let (mount_points, lock_keys, partial_directories, problems, skipped_paths, changed_keys) = Default::default();
+    pub fn new(roots: Arc<Roots>, secrets: Arc<Secrets>, exclusions: Exclusions, ignored: IgnoredFiles) -> Self {
+        let (mount_points, partial_directories, problems, skipped_paths, changed_keys) = Default::default();
         Self {
             roots,
             secrets,
             exclusions,
             mount_points,
-            lock_keys,
+            ignored,
             partial_directories,
             problems,
             skipped_paths,
@@ -64,6 +64,24 @@ impl Scanner {
     pub fn scan_tree(&mut self, tree: &mut Tree) -> io::Result<()> {
         self.mount_points = list_drive_mount_points();
         self.scan_directory(tree, "", &self.roots.local.clone(), Depth::AllDirectories)
+    }
+
+    /// Scans again after the file system has assigned new numbers, with only the current ones of the excluded entries that
+    /// are at their paths. Any other entry may have one of their old numbers.
+    pub fn renumber_exclusions(&mut self, tree: &mut Tree) {
+        if self.roots.excluded_keys.is_empty() {
+            return;
+        }
+        let old_identities = self.exclusions.identities.clone();
+        self.exclusions.identities.values_mut().for_each(Vec::clear);
+        self.scan_tree(tree).ok();
+        for (identities, old_identities) in self.exclusions.identities.values_mut().zip(old_identities.into_values()) {
+            if identities.is_empty() {
+                *identities = old_identities;
+            }
+        }
+        self.exclusions.is_changed = true;
+        self.scan_tree(tree).ok();
     }
 
     /// Deletes the temporary files that a kill, or a rename of their directory, has left. No job may be running.
@@ -116,13 +134,12 @@ impl Scanner {
             [node.local.as_ref().map(|local| &local.name), node.record.as_ref().map(|record| &record.remote.name)];
         if self.roots.is_excluded(&key) {
             self.exclusions.record_entry(&key, &path);
-            self.lock_keys.remove(&key);
-            if LockName::parse(split_key(&key).1).is_some() && path.symlink_metadata().is_ok() {
-                self.lock_keys.insert(key);
-            }
         } else if self.problems.contains_key(&key) || known_names.into_iter().flatten().any(|known| known != name) {
             // Only the directory shows which spellings exist.
             self.rescan_directory(tree, parent);
+        } else if self.ignored.observe_entry(&key, &path) {
+            self.exclusions.record_entry(&key, &path);
+            self.set_entry(tree, key, None);
         } else {
             self.observe_entry(tree, key, name, &path, depth);
         }
@@ -148,7 +165,7 @@ impl Scanner {
         }
         self.exclusions.record_directory(directory, path);
         let is_child = |key: &Key| split_key(key).0 == directory;
-        self.lock_keys.extract_if(get_descendant_range(directory), is_child).for_each(drop);
+        self.ignored.remove_files(directory, is_child);
         self.problems.extract_if(get_descendant_range(directory), |key, _| is_child(key)).for_each(drop);
         self.skipped_paths.extract_if(get_descendant_range(directory), |key, _| is_child(key)).for_each(drop);
         let mut spellings = BTreeMap::<Key, Vec<String>>::new();
@@ -161,10 +178,8 @@ impl Scanner {
             };
             let key = join_key(directory, &name);
             self.exclusions.record_entry(&key, &path.join(&local_name));
-            if !self.roots.is_excluded(&key) {
+            if !self.roots.is_excluded(&key) && !self.ignored.observe_entry(&key, &path.join(&local_name)) {
                 spellings.entry(key).or_default().push(name);
-            } else if LockName::parse(split_key(&key).1).is_some() {
-                self.lock_keys.insert(key);
             }
         }
         for key in tree.list_children(directory).into_iter().filter(|key| !spellings.contains_key(key)) {
@@ -230,7 +245,7 @@ impl Scanner {
         if tree.get_node(&key).local == entry {
             return false;
         }
-        self.lock_keys.extract_if(get_descendant_range(&key), |_| true).for_each(drop);
+        self.ignored.remove_files(&key, |_| true);
         self.problems.extract_if(get_descendant_range(&key), |_, _| true).for_each(drop);
         self.skipped_paths.extract_if(get_descendant_range(&key), |_, _| true).for_each(drop);
         tree.set_local(&key, entry);
@@ -240,7 +255,9 @@ impl Scanner {
 
     /// Returns the entries that cannot be saved because of their name, or of that of a directory above them.
     pub fn list_skipped_files(&self) -> Vec<Identity> {
-        let (mut paths, mut identities) = (Vec::from_iter(self.skipped_paths.values().flatten().cloned()), Vec::new());
+        let ignored_paths = self.ignored.files.values().map(|file| &file.path);
+        let (mut paths, mut identities) =
+            (Vec::from_iter(self.skipped_paths.values().flatten().chain(ignored_paths).cloned()), Vec::new());
         while let Some(path) = paths.pop() {
             identities.extend(read_stamp(&path).map(|stamp| stamp.identity));
             if !path.is_symlink() {
@@ -248,16 +265,5 @@ impl Scanner {
             }
         }
         identities
-    }
-
-    /// Returns the files that have a program's lock file beside them.
-    pub fn list_locked_documents(&self, tree: &Tree) -> BTreeSet<Key> {
-        let list_documents = |lock_key: &Key| {
-            let (directory, name) = split_key(lock_key);
-            let (lock, mut keys) = (LockName::parse(name), tree.list_children(directory));
-            keys.retain(|key| lock.is_some_and(|lock| lock.locks_document(split_key(key).1)));
-            keys
-        };
-        self.lock_keys.iter().flat_map(list_documents).collect()
     }
 }

@@ -36,7 +36,9 @@ const SCHEMA: &str = "
     DELETE FROM removed_files WHERE time < unixepoch('now', '-30 days');
     CREATE TABLE IF NOT EXISTS removed_records (key TEXT PRIMARY KEY, record TEXT NOT NULL, time INTEGER NOT NULL);
     DELETE FROM removed_records WHERE time < unixepoch('now', '-30 days');
+    CREATE TABLE IF NOT EXISTS revoked_locks (id INTEGER PRIMARY KEY, times TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS root_state (id INTEGER PRIMARY KEY, state TEXT NOT NULL)";
+pub const PROCESS_LOCK_NAME: &str = "process.lock";
 const ANSWER_FILE_NAME: &str = "answer";
 const TEMPORARY_DIRECTORY_NAME: &str = "temporary";
 
@@ -108,7 +110,7 @@ impl Store {
     pub fn open(directory: &Path) -> Result<Option<Self>> {
         let describe_failure = || format!("cannot open the synchronization state in {}", directory.display());
         create_private_directory(directory).with_context(describe_failure)?;
-        let lock_file = File::create(directory.join("process.lock")).with_context(describe_failure)?;
+        let lock_file = File::create(directory.join(PROCESS_LOCK_NAME)).with_context(describe_failure)?;
         match try_lock_file(&lock_file) {
             Err(TryLockError::WouldBlock) => return Ok(None),
             result => result.with_context(describe_failure)?,
@@ -181,15 +183,25 @@ impl Store {
         Ok(text.optional()?.map(|text| serde_json::from_str(&text)).transpose()?.unwrap_or_default())
     }
 
+    fn save_value(&self, statement: &str, value: &impl Serialize) -> Result<()> {
+        self.connection.lock().execute(statement, [serde_json::to_string(value)?])?;
+        Ok(())
+    }
+
     pub fn load_exclusions(&self) -> Result<BTreeMap<Key, Vec<Identity>>> {
         self.load_value("SELECT identities FROM exclusions", [])
     }
 
     pub fn save_exclusions(&self, identities: &BTreeMap<Key, Vec<Identity>>) -> Result<()> {
-        self.connection
-            .lock()
-            .execute("REPLACE INTO exclusions VALUES (0, ?)", [serde_json::to_string(identities)?])?;
-        Ok(())
+        self.save_value("REPLACE INTO exclusions VALUES (0, ?)", identities)
+    }
+
+    pub fn load_revoked_locks(&self) -> Result<BTreeMap<Key, i64>> {
+        self.load_value("SELECT times FROM revoked_locks", [])
+    }
+
+    pub fn save_revoked_locks(&self, modification_times: &BTreeMap<Key, i64>) -> Result<()> {
+        self.save_value("REPLACE INTO revoked_locks VALUES (0, ?)", modification_times)
     }
 
     pub fn load_root_state(&self) -> Result<RootState> {
@@ -197,8 +209,7 @@ impl Store {
     }
 
     pub fn save_root_state(&self, state: &RootState) -> Result<()> {
-        self.connection.lock().execute("REPLACE INTO root_state VALUES (0, ?)", [serde_json::to_string(state)?])?;
-        Ok(())
+        self.save_value("REPLACE INTO root_state VALUES (0, ?)", state)
     }
 
     pub fn load_records(&self) -> Result<Vec<(Key, Record)>> {

@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use super::local_content::LocalContent;
 use crate::locations::get_user_directory;
 use crate::peer_selection::PeerLocation;
+use crate::text_input::decode_text;
 
 /// The start of a peer's `identity` file, in any version of its format.
 const PRIVATE_KEY_PREFIX: &[u8] = b"meshdrive-secret-";
+const RECOVERY_KEY_PREFIX: &[u8] = b"meshdrive-recovery-1:";
 /// A larger file is no copy of a key or token.
 const MAX_SECRET_BYTES: u64 = 1024;
 
@@ -23,12 +25,14 @@ pub struct Secrets {
 impl Secrets {
     pub fn load(location: &PeerLocation) -> Self {
         let user_directory = get_user_directory().ok().and_then(|directory| directory.canonicalize().ok());
-        let token = match location {
-            PeerLocation::DataDirectory(directory) => fs::read(directory.join("api-token")).ok(),
-            PeerLocation::Tcp { token, .. } => Some(token.clone().into_bytes()),
+        let tokens = match location {
+            PeerLocation::DataDirectory(directory) => {
+                ["api-token", "files-token"].iter().flat_map(|name| fs::read(directory.join(name))).collect()
+            }
+            PeerLocation::Tcp { token, .. } => vec![token.clone().into_bytes()],
         };
         let unsaved_key = user_directory.as_ref().and_then(|directory| fs::read(directory.join("unsaved.key")).ok());
-        let known_values = token.iter().chain(&unsaved_key).map(|value| trim_text(value).to_vec());
+        let known_values = tokens.iter().chain(&unsaved_key).map(|value| trim_text(value).to_vec());
         Self { known_values: known_values.filter(|value| !value.is_empty()).collect(), user_directory }
     }
 
@@ -47,8 +51,10 @@ impl Secrets {
     pub fn is_secret(&self, content: &LocalContent) -> bool {
         content.get_size() <= MAX_SECRET_BYTES
             && content.read_bytes().is_ok_and(|bytes| {
+                let bytes = decode_text(&bytes).map_or(bytes, String::into_bytes);
                 let text = trim_text(&bytes);
-                text.starts_with(PRIVATE_KEY_PREFIX) || self.known_values.iter().any(|value| value == text)
+                [PRIVATE_KEY_PREFIX, RECOVERY_KEY_PREFIX].iter().any(|prefix| text.starts_with(prefix))
+                    || self.known_values.iter().any(|value| value == text)
             })
     }
 }

@@ -10,12 +10,12 @@ use crate::user::{BackgroundCommand, User, launch_drive};
 
 const SYNC: &str = "meshdrive sync work north";
 
-async fn start_sync(user: &User) -> Result<BackgroundCommand> {
+pub async fn start_sync(user: &User) -> Result<BackgroundCommand> {
     let process = user.spawn_command(&format!("{SYNC} > log 2> errors"))?;
     wait_for_status(user, "north is running").await.map(|()| process)
 }
 
-async fn wait_for_status(user: &User, pattern: &str) -> Result<()> {
+pub async fn wait_for_status(user: &User, pattern: &str) -> Result<()> {
     user.retry_script(&format!("meshdrive status | tee /dev/stderr | grep '{pattern}'")).await.map(drop)
 }
 

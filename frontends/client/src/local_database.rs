@@ -8,8 +8,12 @@ use meshdrive_platform::{create_private_directory, open_directory_lock};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 
+use crate::sqlite_files::Sidecar;
+
 /// How long to wait for another process that is writing to the database.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each process reads the whole write-ahead log when it opens the database.
+const MAX_LOG_BYTES: u64 = 512 << 10;
 
 /// Opens or creates the database at `path`, in a private directory, and runs the SQL statements in `schema`.
 ///
@@ -30,5 +34,34 @@ fn connect(path: &Path, schema: &str) -> rusqlite::Result<Connection> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")?;
     connection.execute_batch(schema)?;
+    // SQLite restarts the log only after a checkpoint, and forgets that when the last process exits.
+    let mut log_path = path.as_os_str().to_owned();
+    log_path.push(Sidecar::Log.get_suffix());
+    if std::fs::metadata(log_path).is_ok_and(|metadata| metadata.len() > MAX_LOG_BYTES) {
+        // While another process is in a transaction, this has no effect, and the next call repeats it.
+        connection.busy_timeout(Duration::ZERO)?;
+        connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+    }
     Ok(connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_stays_bounded_if_each_connection_commits_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state.sqlite");
+        for count in 1..=1500 {
+            let connection = open_local_database(&path, "CREATE TABLE IF NOT EXISTS rows (value)").unwrap();
+            assert_eq!(
+                connection.query_row("INSERT INTO rows VALUES (0) RETURNING rowid", [], |row| row.get(0)),
+                Ok(count)
+            );
+            drop(connection);
+            assert!(path.with_extension("sqlite-wal").metadata().unwrap().len() < 2 * MAX_LOG_BYTES, "{count} commits");
+        }
+    }
 }

@@ -16,7 +16,7 @@ mod windows;
 
 pub use file_status::{FileStatus, LocalKind};
 pub use names::{escape_name, unescape_name};
-pub use open_state::{OpenBlocker, OpenState, get_open_state};
+pub use open_state::OpenBlocker;
 #[cfg(unix)]
 pub use unix::*;
 #[cfg(windows)]
@@ -27,6 +27,9 @@ pub const HAS_MODES: bool = cfg!(unix);
 
 /// Whether a deleted file keeps its name until every handle is closed, even one that only reads its metadata.
 pub const HAS_DEFERRED_DELETION: bool = cfg!(windows);
+
+/// Whether [`open_without_access_time`] differs from an ordinary open.
+pub const CAN_PRESERVE_ACCESS_TIME: bool = cfg!(target_os = "linux");
 
 /// Returns whether a watch goes on reporting the changes in a renamed directory under its old name, as Wine's does.
 pub fn keeps_old_names_in_watches() -> bool {

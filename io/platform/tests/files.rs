@@ -27,14 +27,42 @@ fn read_files(paths: &[PathBuf; 3]) -> [String; 3] {
 #[test]
 fn open_state_follows_other_handles() {
     let (_root, [path, _, missing_path]) = create_files();
-    assert_eq!(get_open_state(&path).unwrap(), OpenState::Closed);
+    let path = path.canonicalize().unwrap();
+    let read_state = || {
+        let is_open = block_opens(&path).unwrap().is_open;
+        [is_any_file_open(&[&path]), is_open, is_open_for_writing(&path).unwrap()]
+    };
+    assert_eq!(read_state(), [false; 3]);
     let reader = File::open(&path).unwrap();
-    assert_eq!(get_open_state(&path).unwrap(), OpenState::OpenForReading);
+    assert_eq!(read_state(), [true, true, false]);
     let writer = File::options().append(true).open(&path).unwrap();
-    assert_eq!(get_open_state(&path).unwrap(), OpenState::OpenForWriting);
+    assert_eq!(read_state(), [true; 3]);
     drop((reader, writer));
-    assert_eq!(get_open_state(&path).unwrap(), OpenState::Closed);
-    assert_eq!(get_open_state(&missing_path).unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(read_state(), [false; 3]);
+    assert_eq!(is_open_for_writing(&missing_path).unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+#[cfg(unix)]
+#[test]
+fn queries_fail_no_nonblocking_reader() {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    let (_root, [path, ..]) = create_files();
+    std::thread::scope(|scope| {
+        let queries = scope.spawn(|| (0..20_000).all(|_| !is_open_for_writing(&path).unwrap()));
+        while !queries.is_finished() {
+            File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&path).unwrap();
+        }
+        assert!(queries.join().unwrap());
+    });
+}
+
+#[test]
+fn copy_of_access_leaves_both_files_usable() {
+    let (_root, paths) = create_files();
+    copy_access(&paths[0], &paths[1], 0o640).unwrap();
+    assert_eq!(get_path_status(&paths[1]).unwrap().mode, HAS_MODES.then_some(0o640));
+    assert_eq!(read_files(&paths), ["0", "1", ""]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use meshdrive_client::is_outage;
 use meshdrive_client::sync::keys::Key;
 use meshdrive_client::sync::{Action, Kind, Node, Update, add_replaced_version};
@@ -17,6 +17,7 @@ use crate::sync::Part;
 use crate::sync::ancestors::Ancestor;
 use crate::sync::delays::RetryPolicy;
 use crate::sync::executor::{Effects, Interruption, recover_database};
+use crate::sync::lease_holders::is_copy_of_marked_file;
 use crate::sync::local_entries::{is_missing, read_accessed_ns};
 use crate::sync::remote::wait_for_recovery;
 use crate::sync::scanner::Depth;
@@ -25,7 +26,12 @@ use crate::sync::scanner::Depth;
 const MAX_INTERACTIVE_ACTION_COUNT: usize = 16;
 const MAX_INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
-const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
+const MAX_IGNORED_FILE_DELAY: Duration = Duration::from_secs(30);
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(300);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(4);
+const FIRST_FAILURE_DELAY: Duration = Duration::from_secs(1);
+/// After this many attempts that a local change seemed to interrupt, none of which a scan has found, the action has failed.
+const MAX_REPETITION_COUNT: u32 = 5;
 /// How often a single pass tries an action whose files keep changing.
 const SINGLE_PASS_ATTEMPT_COUNT: u32 = 8;
 
@@ -60,10 +66,16 @@ fn classify_error(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref::<io::Error>() {
         Some(cause) if is_sharing_violation(cause) => Interruption::OpenFile.into(),
         Some(cause) if is_missing(cause) || cause.kind() == io::ErrorKind::AlreadyExists => {
-            Interruption::LocalChange.into()
+            error.context(Interruption::LocalChange)
         }
         _ => error,
     }
+}
+
+/// Describes an [`Interruption::LocalChange`] that recurs although nothing changes.
+fn describe_recurring_error(error: &anyhow::Error) -> anyhow::Error {
+    let cause = error.downcast_ref::<io::Error>().map(|cause| format!(": {cause}")).unwrap_or_default();
+    anyhow!("the local file system rejects its name, or has another entry under it{cause}")
 }
 
 impl Engine {
@@ -176,11 +188,12 @@ impl Engine {
     }
 
     pub(super) fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) -> Result<()> {
-        match result {
+        let error = match result {
             Ok(Effects { updates, notices, created_paths }) => {
                 self.delays.failures.remove(&action.get_keys()[0]);
-                for update in updates {
-                    if let Update::Record(key, Some(record)) = &update {
+                for mut update in updates {
+                    if let Update::Record(key, Some(record)) = &mut update {
+                        record.is_marked_read_only |= is_copy_of_marked_file(&self.tree, key, record);
                         if !key.contains('/') {
                             self.root_entry_id.get_or_insert(record.remote.file_id);
                         }
@@ -198,25 +211,35 @@ impl Engine {
                 for path in created_paths {
                     self.scanner.refresh_path(&mut self.tree, &path, Depth::AllDirectories);
                 }
+                None
             }
             Err(error) => {
                 for key in action.get_keys() {
                     self.executor.store.record_unfinished_pull(&mut self.tree, key)?;
                 }
-                self.handle_failure(&action, classify_error(error));
+                Some(classify_error(error))
             }
-        }
+        };
         for key in action.get_keys() {
             self.jobs.busy_keys.remove(key);
             self.scanner.refresh_key(&mut self.tree, key);
+        }
+        if let Some(error) = error {
+            self.handle_failure(&action, error);
         }
         self.needs_plan = true;
         Ok(())
     }
 
-    fn handle_failure(&mut self, action: &Action, error: anyhow::Error) {
+    fn handle_failure(&mut self, action: &Action, mut error: anyhow::Error) {
         tracing::debug!(?action, "{error:#}");
+        if matches!(error.downcast_ref(), Some(Interruption::LocalChange))
+            && self.delays.count_repetitions(&self.tree, action.get_keys()) >= MAX_REPETITION_COUNT
+        {
+            error = describe_recurring_error(&error);
+        }
         let (max_delay, is_transient) = match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(Interruption::IgnoredFile(_)), _) => (MAX_IGNORED_FILE_DELAY, false),
             (Some(interruption), _) => {
                 if let Interruption::RemoteChange(updates) = interruption {
                     updates.iter().for_each(|update| self.tree.apply_update(update.clone()));
@@ -231,7 +254,13 @@ impl Engine {
             (true, true) => SINGLE_PASS_ATTEMPT_COUNT,
             (true, false) => 1,
         };
-        self.delays.record_failure(action.get_keys(), error, RetryPolicy { max_attempt_count, max_delay });
+        let first_delay = if max_delay > MAX_REFUSAL_DELAY { FIRST_FAILURE_DELAY } else { FIRST_RETRY_DELAY };
+        self.delays.record_failure(
+            &self.tree,
+            action.get_keys(),
+            error,
+            RetryPolicy { max_attempt_count, first_delay, max_delay },
+        );
         self.needs_plan = true;
     }
 

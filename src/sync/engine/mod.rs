@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meshdrive_client::sync::keys::Key;
+use meshdrive_client::sync::names::list_unit_keys;
 use meshdrive_client::sync::{Schedule, Tree, Update, plan_actions, postpone_moved_deletions};
 use meshdrive_core::interface::{Administration, DriveError, FileId, Status, SyncStatus};
 use tokio::sync::{Notify, mpsc, watch};
@@ -25,6 +26,7 @@ use super::delays::Delays;
 use super::exclusions::Exclusions;
 use super::executor::{Executor, recover_local_move};
 use super::held_leases::HeldLeases;
+use super::ignored_files::IgnoredFiles;
 use super::lease_holders::LeaseHolders;
 use super::remote::follow_drive;
 use super::report::forward_status;
@@ -81,6 +83,8 @@ pub struct Engine {
     lease_holders: LeaseHolders,
     /// The files with a lock file beside them.
     locked_keys: BTreeSet<Key>,
+    /// The files that stay on the drive, because the user has given them a name that is not saved.
+    unsaved_rename_keys: BTreeSet<Key>,
     /// The last failure of the peer or the drive, until something succeeds.
     outage: Option<DriveError>,
     needs_plan: bool,
@@ -97,8 +101,9 @@ impl Engine {
         let SyncOptions { history_id, roots, is_single_pass, answer, job_count } = options;
         let (roots, secrets) = (Arc::new(roots), Arc::new(Secrets::load(&session.location)));
         let (drive, timeout, records) = (session.drive.clone(), session.timeout, store.load_records()?);
-        let excluded_keys =
-            Vec::from_iter(records.iter().map(|(key, _)| key).filter(|key| roots.is_excluded(key)).cloned());
+        let excluded_records = records.iter().filter(|(key, record)| roots.is_ignored(key, record.remote.kind));
+        let excluded_keys = Vec::from_iter(excluded_records.map(|(key, _)| key.clone()));
+        let ignored = IgnoredFiles { revoked_locks: store.load_revoked_locks()?, ..IgnoredFiles::default() };
         let root_entry_id = records.iter().find(|(key, _)| !key.contains('/')).map(|(_, record)| record.remote.file_id);
         let exclusions = Exclusions::new(&roots.excluded_keys, store.load_exclusions()?);
         let mut tree = Tree::new(records);
@@ -114,7 +119,7 @@ impl Engine {
             format: session.format,
             tree,
             root_entry_id,
-            scanner: Scanner::new(roots.clone(), secrets.clone(), exclusions),
+            scanner: Scanner::new(roots.clone(), secrets.clone(), exclusions, ignored),
             watcher: None,
             mounts: Vec::new(),
             change_signal: Arc::default(),
@@ -127,6 +132,7 @@ impl Engine {
             held_leases: HeldLeases::new(drive.clone(), roots.clone(), timeout),
             lease_holders: LeaseHolders::new(drive.clone(), roots.clone(), peer.peer, timeout),
             locked_keys: BTreeSet::new(),
+            unsaved_rename_keys: BTreeSet::new(),
             outage: None,
             needs_plan: true,
             needs_report: true,
@@ -214,10 +220,21 @@ impl Engine {
         }
         self.poll_answer();
         if !self.is_single_pass && self.next_scan_time.is_some() {
+            for key in self.held_leases.take_revoked_keys().iter().flat_map(|key| list_unit_keys(key)) {
+                self.scanner.ignored.revoke_locks(&key);
+                self.locked_keys.remove(&key);
+                self.needs_plan = true;
+            }
             let is_being_saved = |key: &str| self.jobs.busy_keys.contains(key) || self.delays.is_changing(key);
-            let open_paths = self.watcher.iter().flat_map(Watcher::take_open_paths);
+            let open_paths = self.watcher.iter().flat_map(Watcher::take_opened_paths);
             self.held_leases.candidate_keys.extend(open_paths.filter_map(|path| self.roots.find_local_key(&path)));
-            self.held_leases.update_leases(&self.tree, self.root_entry_id, &self.locked_keys, is_being_saved);
+            self.held_leases.update_leases(
+                &self.tree,
+                self.root_entry_id,
+                &self.locked_keys,
+                self.watcher.as_ref(),
+                is_being_saved,
+            );
             self.record_loaded_documents();
             self.lease_holders.start_due_queries(&self.tree);
             self.retry_unavailable_files();
@@ -250,6 +267,10 @@ impl Engine {
 
     fn plan_jobs(&mut self) -> Result<()> {
         self.observe_local_changes();
+        self.adopt_file_numbers()?;
+        if std::mem::take(&mut self.scanner.ignored.has_changed_revocations) {
+            self.executor.store.save_revoked_locks(&self.scanner.ignored.revoked_locks)?;
+        }
         if std::mem::take(&mut self.scanner.exclusions.is_changed) {
             self.executor.store.save_exclusions(&self.scanner.exclusions.identities)?;
         }
@@ -265,8 +286,11 @@ impl Engine {
             let is_delayed = |key: &str| self.delays.is_delayed(key, now);
             let mut plan =
                 plan_actions(&self.tree, &Schedule { busy_keys: &self.jobs.busy_keys, is_delayed: &is_delayed });
-            if !self.scanner.problems.is_empty() {
-                postpone_moved_deletions(&self.tree, &mut plan.actions, || self.scanner.list_skipped_files());
+            self.unsaved_rename_keys.clear();
+            if !self.scanner.problems.is_empty() || !self.scanner.ignored.files.is_empty() {
+                let keys =
+                    postpone_moved_deletions(&self.tree, &mut plan.actions, || self.scanner.list_skipped_files());
+                self.unsaved_rename_keys.extend(keys);
             }
             self.apply_pauses(&mut plan)?;
             self.queue_jobs(plan.actions);

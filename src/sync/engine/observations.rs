@@ -192,9 +192,12 @@ impl Engine {
         }
         for (path, depth) in paths.iter().flatten() {
             self.scanner.refresh_path(&mut self.tree, path, *depth);
-            self.roots
-                .find_local_key(path)
-                .inspect(|key| self.delays.reset_backoff(key, anyhow::Error::is::<Interruption>));
+            if let Some(key) = self.roots.find_local_key(path) {
+                self.delays.reset_backoff(&key, anyhow::Error::is::<Interruption>);
+                let is_kept_directory =
+                    |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Interruption::IgnoredFile(_)));
+                iterate_ancestors(&key).for_each(|key| self.delays.reset_backoff(key, is_kept_directory));
+            }
         }
         self.scanner.refresh_hard_links(&mut self.tree, paths.iter().flat_map(BTreeMap::keys));
         // It comes last, so that no observation of a directory that has been unmounted meanwhile is used.
@@ -202,11 +205,16 @@ impl Engine {
         for key in std::mem::take(&mut self.scanner.changed_keys) {
             if self.tree.get_node(&key).has_local_change() && !self.is_single_pass {
                 self.held_leases.candidate_keys.insert(key.clone());
+                // The change of a busy file may be this process's fetch.
+                if !self.jobs.busy_keys.contains(&key) {
+                    self.held_leases.reinstate_lease(&key);
+                    self.scanner.ignored.reinstate_locks(&key);
+                }
                 self.delays.reset_backoff(&key, |_| true);
             }
             self.delays.record_local_change(&self.tree, key);
         }
-        self.locked_keys = self.scanner.list_locked_documents(&self.tree);
+        self.locked_keys = self.scanner.ignored.list_locked_documents(&self.tree);
         self.record_loaded_documents();
     }
 
@@ -233,8 +241,15 @@ impl Engine {
                 self.needs_report |= self.outage.replace(error).is_none();
                 self.listings = Listings::default();
             }
-            RemoteEvent::Version(info) => {
+            RemoteEvent::Version(mut info) => {
                 let Some(key) = self.roots.find_key(&info.path) else { return };
+                if self.roots.is_ignored(&key, info.kind.into()) {
+                    // The file counts as absent, which matters only if it has replaced a directory.
+                    if self.tree.get_node(&key).remote.is_none() {
+                        return;
+                    }
+                    info.deleted = true;
+                }
                 if self.lease_holders.holders.contains_key(&key) {
                     self.lease_holders.request_query(key.clone());
                 }
@@ -345,7 +360,7 @@ impl Engine {
                 return Ok(());
             }
         };
-        entries.retain(|entry| !self.roots.is_excluded(&join_key(&key, &entry.name)));
+        entries.retain(|entry| !self.roots.is_ignored(&join_key(&key, &entry.name), entry.kind.into()));
         for entry in entries.iter().filter(|entry| entry.lease_member.is_some()) {
             self.lease_holders.request_query(join_key(&key, &entry.name));
         }

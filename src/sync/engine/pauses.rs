@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Identity, MassChangeGuard, Node, Plan, Update};
+use meshdrive_client::sync::{Identity, MassChangeGuard, Node, Plan, Update, is_renumbered_root, renumber_records};
 use meshdrive_core::interface::DriveError;
 
 use super::Engine;
@@ -87,6 +87,28 @@ impl Engine {
         let nodes = self.tree.iterate_descendants(directory).filter(|(_, node)| node.record.is_some());
         let keys = Vec::from_iter(nodes.map(|(key, _)| key.clone()));
         keys.into_iter().for_each(|key| self.tree.apply_update(Update::Record(key, None)));
+    }
+
+    /// Keeps the records if the file system has assigned new numbers to the same directory and files.
+    pub(super) fn adopt_file_numbers(&mut self) -> Result<()> {
+        // Elsewhere a copy can have the creation time and the change time of its original.
+        let is_comparable = cfg!(target_os = "linux") && self.next_scan_time.is_some();
+        let identities = self.pauses.saved_state.identity.zip(self.pauses.root_identity);
+        let Some((recorded, current)) = identities.filter(|_| is_comparable) else { return Ok(()) };
+        let is_root_renumbered = recorded != current;
+        if is_root_renumbered && !is_renumbered_root(&self.tree, recorded, current) {
+            return Ok(());
+        }
+        let list_updates = |engine: &Self| renumber_records(&engine.tree, is_root_renumbered, &engine.jobs.busy_keys);
+        if is_root_renumbered || !list_updates(self).is_empty() {
+            self.cancel_queued_jobs();
+            self.scanner.renumber_exclusions(&mut self.tree);
+            list_updates(self).into_iter().for_each(|update| self.tree.apply_update(update));
+            self.pauses.saved_state.identity = Some(current);
+            self.executor.store.save_records(&mut self.tree)?;
+            self.executor.store.save_root_state(&self.pauses.saved_state)?;
+        }
+        Ok(())
     }
 
     /// Removes the records of each mount point that has another file system, or none if the user has answered, so that

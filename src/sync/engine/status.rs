@@ -4,18 +4,24 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow};
 use meshdrive_client::is_outage;
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::names::list_unit_keys;
+use meshdrive_client::sync::keys::{Key, split_key};
+use meshdrive_client::sync::names::{IgnoredKind, list_unit_keys};
 use meshdrive_client::sync::{Kind, Node};
 use meshdrive_core::interface::{DriveError, MAX_SYNC_FILE_COUNT, SyncFile, SyncFileState, SyncStatus};
+use meshdrive_platform::unescape_name;
 
 use super::Engine;
 use crate::failure::Failures;
 use crate::sync::executor::Interruption;
+use crate::sync::ignored_files::IgnoredFile;
 use crate::sync::report::format_counts;
 use crate::terminal::print_diagnostic;
 
 const UNAVAILABLE_DETAIL: &str = "the drive cannot provide its newest version now";
+const UNSAVED_RENAME_DETAIL: &str =
+    "it has a new name that is not saved, so it stays on the drive until you rename or delete that file";
+/// The note of a single pass names this many ignored files.
+const MAX_NOTED_FILE_COUNT: usize = 10;
 /// Keeps a report below the API's limit for a JSON body, also if every character is escaped.
 const MAX_LISTED_BYTES: usize = 256 << 10;
 
@@ -61,6 +67,8 @@ impl Engine {
             (if is_transient(error) { SyncFileState::Pending } else { SyncFileState::Failed }, format!("{error:#}"))
         } else if self.tree.get_conflict_keys().contains(key) {
             (SyncFileState::Conflict, "a refused edit; merge it into the file beside it, then delete it".to_owned())
+        } else if self.unsaved_rename_keys.contains(key) {
+            (SyncFileState::Pending, UNSAVED_RENAME_DETAIL.to_owned())
         } else if node.match_kind(Kind::Blocked)[2] {
             (SyncFileState::Pending, UNAVAILABLE_DETAIL.to_owned())
         } else {
@@ -71,6 +79,19 @@ impl Engine {
         };
         let path = self.roots.get_remote_path(&self.tree, key).ok()?;
         Some(SyncFile { path, state, member: holder.map(|holder| holder.member.clone()), detail })
+    }
+
+    fn describe_ignored_file(&self, key: &Key, file: &IgnoredFile) -> Option<SyncFile> {
+        let detail = match file.kind {
+            IgnoredKind::Lock if self.scanner.ignored.is_active_lock(key) => {
+                "a lock file, which holds its document's lease; delete it if no program has that open"
+            }
+            IgnoredKind::Lock => "an abandoned lock file; you can delete it",
+            _ => "it has the name of a temporary file; rename it to save it",
+        };
+        let directory = self.roots.get_remote_path(&self.tree, split_key(key).0).ok()?;
+        let path = directory.join(&unescape_name(file.path.file_name()?)?).ok()?;
+        Some(SyncFile { path, state: SyncFileState::Ignored, member: None, detail: detail.to_owned() })
     }
 
     pub fn build_status(&self) -> SyncStatus {
@@ -85,11 +106,13 @@ impl Engine {
             .chain(self.lease_holders.holders.keys())
             .chain(self.tree.get_conflict_keys()))
         .chain(pending_nodes.iter().map(|(key, _)| *key));
-        let files =
-            keys.filter(|key| listed_keys.insert(*key)).filter_map(|key| self.describe_file(key)).take_while(|file| {
-                listed_bytes += file.path.as_str().len() + file.detail.len();
-                listed_bytes <= MAX_LISTED_BYTES
-            });
+        let ignored_files =
+            self.scanner.ignored.files.iter().filter_map(|(key, file)| self.describe_ignored_file(key, file));
+        let files = keys.filter(|key| listed_keys.insert(*key)).filter_map(|key| self.describe_file(key));
+        let files = files.chain(ignored_files).take_while(|file| {
+            listed_bytes += file.path.as_str().len() + file.detail.len();
+            listed_bytes <= MAX_LISTED_BYTES
+        });
         SyncStatus {
             id: self.id.clone(),
             local_path: self.roots.local.display().to_string(),
@@ -124,9 +147,28 @@ impl Engine {
         }
     }
 
+    fn print_ignored_files(&self) {
+        for key in &self.unsaved_rename_keys {
+            print_diagnostic(format!(
+                "note: {} is pending: {UNSAVED_RENAME_DETAIL}",
+                self.roots.get_local_path(&self.tree, key).display()
+            ));
+        }
+        let paths = Vec::from_iter(self.scanner.ignored.files.values().map(|file| file.path.display()));
+        for path in paths.iter().take(MAX_NOTED_FILE_COUNT) {
+            print_diagnostic(format!(
+                "note: {path} is not saved, because it has the name of a temporary file or a lock file"
+            ));
+        }
+        if paths.len() > MAX_NOTED_FILE_COUNT {
+            print_diagnostic(format!("note: nor are {} more such files", paths.len() - MAX_NOTED_FILE_COUNT));
+        }
+    }
+
     /// Prints what a single pass has left undone, and fails with the highest exit code of that.
     pub fn report_pass(mut self) -> Result<()> {
         let status = SyncStatus { running: false, ..self.build_status() };
+        self.print_ignored_files();
         let mut errors =
             Vec::from_iter(self.scanner.problems.iter().map(|(key, problem)| (key.clone(), anyhow!(problem.clone()))));
         let unavailable_nodes = self.tree.iterate_unsettled().filter(|(_, node)| node.match_kind(Kind::Blocked)[2]);

@@ -11,6 +11,7 @@ use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use meshdrive_client::compression::GZIP_MAGIC;
 use meshdrive_client::shapefile::PART_COUNT;
+use meshdrive_client::sync::names::is_git_state;
 use meshdrive_client::sync::{Kind, Record, ReplacedVersion, VersionUsage, add_replaced_version};
 use meshdrive_client::{ConflictCopy, Verdict};
 use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo};
@@ -66,7 +67,7 @@ impl Executor {
     fn list_older_versions(&self, part: &Part, record: &Record) -> Result<Vec<ReplacedVersion>> {
         let mut versions = self.store.load_removed_versions(&part.key)?;
         record.replaced_versions.iter().for_each(|version| add_replaced_version(&mut versions, version.clone()));
-        versions.retain(|version| version.hash != record.hash);
+        versions.retain(|version| version.hash != record.hash && !is_git_state(&part.key));
         Ok(versions)
     }
 

@@ -1,6 +1,5 @@
 //! The actions that transfer no content: renames, and changes of directories.
 
-use std::io::ErrorKind;
 use std::{fs, slice};
 
 use anyhow::{Context, Result, ensure};
@@ -79,7 +78,11 @@ impl Executor {
         let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
         let moved = retry_write(options, |options| self.drive.move_entry(request.clone(), options)).await?;
         // If a colleague's version was moved, the local file still rests on the older one.
-        let base = if from.node.has_remote_change() { record.remote.clone() } else { moved.clone().into() };
+        let base = if from.node.has_remote_version() {
+            record.remote.clone()
+        } else {
+            record.follow_rename(moved.clone().into())
+        };
         let remote = RemoteEntry { name: to.get_name().to_owned(), ..base };
         let mut updates = move_records(&from.key, &to.key, Record { remote, ..record.clone() });
         updates.extend([to.create_observation(Some(moved)), from.create_observation(None)]);
@@ -164,26 +167,6 @@ impl Executor {
             }
         };
         effects.updates.push(Update::Record(part.key.clone(), Some(Record { stamp, ..part.rebase_record(remote) })));
-        Ok(effects)
-    }
-
-    pub(super) async fn remove_directory(&self, part: &Part) -> Result<Effects> {
-        let mut effects = remove_record(part);
-        check_local_parts(slice::from_ref(part), Sharing::Readers)?;
-        if part.node.match_kind(Kind::Directory)[0] {
-            self.confirm_version(part, Consistency::Latest).await?;
-            self.confirm_ancestor(part).await?;
-            match fs::remove_dir(&part.local_path) {
-                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
-                result => result?,
-            }
-        } else {
-            let remove = |options| self.drive.remove_directory(&part.remote_path, options);
-            match retry_write(self.create_write_options(part), remove).await {
-                Err(DriveError::PathConflict(_)) => {}
-                result => effects.updates.push(part.create_observation(Some(result?))),
-            }
-        }
         Ok(effects)
     }
 }

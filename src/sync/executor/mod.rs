@@ -3,6 +3,7 @@
 mod conflict_copies;
 mod databases;
 mod destinations;
+mod directories;
 mod entries;
 mod pull;
 mod push;
@@ -37,6 +38,8 @@ pub enum Interruption {
     LocalChange,
     RemoteChange(Vec<Update>),
     OpenFile,
+    /// A deleted directory still has the file with this name, which is not synchronized.
+    IgnoredFile(String),
 }
 
 impl fmt::Display for Interruption {
@@ -45,6 +48,9 @@ impl fmt::Display for Interruption {
             Self::LocalChange => "it is being changed",
             Self::RemoteChange(_) => "it is being changed on the drive",
             Self::OpenFile => "a program has it open",
+            Self::IgnoredFile(name) => {
+                return write!(formatter, "it was deleted on one side, and stays on the other while it has {name:?}");
+            }
         })
     }
 }

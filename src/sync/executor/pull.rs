@@ -8,7 +8,7 @@ use meshdrive_client::sync::{
     resolve_pull,
 };
 use meshdrive_core::interface::{Consistency, FileKind, VersionInfo};
-use meshdrive_platform::{OpenState, get_open_state, get_path_status, set_mode};
+use meshdrive_platform::{CAN_PRESERVE_ACCESS_TIME, copy_access, get_path_status, is_any_file_open, set_mode};
 use tempfile::TempPath;
 
 use super::replacement::{PlacedFile, Replacement, copy_to_conflict_paths, replace_files};
@@ -85,22 +85,23 @@ impl Download<'_> {
 /// A program that reads a database or a shapefile opens further files by name, which must be of the same state.
 fn select_sharing(parts: &[Part]) -> Sharing {
     let path = &parts[0].local_path;
-    // Reading a closed file would only hide whether a program has read it.
-    let is_open_database =
-        get_open_state(path).is_ok_and(|state| state == OpenState::OpenForReading) && is_database(path);
-    if parts.len() > 1 || is_open_database { Sharing::Exclusive } else { Sharing::Readers }
+    // An ordinary read of a closed file would only hide whether a program has read it.
+    let may_read = || CAN_PRESERVE_ACCESS_TIME || is_any_file_open(&[path]);
+    if parts.len() > 1 || may_read() && is_database(path) { Sharing::Exclusive } else { Sharing::Readers }
 }
 
-/// Returns the permissions that a new version of `part` may have: other users get no access that they lack now.
-fn get_permitted_mode(part: &Part) -> u32 {
-    let local_file = part.get_local_file().filter(|local| !local.stamp.is_symlink);
-    let mode = local_file.and_then(|_| get_path_status(&part.local_path).ok()?.mode);
-    mode.map_or(u32::MAX, |mode| set_executable_bits(mode, true) | !0o077)
+/// Returns the mode of the local file of `part`, with the execute permission of `version`, and without the permissions of
+/// other users that a colleague has removed.
+fn compute_replacement_mode(part: &Part, version: &VersionInfo) -> Result<u32> {
+    let removed_bits = part.node.record.as_ref().map_or(0, |record| record.remote.mode & !version.mode & 0o077);
+    let mode = get_path_status(&part.local_path)?.mode.unwrap_or_default() & !removed_bits;
+    let is_set = is_executable(version.mode);
+    Ok(if is_executable(mode) == is_set { mode } else { set_executable_bits(mode, is_set) })
 }
 
 impl Executor {
     pub(super) async fn pull_unit(&self, parts: &[Part]) -> Result<Effects> {
-        check_local_parts(parts, select_sharing(parts))?;
+        run_blocking(parts, |parts| check_local_parts(parts, select_sharing(parts))).await?;
         let _slot =
             acquire_transfer_slot(parts.iter().filter_map(|part| Some(part.node.remote.as_ref()?.size)).sum()).await;
         // The events of a transaction's parts arrive one at a time. A second reading of all shows whether any is missing.
@@ -238,9 +239,14 @@ impl Executor {
 
     async fn fetch_version(&self, part: &Part, version: &VersionInfo) -> Result<(TempPath, ContentHash)> {
         let fetcher = Fetcher { timeout: self.timeout, progress: ProgressBar::hidden() };
-        let mode = version.mode & get_permitted_mode(part);
+        let is_replacement = !version.symlink && part.get_local_file().is_some_and(|local| !local.stamp.is_symlink);
+        // The owner's permission to read and write is not synchronized.
+        let mode = if is_replacement { 0o600 } else { version.mode | 0o600 };
         let reader = self.drive.open_version(VersionInfo { mode, ..version.clone() });
         let (path, hash, _) = fetcher.fetch_into(&reader, part.get_directory(), &part.local_path).await?;
+        if is_replacement {
+            copy_access(&part.local_path, &path, compute_replacement_mode(part, version)?)?;
+        }
         Ok((path, convert_hash(hash, version.symlink)))
     }
 

@@ -30,6 +30,7 @@ use crate::transfer::upload::SECRET_REASON;
 const FINE_TIME_STEP: Duration = Duration::from_millis(20);
 const COARSE_TIME_STEP: Duration = Duration::from_secs(2);
 const COARSE_TIME_UNIT_NS: i64 = 10_000_000;
+const OWNER_WRITE_BIT: u32 = 0o200;
 
 /// One part as it was read.
 pub(super) struct Snapshot<'a> {
@@ -67,12 +68,17 @@ impl<'a> Snapshot<'a> {
         })
     }
 
-    /// Of an existing file only the execute permission is saved: the umask and leases change the other bits.
+    /// Of an existing file only the execute permission is saved: the umask and leases change the other bits. No saved
+    /// content is read-only, because the file may be a copy of one that a lease has marked.
     fn get_new_mode(&self) -> Option<u32> {
-        let Some(record) = &self.part.node.record else { return self.content.as_ref()?.attributes.mode };
+        let Some(record) = &self.part.node.record else {
+            return Some(self.content.as_ref()?.attributes.mode? | OWNER_WRITE_BIT);
+        };
         let is_set = self.part.get_local_file()?.stamp.is_executable?;
         let is_changed = record.stamp.is_executable != Some(is_set) && is_executable(record.remote.mode) != is_set;
-        is_changed.then(|| set_executable_bits(record.remote.mode, is_set))
+        let mode = if is_changed { set_executable_bits(record.remote.mode, is_set) } else { record.remote.mode };
+        Some(if self.has_new_content() { mode | OWNER_WRITE_BIT } else { mode })
+            .filter(|mode| *mode != record.remote.mode)
     }
 
     fn create_file_set_part(&self) -> FileSetPart {

@@ -13,8 +13,8 @@ use meshdrive_client::generate_idempotency_key;
 use meshdrive_client::sync::names::strip_sidecar_suffix;
 use meshdrive_client::sync::{Kind, Stamp};
 use meshdrive_platform::{
-    OpenBlocker, block_opens, create_file, create_symlink, get_path_status, remove_file, rename_no_replace,
-    replace_file, sync_directory,
+    OpenBlocker, block_opens, copy_access, create_file, create_symlink, get_path_status, is_open_for_writing,
+    remove_file, rename_no_replace, replace_file, sync_directory,
 };
 use tempfile::TempPath;
 
@@ -61,8 +61,14 @@ fn exchange_files(new_path: Option<&Path>, path: &Path, backup_path: Option<&Pat
     }
 }
 
+/// No program opens the temporary name `path`, so a write lease on it disturbs none, and finds the readers of all users.
 fn check_displaced_file(path: &Path, expected: &Stamp, sharing: Sharing) -> Result<()> {
-    sharing.check_file(path, expected)?;
+    let is_in_use = match sharing {
+        _ if expected.is_symlink => false,
+        Sharing::Readers => is_open_for_writing(path)?,
+        Sharing::Exclusive => block_opens(path)?.is_open,
+    };
+    ensure!(!is_in_use, Interruption::OpenFile);
     ensure!(read_stamp(path)?.has_same_write(expected), Interruption::LocalChange);
     Ok(())
 }
@@ -132,6 +138,8 @@ pub fn replace_files(
     conflict_label: &str,
 ) -> Result<BTreeMap<usize, PlacedFile>> {
     let (mut exchanges, mut blockers) = (Vec::new(), Vec::<OpenBlocker>::new());
+    let is_atomic = replacements.len() == 1;
+    check_local_parts(parts, sharing)?;
     for Replacement { index, new_file } in replacements {
         let describe_file = |path: TempPath| {
             let accessed_ns = reset_access_time(&path);
@@ -139,7 +147,7 @@ pub fn replace_files(
         };
         let new_file = new_file.map(describe_file).transpose()?.map(|(placed, path)| (path, placed));
         // A program that opens a new part waits until the others are there too.
-        if let Some((path, _)) = new_file.as_ref().filter(|(_, placed)| parts.len() > 1 && !placed.stamp.is_symlink) {
+        if let Some((path, _)) = new_file.as_ref().filter(|(_, placed)| !is_atomic && !placed.stamp.is_symlink) {
             blockers.push(block_opens(path)?);
         }
         exchanges.push(Exchange {
@@ -149,7 +157,6 @@ pub fn replace_files(
             backup_path: create_temporary_path(&parts[index]),
         });
     }
-    check_local_parts(parts, sharing)?;
     let mut applied_count = 0;
     let result = exchanges.iter().try_for_each(|exchange| {
         exchange.apply_exchange(conflict_label)?;
@@ -198,9 +205,10 @@ pub fn copy_to_conflict_paths(parts: &[Part], label: &str) -> Result<Vec<PathBuf
             create_symlink(fs::read_link(&part.local_path)?.as_os_str().as_encoded_bytes(), &copy_path)?;
         } else {
             let mode = get_path_status(&part.local_path)?.mode.unwrap_or_default() | 0o600;
-            let (mut original, mut copy) = (File::open(&part.local_path)?, create_file(&copy_path, mode)?);
+            let (mut original, mut copy) = (File::open(&part.local_path)?, create_file(&copy_path, 0o600)?);
             io::copy(&mut original, &mut copy)?;
             copy.set_modified(original.metadata()?.modified()?)?;
+            copy_access(&part.local_path, &copy_path, mode)?;
             copy.sync_all()?;
         }
         copies.push((copy_path, part.get_conflict_path(label)));

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use meshdrive_client::sync::{ContentHash, Kind, Stamp};
-use meshdrive_platform::{OpenState, get_open_state};
+use meshdrive_platform::{is_any_file_open, is_open_for_writing};
 use rusqlite::{Connection, OpenFlags};
 
 use super::{Effects, Interruption};
@@ -19,27 +19,14 @@ pub enum Sharing {
     Exclusive,
 }
 
-impl Sharing {
-    /// Fails if a program that is not allowed has the file with `stamp` at `path` open.
-    pub fn check_file(self, path: &Path, stamp: &Stamp) -> Result<()> {
-        let state = if stamp.is_symlink { OpenState::Closed } else { get_open_state(path)? };
-        let is_allowed = match state {
-            OpenState::OpenForWriting => false,
-            OpenState::OpenForReading => self == Self::Readers,
-            OpenState::Closed | OpenState::Unknown => true,
-        };
-        ensure!(is_allowed, Interruption::OpenFile);
-        Ok(())
-    }
-}
-
 /// Fails unless `parts` are as the planner saw them, and are open only as `sharing` allows.
 pub fn check_local_parts(parts: &[Part], sharing: Sharing) -> Result<()> {
-    for part in parts {
-        if let Some(local) = part.get_local_file() {
-            sharing.check_file(&part.local_path, &local.stamp)?;
-        }
+    let regular_parts = parts.iter().filter(|part| part.get_local_file().is_some_and(|local| !local.stamp.is_symlink));
+    let paths = Vec::from_iter(regular_parts.map(|part| part.local_path.as_path()));
+    for path in &paths {
+        ensure!(!is_open_for_writing(path)?, Interruption::OpenFile);
     }
+    ensure!(sharing == Sharing::Readers || !is_any_file_open(&paths), Interruption::OpenFile);
     for part in parts {
         let expected = part.node.local.as_ref().map(|local| (local.kind, local.stamp));
         ensure!(

@@ -279,9 +279,13 @@ impl Node {
 
     /// Returns whether the drive has another version than the recorded one, or had one whose pull did not finish.
     pub fn has_remote_change(&self) -> bool {
+        self.has_remote_version() || self.has_unapplied_mode()
+    }
+
+    /// As [`Self::has_remote_change`], but false if only the mode of the recorded version remains to be applied.
+    pub fn has_remote_version(&self) -> bool {
         self.remote.as_ref().map(|remote| &remote.etag) != self.record.as_ref().map(|record| &record.remote.etag)
             || self.record.as_ref().is_some_and(|record| !record.replaceable_contents.is_empty())
-            || self.has_unapplied_mode()
     }
 
     /// Returns whether the drive's file has another mode than the record, as after [`Record::follow_rename`].

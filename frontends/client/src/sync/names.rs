@@ -4,34 +4,76 @@ use crate::insert_label;
 use crate::lock_files::LockName;
 use crate::shapefile::{PART_COUNT, PartName};
 use crate::sqlite_files::Sidecar;
-use crate::sync::keys::Key;
+use crate::sync::keys::{Key, split_key};
 
-/// The prefixes and suffixes of the files that editors, browsers, file managers and file systems keep for themselves.
-const TEMPORARY_PATTERNS: [(&str, &str); 11] = [
-    ("", "~"),
-    ("", ".tmp"),
-    ("", ".crdownload"),
-    ("", ".sv$"),
-    ("", ".ac$"),
-    ("#", "#"),
-    (".goutputstream-", ""),
-    (".fuse_hidden", ""),
-    (".nfs0", ""),
-    (".trash-", ""),
-    (".meshdrive-partial-", ""),
+/// The prefixes and suffixes of editors' backups and of unfinished downloads.
+const TEMPORARY_PATTERNS: [(&str, &str); 6] =
+    [("", "~"), ("", ".tmp"), ("", ".crdownload"), ("", ".sv$"), ("", ".ac$"), ("#", "#")];
+/// The prefixes of the files that a file system or a library is writing, or has deleted while they are open.
+const SYSTEM_FILE_PREFIXES: [&str; 3] = [".goutputstream-", ".fuse_hidden", ".nfs0"];
+const DIRECTORY_METADATA_NAMES: [&str; 3] = ["thumbs.db", "desktop.ini", ".ds_store"];
+const RESERVED_NAMES: [&str; 3] = ["lost+found", "$recycle.bin", "system volume information"];
+const RESERVED_PREFIXES: [&str; 2] = [".trash-", ".meshdrive-partial-"];
+/// The files and directories of a repository that only git writes, besides those such as `ORIG_HEAD` and `MERGE_MSG`.
+const GIT_STATE_NAMES: [&str; 11] = [
+    "head",
+    "refs",
+    "packed-refs",
+    "reftable",
+    "logs",
+    "objects",
+    "index",
+    "shallow",
+    "rebase-merge",
+    "rebase-apply",
+    "sequencer",
 ];
-const SYSTEM_NAMES: [&str; 6] =
-    ["thumbs.db", "desktop.ini", ".ds_store", "lost+found", "$recycle.bin", "system volume information"];
 const CONFLICT_LABEL_START: &str = " (conflict by ";
+const GIT_CONFLICT_LABEL_START: &str = ".conflict-by-";
 
-/// Returns whether an entry with `folded_name` is neither saved nor fetched.
-pub fn is_local_only(folded_name: &str) -> bool {
+/// Why a file is neither saved nor fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IgnoredKind {
+    /// It has the name of a backup or an unfinished file. A user may have chosen that name too.
+    Temporary,
+    /// It marks a document as open.
+    Lock,
+    /// A file manager keeps previews or view settings in it, which end with the directory.
+    DirectoryMetadata,
+    /// A file system, a library or git uses it during an operation.
+    System,
+}
+
+/// Returns whether a file or directory with `folded_name` belongs to the system, and is neither saved nor fetched.
+pub fn is_reserved_name(folded_name: &str) -> bool {
+    RESERVED_NAMES.contains(&folded_name) || RESERVED_PREFIXES.iter().any(|prefix| folded_name.starts_with(prefix))
+}
+
+/// Returns why a file at `key` is neither saved nor fetched, if it is not. A directory of that name is.
+pub fn classify_ignored_file(key: &str) -> Option<IgnoredKind> {
+    let name = split_key(key).1;
     let matches_pattern = |(prefix, suffix): &(&str, &str)| {
-        folded_name.strip_prefix(prefix).is_some_and(|remainder| remainder.ends_with(suffix))
+        name.strip_prefix(prefix).is_some_and(|remainder| remainder.ends_with(suffix))
     };
-    TEMPORARY_PATTERNS.iter().any(matches_pattern)
-        || SYSTEM_NAMES.contains(&folded_name)
-        || LockName::parse(folded_name).is_some_and(|lock| !lock.is_ambiguous())
+    if DIRECTORY_METADATA_NAMES.contains(&name) {
+        Some(IgnoredKind::DirectoryMetadata)
+    } else if SYSTEM_FILE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+        || key.strip_suffix(".lock").is_some_and(is_git_state)
+    {
+        Some(IgnoredKind::System)
+    } else if LockName::parse(name).is_some_and(|lock| !lock.is_ambiguous()) {
+        Some(IgnoredKind::Lock)
+    } else {
+        TEMPORARY_PATTERNS.iter().any(matches_pattern).then_some(IgnoredKind::Temporary)
+    }
+}
+
+/// Returns whether only git writes the file at `key`. It reads such a file under its lock, and keeps no copy between runs.
+pub fn is_git_state(key: &str) -> bool {
+    let is_state_name = |name: &str| {
+        GIT_STATE_NAMES.contains(&name) || ["_head", "_msg", "_editmsg"].iter().any(|end| name.ends_with(end))
+    };
+    key.split_once(".git/").is_some_and(|(_, relative_key)| relative_key.split('/').any(is_state_name))
 }
 
 /// Returns the name or key of the database, if `name` has the suffix of a SQLite sidecar.
@@ -66,9 +108,18 @@ pub fn create_conflict_name(name: &str, author_and_time: &str) -> String {
     insert_label(main_name, &format!("{CONFLICT_LABEL_START}{author_and_time})")) + &name[main_name.len()..]
 }
 
-/// Returns whether `name` is from [`create_conflict_name`].
-pub fn is_conflict_name(name: &str) -> bool {
-    name.contains(CONFLICT_LABEL_START)
+/// As [`create_conflict_name`], for a file of git. It is a valid name of a reference, so a refused commit becomes a branch.
+pub fn create_git_conflict_name(name: &str, author_and_time: &str) -> String {
+    format!(
+        "{name}{GIT_CONFLICT_LABEL_START}{}",
+        author_and_time.replace(|character: char| !character.is_alphanumeric(), "-")
+    )
+}
+
+/// Returns whether the name of `key` is that of a refused edit.
+pub fn is_conflict_key(key: &str) -> bool {
+    let name = split_key(key).1;
+    name.contains(CONFLICT_LABEL_START) || name.contains(GIT_CONFLICT_LABEL_START) && key.contains(".git/")
 }
 
 #[cfg(test)]
@@ -86,7 +137,30 @@ mod tests {
 
     #[test]
     fn only_temporary_and_lock_files_stay_local() {
-        assert!(["a.txt~", "~$a.xlsx", ".~lock.a.ods#", "a.dwl", "thumbs.db", ".a.swp"].into_iter().all(is_local_only));
-        assert!(!["cargo.lock", "a.bak", "#", "field-journal", ".gitignore"].into_iter().any(is_local_only));
+        let is_ignored = |key| classify_ignored_file(key).is_some();
+        assert!(
+            ["a.txt~", "~$a.xlsx", ".~lock.a.ods#", "a.dwl", "thumbs.db", ".a.swp", ".git/index.lock"]
+                .into_iter()
+                .all(is_ignored)
+        );
+        assert!(
+            !["cargo.lock", "a.bak", "#", "field-journal", ".gitignore", "a~/b", "index.lock"]
+                .into_iter()
+                .any(is_ignored)
+        );
+    }
+
+    #[test]
+    fn files_that_users_edit_in_a_repository_are_no_state_of_git() {
+        assert!(
+            [".git/head", "a/.git/refs/heads/config", "a.git/packed-refs", ".git/modules/b/index"]
+                .into_iter()
+                .all(is_git_state)
+        );
+        assert!(
+            ![".git/config", ".git/hooks/pre-commit", "a.git/notes.txt", "refs/heads/main"]
+                .into_iter()
+                .any(is_git_state)
+        );
     }
 }

@@ -6,8 +6,8 @@ use std::ops::Bound;
 use meshdrive_core::interface::{Etag, FileId, VersionInfo};
 
 use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
-use crate::sync::names::is_conflict_name;
-use crate::sync::{Kind, LocalEntry, Node, Record, RemoteEntry};
+use crate::sync::names::is_conflict_key;
+use crate::sync::{Identity, Kind, LocalEntry, Node, Record, RemoteEntry};
 
 /// Above this number, the marks are dropped when no listing needs them.
 const MAX_IDLE_MARK_COUNT: usize = 10_000;
@@ -41,6 +41,7 @@ pub struct Tree {
     unsettled_keys: BTreeSet<Key>,
     conflict_keys: BTreeSet<Key>,
     read_only_keys: BTreeSet<Key>,
+    unrecorded_read_only_files: Vec<(Key, Identity)>,
     /// The remote directories whose entries are unknown.
     unlisted_keys: BTreeSet<Key>,
     changed_record_keys: BTreeSet<Key>,
@@ -68,6 +69,7 @@ impl Tree {
             recorded_file_count: nodes.values().filter(|node| node.match_kind(Kind::File)[1]).count(),
             nodes,
             conflict_keys: BTreeSet::new(),
+            unrecorded_read_only_files: Vec::new(),
             unlisted_keys: BTreeSet::from([Key::new()]),
             changed_record_keys: BTreeSet::new(),
             marks: HashMap::new(),
@@ -117,6 +119,11 @@ impl Tree {
         &self.read_only_keys
     }
 
+    /// Returns the local files whose records had [`Record::is_marked_read_only`], and were removed since the last call.
+    pub fn take_unrecorded_read_only_files(&mut self) -> Vec<(Key, Identity)> {
+        std::mem::take(&mut self.unrecorded_read_only_files)
+    }
+
     /// Returns the number of files that have a record.
     pub fn get_recorded_file_count(&self) -> usize {
         self.recorded_file_count
@@ -132,7 +139,7 @@ impl Tree {
         self.recorded_file_count -= usize::from(node.match_kind(Kind::File)[1]);
         change(node);
         self.recorded_file_count += usize::from(node.match_kind(Kind::File)[1]);
-        let is_conflict = node.local.is_some() && is_conflict_name(split_key(key).1);
+        let is_conflict = node.local.is_some() && is_conflict_key(key);
         for (keys, is_member) in [
             (&mut self.unsettled_keys, !node.is_stable()),
             (&mut self.conflict_keys, is_conflict),
@@ -217,6 +224,10 @@ impl Tree {
                 }
             }
             Update::Record(key, record) => {
+                let node = self.get_node(&key);
+                if let Some(local) = node.local.as_ref().filter(|_| record.is_none() && is_marked_read_only(node)) {
+                    self.unrecorded_read_only_files.push((key.clone(), local.stamp.identity));
+                }
                 self.change_node(&key, |node| node.record = record);
                 self.changed_record_keys.insert(key);
             }

@@ -47,7 +47,8 @@ export function listOfflineBadges(path) {
 
 /** @param {SyncStatus} sync */
 function isUpToDate({ running, connected, paused, pending_count, files }) {
-  return running && connected && !paused && pending_count === 0 && files.every((file) => file.state === "locked");
+  const hasOnlyNotes = files.every(({ state }) => state === "locked" || state === "ignored");
+  return running && connected && !paused && pending_count === 0 && hasOnlyNotes;
 }
 
 /**
@@ -55,8 +56,9 @@ function isUpToDate({ running, connected, paused, pending_count, files }) {
  * @returns {Badge}
  */
 function describeSyncFile({ state, member, detail }) {
-  const texts = { pending: "pending", conflict: "in conflict", locked: `locked by ${member}`, failed: "failed" };
-  return [state === "pending" || state === "locked" ? "warning" : "bad", texts[state], detail];
+  const text = state === "conflict" ? "in conflict" : state === "locked" ? `locked by ${member}` : state;
+  const classNames = { pending: "warning", locked: "warning", conflict: "bad", failed: "bad", ignored: "muted" };
+  return [classNames[state], text, detail];
 }
 
 /** @param {SyncStatus} sync */

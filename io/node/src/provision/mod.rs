@@ -28,4 +28,4 @@ pub use self::join::{JoinedPeer, join_drive, reconnect_peer};
 pub use self::options::{DriveOptions, PeerOptions};
 pub use self::recovery_key::{create_recovery_key, use_recovery_key};
 pub use self::schedule::ScheduleEntry;
-pub use self::values::parse_byte_count;
+pub use self::values::{parse_byte_count, parse_toml};

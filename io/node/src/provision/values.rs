@@ -20,10 +20,14 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
         let mut bytes = Vec::new();
         File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file is larger than {MAX_FILE_BYTES} bytes");
-        let text = str::from_utf8(&bytes).context("the file must be saved as UTF-8")?;
-        toml::from_str(text).map_err(|error| anyhow!("{}{}", describe_location(text, &error), error.message()))
+        parse_toml(str::from_utf8(&bytes).context("the file must be saved as UTF-8")?)
     };
     read_value().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Parses `text`. An error is one line, which quotes the line at fault.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| anyhow!("{}{}", describe_location(text, &error), error.message()))
 }
 
 /// Names the line of `error` on one line, unlike the parser's own report.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown};
 use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
@@ -21,6 +21,60 @@ pub fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
 pub fn set_read_only(path: &Path, is_read_only: bool) -> io::Result<()> {
     let mode = fs::metadata(path)?.mode();
     set_mode(path, if is_read_only { mode & !0o200 } else { mode | 0o200 })
+}
+
+/// Gives the file at `target` the owner, the group and the access control list of `source`, and then `mode`.
+///
+/// If the group or the list cannot be set, only the owner gets access. An owner that cannot be set stays this user.
+pub fn copy_access(source: &Path, target: &Path, mode: u32) -> io::Result<()> {
+    let (old, new) = (source.symlink_metadata()?, target.symlink_metadata()?);
+    let has_group = old.gid() == new.gid() || chown(target, None, Some(old.gid())).is_ok();
+    let mode = if has_group && copy_access_lists(source, target).is_ok() { mode } else { mode & 0o700 };
+    if get_mode(&target.symlink_metadata()?) != Some(mode) {
+        // A file system without modes refuses this, and gives both files the same one.
+        set_mode(target, mode).or_else(|error| if old.mode() == new.mode() { Ok(()) } else { Err(error) })?;
+    }
+    if old.uid() != new.uid() {
+        chown(target, Some(old.uid()), None).ok();
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn copy_access_lists(source: &Path, target: &Path) -> rustix::io::Result<()> {
+    use rustix::fs::{XattrFlags, lgetxattr, lremovexattr, lsetxattr};
+    use rustix::io::Errno;
+
+    /// `XATTR_SIZE_MAX` of Linux.
+    const MAX_VALUE_BYTES: usize = 1 << 16;
+    let mut value = vec![0; MAX_VALUE_BYTES];
+    for name in ["system.posix_acl_access", "system.nfs4_acl"] {
+        match lgetxattr(source, name, &mut value[..]) {
+            Ok(length) => lsetxattr(target, name, &value[..length], XattrFlags::empty())?,
+            Err(Errno::NOTSUP) => {}
+            // The target may have inherited the default list of its directory.
+            Err(Errno::NODATA) => match lremovexattr(target, name) {
+                Err(Errno::NODATA | Errno::NOTSUP) => {}
+                result => result?,
+            },
+            Err(errno) => return Err(errno),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn copy_access_lists(_source: &Path, _target: &Path) -> rustix::io::Result<()> {
+    Ok(())
+}
+
+/// Opens a file for reading. On Linux, the owner's reads through it do not change the access time.
+pub fn open_without_access_time(path: &Path) -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = File::options().read(true).custom_flags(libc::O_NOATIME).open(path) {
+        return Ok(file);
+    }
+    File::open(path)
 }
 
 /// Returns the umask. No other thread may create a file meanwhile, because it can be read only by replacing it.

@@ -16,3 +16,8 @@ const CLOCK_ID: ClockId = ClockId::Monotonic;
 pub fn read_boot_clock() -> Duration {
     clock_gettime(CLOCK_ID).try_into().expect("the time since boot is not negative")
 }
+
+/// Returns the time since the machine started.
+pub fn read_uptime() -> Duration {
+    read_boot_clock()
+}

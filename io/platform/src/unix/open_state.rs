@@ -1,29 +1,52 @@
 //! Detects open files with the kernel's file leases, which it grants only if no conflicting descriptor exists.
+//!
+//! While a lease is held, a conflicting `open` waits, or fails with `EWOULDBLOCK` if it has `O_NONBLOCK`, as those of
+//! `tar` do (fcntl(2), "Leases"). So no query of a path that programs use takes a write lease. The system does not answer on
+//! macOS, and on Linux for another user's file or on a network file system. The file then counts as closed.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use crate::{OpenBlocker, OpenState};
+use crate::OpenBlocker;
 
-/// If the regular file at `path` is closed, makes each `open` of it wait until the result is dropped, on Linux.
+/// Returns the file with its lease, or fails with [`io::ErrorKind::WouldBlock`] if a descriptor or lease conflicts.
+fn open_with_lease(path: &Path, is_exclusive: bool) -> io::Result<Option<File>> {
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path)?;
+    match set_lease(&file, is_exclusive) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
+        result => Ok(result.is_ok().then_some(file)),
+    }
+}
+
+/// Returns whether any process, this one included, can write to the regular file at `path` through a descriptor or a
+/// mapping. It holds a read lease for one system call, which affects no reader.
+pub fn is_open_for_writing(path: &Path) -> io::Result<bool> {
+    match open_with_lease(path, false) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
+/// Returns whether a process that this one may inspect has any of the canonical `paths` open. It takes no lease, and
+/// reads every such process's descriptors.
+pub fn is_any_file_open(paths: &[&Path]) -> bool {
+    let list_entries = |directory: &Path| std::fs::read_dir(directory).into_iter().flatten().flatten();
+    let mut descriptors = list_entries("/proc".as_ref()).flat_map(|process| list_entries(&process.path().join("fd")));
+    !paths.is_empty() && descriptors.any(|entry| entry.path().read_link().is_ok_and(|target| paths.contains(&&*target)))
+}
+
+/// If the regular file at `path` is closed, blocks each `open` of it until the result is dropped, on Linux.
 ///
 /// That includes this process's own. The file can still be renamed, replaced and deleted.
 pub fn block_opens(path: &Path) -> io::Result<OpenBlocker> {
-    let file = match File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path) {
-        // Another descriptor has a write lease.
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(OpenState::OpenForWriting.into()),
-        file => file?,
-    };
-    if set_lease(&file, true).is_ok() {
-        return Ok(OpenBlocker { state: OpenState::Closed, _leased_file: Some(file) });
+    match open_with_lease(path, true) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            Ok(OpenBlocker { is_open: true, _leased_file: None })
+        }
+        result => Ok(OpenBlocker { is_open: false, _leased_file: result? }),
     }
-    Ok(OpenBlocker::from(match set_lease(&file, false) {
-        Ok(()) => OpenState::OpenForReading,
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => OpenState::OpenForWriting,
-        Err(_) => OpenState::Unknown,
-    }))
 }
 
 #[cfg(target_os = "linux")]

@@ -7,13 +7,16 @@ use std::os::windows::io::{HandleOrInvalid, OwnedHandle};
 use std::path::Path;
 use std::ptr::null_mut;
 
-use windows_sys::Win32::Foundation::{GENERIC_READ, GENERIC_WRITE};
+use windows_sys::Win32::Foundation::{
+    ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, GENERIC_READ, GENERIC_WRITE,
+};
+use windows_sys::Win32::Security::{DACL_SECURITY_INFORMATION, GetFileSecurityW, SetFileSecurityW};
 use windows_sys::Win32::Storage::FileSystem::{
     CREATE_NEW, CreateDirectoryW, CreateFileW, FILE_FLAG_OPEN_REPARSE_POINT, FILE_SHARE_DELETE, FILE_SHARE_READ,
     FILE_SHARE_WRITE,
 };
 
-use super::ffi::{check_result, encode_path};
+use super::ffi::{check_result, encode_path, get_error_code};
 use super::security::create_private_object;
 
 const SHARED_MODE_BITS: u32 = 0o077;
@@ -33,6 +36,34 @@ pub fn set_read_only(path: &Path, is_read_only: bool) -> io::Result<()> {
     let mut permissions = fs::metadata(path)?.permissions();
     permissions.set_readonly(is_read_only);
     fs::set_permissions(path, permissions)
+}
+
+/// Gives the file at `target` the discretionary access control list of `source`.
+pub fn copy_access(source: &Path, target: &Path, _mode: u32) -> io::Result<()> {
+    /// A list has at most 64 KiB, and follows a short header.
+    const MAX_DESCRIPTOR_BYTES: u32 = 1 << 17;
+    let (source, target, part) = (encode_path(source)?, encode_path(target)?, DACL_SECURITY_INFORMATION);
+    let (mut buffer, mut length) = (vec![0_u64; MAX_DESCRIPTOR_BYTES as usize / size_of::<u64>()], 0);
+    let descriptor = buffer.as_mut_ptr().cast();
+    // SAFETY: the paths end with NUL, the buffer has the stated size, and the first call fills it with a descriptor.
+    let result = unsafe {
+        check_result(GetFileSecurityW(source.as_ptr(), part, descriptor, MAX_DESCRIPTOR_BYTES, &mut length))
+            .and_then(|()| check_result(SetFileSecurityW(target.as_ptr(), part, descriptor)))
+    };
+    match result {
+        // FAT has no lists. If a share forbids changes of them, the target keeps the one that it was created with.
+        Err(error)
+            if matches!(get_error_code(&error), ERROR_ACCESS_DENIED | ERROR_INVALID_FUNCTION | ERROR_NOT_SUPPORTED) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// Opens a file for reading.
+pub fn open_without_access_time(path: &Path) -> io::Result<File> {
+    File::open(path)
 }
 
 /// Returns 0.

@@ -9,27 +9,30 @@ use windows_sys::Win32::Foundation::{ERROR_LOCK_VIOLATION, ERROR_SHARING_VIOLATI
 use windows_sys::Win32::Storage::FileSystem::{FILE_FLAG_OPEN_REPARSE_POINT, FILE_SHARE_DELETE, FILE_SHARE_READ};
 
 use super::ffi::get_error_code;
-use crate::{OpenBlocker, OpenState};
+use crate::OpenBlocker;
+
+/// Returns whether a handle of the file at `path` has an access that `share_mode` lacks, or denies reading.
+fn has_conflicting_handle(path: &Path, share_mode: u32) -> io::Result<bool> {
+    match File::options().read(true).share_mode(share_mode).custom_flags(FILE_FLAG_OPEN_REPARSE_POINT).open(path) {
+        Err(error) if is_sharing_violation(&error) => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
+/// A handle that denies reading counts too.
+pub fn is_open_for_writing(path: &Path) -> io::Result<bool> {
+    has_conflicting_handle(path, FILE_SHARE_DELETE | FILE_SHARE_READ)
+}
+
+/// It covers all processes.
+pub fn is_any_file_open(paths: &[&Path]) -> bool {
+    paths.iter().any(|path| has_conflicting_handle(path, FILE_SHARE_DELETE).unwrap_or(false))
+}
 
 /// Only finds the state, because a blocked open would fail instead of waiting. A rename of the file fails instead, if a
 /// program has opened it since with the usual share modes.
 pub fn block_opens(path: &Path) -> io::Result<OpenBlocker> {
-    let can_open = |share_mode| match File::options()
-        .read(true)
-        .share_mode(share_mode)
-        .custom_flags(FILE_FLAG_OPEN_REPARSE_POINT)
-        .open(path)
-    {
-        Err(error) if is_sharing_violation(&error) => Ok(false),
-        result => result.map(|_| true),
-    };
-    Ok(OpenBlocker::from(if can_open(FILE_SHARE_DELETE)? {
-        OpenState::Closed
-    } else if can_open(FILE_SHARE_DELETE | FILE_SHARE_READ)? {
-        OpenState::OpenForReading
-    } else {
-        OpenState::OpenForWriting
-    }))
+    Ok(OpenBlocker { is_open: has_conflicting_handle(path, FILE_SHARE_DELETE)?, _leased_file: None })
 }
 
 /// Returns whether `error` means that another program has the file open, locked or mapped.

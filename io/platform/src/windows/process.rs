@@ -33,6 +33,12 @@ pub fn read_boot_clock() -> Duration {
     START_TIME.elapsed()
 }
 
+/// Returns the time since the machine started.
+pub fn read_uptime() -> Duration {
+    // SAFETY: the function has no arguments and no preconditions.
+    Duration::from_millis(unsafe { windows_sys::Win32::System::SystemInformation::GetTickCount64() })
+}
+
 /// Joins the threads of `runtime`, because Wine can crash if a process exits while its threads start or end. After the
 /// timeout, only threads that are blocked in a job remain.
 pub fn shut_down_runtime(runtime: tokio::runtime::Runtime) {

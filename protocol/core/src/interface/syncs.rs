@@ -62,4 +62,6 @@ pub enum SyncFileState {
     Locked,
     /// It cannot be saved or fetched until the user acts.
     Failed,
+    /// It has the name of a temporary file or a lock file, and stays on this machine.
+    Ignored,
 }

@@ -49,15 +49,16 @@ pub(crate) fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
 /// Removes the deletions of files that have another local path, and are not saved there yet. So the drive has the content
 /// under at least one name throughout a rename that takes a save and a deletion.
 ///
-/// `list_skipped_files` returns the local files that have no node, such as those with a colliding name.
+/// `list_skipped_files` returns the local files that have no node, such as those with a colliding or ignored name.
+/// Returns the keys of the removed deletions.
 pub fn postpone_moved_deletions(
     tree: &Tree,
     actions: &mut Vec<Action>,
     list_skipped_files: impl FnOnce() -> Vec<Identity>,
-) {
+) -> Vec<Key> {
     let is_deletion = |action: &Action| matches!(action, Action::Push(keys) if keys.iter().all(|key| tree.get_node(key).local.is_none()));
     if !actions.iter().any(is_deletion) {
-        return;
+        return Vec::new();
     }
     // The save of a file that needs the path of an entry of another kind may itself wait for the deletion.
     let is_replacing = |key: &str| {
@@ -73,7 +74,9 @@ pub fn postpone_moved_deletions(
     let is_moved = |key: &Key| {
         tree.get_node(key).record.as_ref().is_some_and(|record| unsaved_identities.contains(&record.stamp.identity))
     };
-    actions.retain(|action| !(is_deletion(action) && action.get_keys().iter().any(is_moved)));
+    let postponed_actions =
+        actions.extract_if(.., |action| is_deletion(action) && action.get_keys().iter().any(is_moved));
+    postponed_actions.flat_map(|action| action.get_keys().to_vec()).filter(is_moved).collect()
 }
 
 /// Returns whether `remote` may be the file of `record` under a new name. The action confirms that by the history.
@@ -111,7 +114,7 @@ pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTr
     let mut sources: HashMap<_, _> = select_nodes([false, true, true])
         .filter(|(key, node)| match node.match_kind(Kind::File)[1] {
             true => {
-                !node.has_remote_change() && is_movable(key, Node::has_remote_change) && !is_shapefile_moved(tree, key)
+                !node.has_remote_version() && is_movable(key, Node::has_remote_change) && !is_shapefile_moved(tree, key)
             }
             false => may_be_recorded_directory(tree, key),
         })
