@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::ancestry::Ancestry;
 use crate::codec::{encode, hash_value};
 use crate::conflicts::Conflict;
 use crate::content::Content;
@@ -45,6 +46,8 @@ pub struct Entry {
     /// The newest earlier version of this log that is a part of a move or file set, or 0. It may skip parts whose
     /// transactions [`Entry::transaction`] supersedes in every log.
     pub previous_part_version: Version,
+    /// The directories above this version when it was saved.
+    pub ancestry: Ancestry,
     /// The name, size and content key.
     pub manifest: SealedManifest,
 }
@@ -60,6 +63,11 @@ pub fn compute_delegation_digest(
 }
 
 impl Entry {
+    /// Returns whether this version is a deletion, or the source of a move.
+    pub fn is_tombstone(&self) -> bool {
+        self.kind == EntryKind::Tombstone
+    }
+
     /// Returns the [`Entry::previous_part_version`] of the next version.
     pub fn get_last_part_version(&self) -> Version {
         if self.transaction.is_some() { self.version } else { self.previous_part_version }
@@ -81,22 +89,26 @@ impl Entry {
     }
 }
 
-/// The encoding of [`Entry::transaction`] and [`Entry::previous_part_version`]. The first two variants encode like an
-/// `Option`, so records that were signed without the second field keep their hashes.
+/// The encoding of [`Entry::transaction`], [`Entry::previous_part_version`] and [`Entry::ancestry`]. The first two
+/// variants encode like an `Option`, so records that were signed without the later fields keep their hashes.
 #[derive(Serialize, Deserialize)]
-enum TransactionLinks<T> {
+enum Links<T, A> {
     None,
     FirstPart(T),
     AfterPart(Version, Option<T>),
+    WithAncestry(Version, Option<T>, A),
 }
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { version, kind, request_id, author, lease_epoch, directory_id, content, manifest, .. } = self;
         let links = match (self.previous_part_version, self.transaction.as_ref()) {
-            (0, None) => TransactionLinks::None,
-            (0, Some(transaction)) => TransactionLinks::FirstPart(transaction),
-            (part_version, transaction) => TransactionLinks::AfterPart(part_version, transaction),
+            (part_version, transaction) if self.ancestry.get_depth() > 0 => {
+                Links::WithAncestry(part_version, transaction, &self.ancestry)
+            }
+            (0, None) => Links::None,
+            (0, Some(transaction)) => Links::FirstPart(transaction),
+            (part_version, transaction) => Links::AfterPart(part_version, transaction),
         };
         (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest).serialize(serializer)
     }
@@ -106,10 +118,11 @@ impl<'de> Deserialize<'de> for Entry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (version, kind, request_id, author, lease_epoch, directory_id, content, links, manifest) =
             Deserialize::deserialize(deserializer)?;
-        let (previous_part_version, transaction) = match links {
-            TransactionLinks::None => (0, None),
-            TransactionLinks::FirstPart(transaction) => (0, Some(transaction)),
-            TransactionLinks::AfterPart(part_version, transaction) => (part_version, transaction),
+        let (previous_part_version, transaction, ancestry) = match links {
+            Links::None => (0, None, Ancestry::default()),
+            Links::FirstPart(transaction) => (0, Some(transaction), Ancestry::default()),
+            Links::AfterPart(part_version, transaction) => (part_version, transaction, Ancestry::default()),
+            Links::WithAncestry(part_version, transaction, ancestry) => (part_version, transaction, ancestry),
         };
         Ok(Self {
             version,
@@ -121,6 +134,7 @@ impl<'de> Deserialize<'de> for Entry {
             content,
             transaction,
             previous_part_version,
+            ancestry,
             manifest,
         })
     }
@@ -131,8 +145,8 @@ impl<'de> Deserialize<'de> for Entry {
 pub struct Transaction {
     /// Equal in all parts.
     pub id: TransactionId,
-    /// The versions that the transaction adds to other logs. The visibility filter makes them visible together with
-    /// this one.
+    /// The versions that the transaction adds to other logs. Peers publish them together with this one. In a large
+    /// file set only the primary names all others, and each of those names only the primary.
     pub other_parts: Vec<(FileKey, Version)>,
 }
 
@@ -262,6 +276,7 @@ mod tests {
             content: None,
             transaction: None,
             previous_part_version: base.map_or(0, Entry::get_last_part_version),
+            ancestry: Default::default(),
             manifest: SealedManifest::default(),
         };
         let other_parts = other_names.iter().map(|&name| (FileKey::from_bytes([name; 32]), 1)).collect();

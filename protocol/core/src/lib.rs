@@ -4,6 +4,7 @@
 //! Protocol crates perform no I/O themselves. They reach the clock, the network and the disk through
 //! [`environment::Environment`], so the simulator runs the same code as a real peer.
 
+pub mod ancestry;
 pub mod backoff;
 pub mod certificate;
 pub mod codec;

@@ -38,6 +38,8 @@ pub enum Operation {
     ReadContent,
     Pin,
     Watch,
+    WatchPrefix,
+    RenameRepeatedly,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -259,6 +261,27 @@ const MOVED_DIRECTORIES: Profile = Profile {
     ..NEW_DIRECTORIES
 };
 
+/// Peers that are cut off, or have lost their disks, list files whose moves they have received in part.
+const VIEWS: Profile = Profile {
+    name: "views",
+    min_pace_ms: 150.0,
+    body_lengths: &[0, 100],
+    operations: &[RenameRepeatedly, RenameRepeatedly, RenameRepeatedly, List, List, List, List, SaveFileSet],
+    timed_faults: &[Isolation, Isolation, Partition, OneWayPartition, OldDisk, EmptyDisk],
+    announcement_loss_probability: 0.4,
+    ..GATE
+};
+
+/// Streams lag while directories enter and leave their prefixes, and the writers' clocks are wrong.
+const PREFIXES: Profile = Profile {
+    name: "prefixes",
+    operations: &[WriteBesideMove, WriteBesideMove, WriteBesideMove, WatchPrefix, WatchPrefix],
+    change_counts: &[0],
+    timed_faults: &[ClockSkew, ClockSkew, Isolation, Pause],
+    trigger_probabilities: &[0.0],
+    ..MOVED_DIRECTORIES
+};
+
 const DELTAS: Profile = Profile {
     name: "deltas",
     server_counts: &[4, 5, 6, 7, 8],
@@ -271,7 +294,7 @@ const DELTAS: Profile = Profile {
     ..REPLICATION
 };
 
-pub const PROFILES: [&Profile; 14] = [
+pub const PROFILES: [&Profile; 16] = [
     &DELTAS,
     &MIXED,
     &MIXED,
@@ -286,4 +309,6 @@ pub const PROFILES: [&Profile; 14] = [
     &COLLECTION,
     &NEW_DIRECTORIES,
     &MOVED_DIRECTORIES,
+    &VIEWS,
+    &PREFIXES,
 ];

@@ -42,6 +42,7 @@ fn save_file(drive: &Drive, author: u32, file: u128, number: u128) -> bool {
             content: None,
             transaction: None,
             previous_part_version: 0,
+            ancestry: Default::default(),
             manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
         };
         Ok::<_, ()>(Draft::Write { entries: vec![entry], receipts: Vec::new() })

@@ -105,7 +105,7 @@ declare_methods! {
     403 LOOK_UP_FILES: Members,
     404 QUERY_HEADS: Members,
     405 POLL: Members,
-    406 QUERY_PAST_PARTS: Members,
+    406 QUERY_CLOSURES: Members,
     407 REPORT_SUSPECT: Servers,
     408 REQUEST_LEASE_OFFER: Writers,
     450 UPDATE_PROPOSAL: WritersAndServers,

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use meshdrive_blocks::transfer::UploadOptions;
+use meshdrive_core::ancestry::Ancestry;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::content_tree::{Edit, apply_edits};
 use meshdrive_core::encryption::SecretKey;
@@ -40,6 +41,7 @@ pub(super) struct ForwardedAppend {
     key_version: KeyVersion,
     delegation: Signature,
     links: Vec<PathLink>,
+    ancestry: Ancestry,
     salt: [u8; 16],
     /// A relay can read the messages that it passes on, and may be a server that has just been removed.
     encrypted_body: Bytes,
@@ -55,16 +57,16 @@ impl ForwardedAppend {
         drive_key: &SecretKey,
         body: &[u8],
     ) -> Self {
-        let (links, salt, encrypted_body) = (Vec::new(), rand::random(), Bytes::new());
-        let request = Self { file_key, request_id, key_version, delegation, links, salt, encrypted_body };
+        let ((links, ancestry, encrypted_body), salt) = (Default::default(), rand::random());
+        let request = Self { file_key, request_id, key_version, delegation, links, ancestry, salt, encrypted_body };
         let mut buffer = body.to_vec();
         request.derive_body_key(drive_key).encrypt_once(&[], &mut buffer);
         Self { encrypted_body: buffer.into(), ..request }
     }
 
-    /// Makes the batcher confirm `links` before it proposes the append.
-    pub fn with_links(self, links: &[PathLink]) -> Self {
-        Self { links: links.to_vec(), ..self }
+    /// Makes the batcher confirm `links` before it proposes the append, whose version names `ancestry`.
+    pub fn with_path(self, links: &[PathLink], ancestry: Ancestry) -> Self {
+        Self { links: links.to_vec(), ancestry, ..self }
     }
 
     fn open_body(&self, drive_key: &SecretKey) -> Option<Bytes> {
@@ -117,10 +119,10 @@ impl AppendBatcher {
         request: ForwardedAppend,
     ) -> Option<(Entry, Arc<CertifiedRecord>)> {
         let body = request.open_body(&self.namespace.get_drive_key(request.key_version).ok()?)?;
-        let ForwardedAppend { file_key, request_id, delegation, links, .. } = request;
-        (links.len() <= MAX_PATH_BYTES / 2).then_some(())?;
+        let ForwardedAppend { file_key, request_id, delegation, links, ancestry, .. } = request;
+        (links.len().max(ancestry.get_depth()) <= MAX_PATH_BYTES / 2).then_some(())?;
         let _capacity = self.queue_capacity.try_acquire_many(body.len().max(MIN_QUEUE_COST) as u32).ok()?;
-        let origin = AppendOrigin { author, request_id, body: BodyDigest::compute(&body), delegation, links };
+        let origin = AppendOrigin { author, request_id, body: BodyDigest::compute(&body), delegation, links, ancestry };
         let saved = self.enqueue_append(file_key, origin, body).recv().await.ok()?;
         Some((saved.entries.iter().find(|entry| entry.request_id == request_id)?.clone(), saved.head.clone()))
     }

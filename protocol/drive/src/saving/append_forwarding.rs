@@ -129,7 +129,7 @@ impl FileSaver {
             &drive_key,
             body,
         )
-        .with_links(write.list_checked_links()))
+        .with_path(write.list_checked_links(), write.build_ancestry()))
     }
 
     /// Commits the append from this peer. With `leaves_queue`, it gives up if other writers are ahead for too long.

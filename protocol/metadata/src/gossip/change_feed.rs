@@ -21,8 +21,6 @@ pub(crate) const MAX_BACKLOG: usize = 16_384;
 struct Watcher {
     /// The number of watchers added before this one.
     index: u64,
-    /// The wall clock when it was added.
-    start_ns: i64,
     tree: DirectoryId,
     /// The logs of the path to `tree`, if the watcher follows that path and not the directory.
     path_keys: Vec<FileKey>,
@@ -36,13 +34,19 @@ struct Watcher {
 impl Watcher {
     /// Returns whether the file of `scope` is watched, or has the name of a directory above the prefix.
     fn is_watching(&self, scope: &EventScope) -> bool {
-        scope.directories.contains(&self.tree)
-            && self.prefix.as_ref().zip(scope.path.as_ref()).is_none_or(|(prefix, path)| is_concerned(prefix, path))
+        self.has_saved_path(scope)
+            || scope.directories.contains(&self.tree)
+                && self.prefix.as_ref().zip(scope.path.as_ref()).is_none_or(|(prefix, path)| is_concerned(prefix, path))
     }
 
     fn needs_event(&self, scope: &EventScope) -> bool {
-        scope.directories.contains(&self.tree)
-            && self.prefix.as_ref().zip(scope.path.as_ref()).is_none_or(|(prefix, path)| path.starts_with(prefix))
+        self.has_saved_path(scope)
+            || scope.directories.contains(&self.tree)
+                && self.prefix.as_ref().zip(scope.path.as_ref()).is_none_or(|(prefix, path)| path.starts_with(prefix))
+    }
+
+    fn has_saved_path(&self, scope: &EventScope) -> bool {
+        self.prefix.as_ref().is_some_and(|prefix| scope.saved_paths.iter().any(|path| path.starts_with(prefix)))
     }
 
     fn is_event_stream(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) -> bool {
@@ -51,11 +55,14 @@ impl Watcher {
 }
 
 /// What selects the watchers of a file.
+#[derive(Clone)]
 pub(crate) struct EventScope {
     /// The directories above the file.
     pub directories: BTreeSet<DirectoryId>,
     /// The folded path, if the manifests reveal it.
     pub path: Option<Arc<str>>,
+    /// The other folded paths at which the versions were saved. Only event streams match them.
+    pub saved_paths: BTreeSet<Arc<str>>,
 }
 
 /// Returns whether `path`, or a path below it, can start with `prefix`. Both are folded.
@@ -105,7 +112,6 @@ impl ChangeFeed {
         path_keys: Vec<FileKey>,
         prefix: Option<String>,
         visibility: Visibility,
-        start_ns: i64,
     ) -> Result<BoxStream<'static, (FileKey, Entry)>, ReadError> {
         let mut watchers = self.lock_watchers();
         if watchers.len() == MAX_WATCHED_TREES {
@@ -116,7 +122,6 @@ impl ChangeFeed {
         let (events, mut receiver) = mpsc::channel(MAX_BACKLOG);
         watchers.push(Watcher {
             index: self.added_count.fetch_add(1, Ordering::Relaxed),
-            start_ns,
             tree,
             path_keys,
             prefix,
@@ -188,11 +193,6 @@ impl ChangeFeed {
     /// Ends the streams that [`Self::has_event_stream`] looks for.
     pub(crate) fn end_event_streams(&self, added_count: u64, has_prefix: impl Fn(&str) -> bool) {
         self.watchers.lock().retain(|watcher| !watcher.is_event_stream(added_count, &has_prefix));
-    }
-
-    /// Returns the number of watchers that had been added by `time_ns`, or more if later ones have ended.
-    pub(crate) fn count_added_by(&self, time_ns: i64) -> u64 {
-        self.lock_watchers().iter().find(|watcher| watcher.start_ns > time_ns).map_or(u64::MAX, |watcher| watcher.index)
     }
 
     /// Returns the number of watchers added since this peer started.

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use meshdrive_consensus::heads::{HeadError, HeadStore};
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::certificate::CertifiedRecord;
+use meshdrive_core::entry::{Entry, Manifest};
 use meshdrive_core::environment::{Environment, MonotonicTime, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
@@ -33,6 +34,20 @@ pub(crate) struct Context {
 impl Context {
     pub fn get_shard(&self, directory: DirectoryId) -> ShardId {
         self.roster.get_roster().get_directory_shard(directory)
+    }
+
+    /// Returns `None` if this peer lacks the key of `entry`, or its manifest is damaged.
+    pub fn open_manifest(&self, file_key: FileKey, entry: &Entry) -> Option<Manifest> {
+        entry.manifest.open(&self.roster.get_drive_key(entry.manifest.key_version)?, (file_key, entry.version)).ok()
+    }
+
+    pub fn is_server(&self) -> bool {
+        self.liveness.get_topology().is_server(self.environment.peer_id)
+    }
+
+    /// Returns whether any other peer that is a server seems live.
+    pub fn has_live_server(&self) -> bool {
+        self.liveness.get_topology().iterate_other_servers().any(|server| self.liveness.is_live(server))
     }
 
     pub fn list_shards(&self) -> Vec<ShardId> {

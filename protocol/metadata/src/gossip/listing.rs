@@ -1,25 +1,21 @@
-//! Directory listings.
+//! Directory listings. All pages of one listing show the same snapshot of the published directory.
 
-mod partial_moves;
-
-use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Slot, Version};
+use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::{BootId, DirectoryId, FileKey, NameHash};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::record::{Lease, LogId};
 
-use crate::gossip::context::Context;
-use crate::gossip::messages::{Coverage, MAX_PAGE_LENGTH, PartRange};
+use crate::gossip::messages::{Coverage, MAX_PAGE_LENGTH};
+use crate::gossip::metadata_reader::RECHECK_INTERVAL;
 use crate::gossip::policy::Read;
-use crate::gossip::visibility_filter::{Blocker, Verdict};
+use crate::gossip::view::{Selection, Snapshot, SnapshotEntry};
+use crate::gossip::visibility_filter::Verdict;
 use crate::gossip::{MetadataReader, ReadError, ReadPolicy, Visibility};
-
-/// A log is read again if the page shows another part of a later transaction. This bounds the repetitions that find no
-/// newer version.
-const MAX_FAILED_ATTEMPTS: usize = 16;
 
 /// One name in a directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,81 +33,152 @@ pub struct ListedEntry {
 
 /// One page of a directory, in the order of the name hashes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EntryPage {
+pub struct EntryPage<C = NameHash> {
     /// The entries. A page may be short or empty although more follow.
     pub entries: Vec<ListedEntry>,
-    /// The `after` of the next page, or `None` at the end of the directory.
-    pub next: Option<NameHash>,
+    /// Where the next page begins, or `None` at the end of the directory.
+    pub next: Option<C>,
 }
 
-/// The verdicts for a range of a directory, which may span several [`HeadPage`]s.
-#[derive(Default)]
-struct Listing {
-    entries: BTreeMap<FileKey, ListedEntry>,
-    /// The evaluated slot of each log, and its visible version. A log without a version that passes has `Version::MAX`.
-    positions: BTreeMap<FileKey, (Slot, Version)>,
-    /// The versions that the transactions of the visible versions have added to other logs of the directory.
-    required_versions: BTreeMap<FileKey, Version>,
-    /// The logs that are blocked because a part or the outcome of a transaction is unknown.
-    uncertain_keys: BTreeSet<FileKey>,
-    has_tombstones: bool,
+/// Where a listing continues. Only the peer that has returned it knows it, until that peer stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListingCursor {
+    boot_id: BootId,
+    /// `None` while a laptop still fetches the heads that follow `after`.
+    snapshot_id: Option<u64>,
+    after: NameHash,
 }
 
-impl Listing {
-    /// Returns the logs in `range` that show an older version, or none, than a transaction in another log implies.
-    fn list_lagging_logs(&mut self, range: &HeadPage) -> Vec<FileKey> {
-        let positions = &self.positions;
-        self.required_versions
-            .retain(|file_key, required| positions.get(file_key).is_none_or(|(_, version)| version < required));
-        self.required_versions.keys().copied().filter(|&file_key| range.contains(file_key)).collect()
+impl fmt::Display for ListingCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}.{}", self.boot_id, self.snapshot_id.unwrap_or(0), self.after)
     }
 }
 
-/// The local heads of one page.
-struct HeadPage {
-    heads: Vec<Arc<CertifiedRecord>>,
+impl FromStr for ListingCursor {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let [boot_id, snapshot_id, after] = Vec::from_iter(text.split('.'))[..] else { return Err(()) };
+        let (boot_id, snapshot_id) = (BootId(boot_id.parse().or(Err(()))?), snapshot_id.parse().or(Err(()))?);
+        Ok(Self { boot_id, snapshot_id: Some(snapshot_id).filter(|&id| id > 0), after: after.parse().or(Err(()))? })
+    }
+}
+
+/// The logs of a directory that follow `after`, up to `end` or the end of the directory.
+#[derive(Clone, Copy)]
+struct NameRange {
     directory: DirectoryId,
     after: Option<NameHash>,
-    next: Option<NameHash>,
+    end: Option<NameHash>,
 }
 
-impl HeadPage {
-    /// Reads at most `limit` heads of `directory` between `after` and `covered_end`.
-    fn read(
-        context: &Context,
-        directory: DirectoryId,
-        after: Option<NameHash>,
-        limit: usize,
-        covered_end: Option<NameHash>,
-    ) -> Self {
-        let mut heads = context.heads.list_directory(directory, after, limit);
-        let local_end = heads.get(limit - 1).and_then(|head| head.get_file_key()).map(|file_key| file_key.name_hash);
-        let page = Self { heads: Vec::new(), directory, after, next: local_end.into_iter().chain(covered_end).min() };
-        heads.retain(|head| head.get_file_key().is_some_and(|file_key| page.contains(file_key)));
-        Self { heads, ..page }
+impl NameRange {
+    fn contains(self, file_key: FileKey) -> bool {
+        self.end.is_none_or(|end| file_key.name_hash <= end)
     }
+}
 
-    fn contains(&self, file_key: FileKey) -> bool {
-        file_key.directory == self.directory
-            && Some(file_key.name_hash) > self.after
-            && self.next.is_none_or(|end| file_key.name_hash <= end)
-    }
+/// What one call lists.
+#[derive(Clone, Copy)]
+struct PageQuery {
+    limit: usize,
+    has_tombstones: bool,
+    /// Whether the call may be one of several that list a directory together.
+    is_continuation: bool,
+    coverage: Coverage,
+    policy: ReadPolicy,
 }
 
 impl MetadataReader {
-    /// Returns at most `limit` entries of `directory` whose name hashes are greater than `after`. The page is empty
-    /// only at the end of the directory.
+    /// Returns at most `limit` entries of `directory`. A listing without `cursor` takes a snapshot, which its further
+    /// pages show too.
     pub async fn list_directory(
+        &self,
+        directory: DirectoryId,
+        cursor: Option<ListingCursor>,
+        limit: usize,
+        policy: ReadPolicy,
+    ) -> Result<EntryPage<ListingCursor>, ReadError> {
+        self.list_snapshot(directory, cursor, (limit, false), policy).await
+    }
+
+    /// Like [`Self::list_directory`], and with the tombstones if `has_tombstones`.
+    ///
+    /// A laptop first stores all heads of the directory. While that outlasts the timeout, pages are empty.
+    pub(crate) async fn list_snapshot(
+        &self,
+        directory: DirectoryId,
+        cursor: Option<ListingCursor>,
+        (limit, has_tombstones): (usize, bool),
+        policy: ReadPolicy,
+    ) -> Result<EntryPage<ListingCursor>, ReadError> {
+        let (environment, boot_id) = (&self.context.environment, self.context.environment.boot_id);
+        if cursor.is_some_and(|cursor| cursor.boot_id != boot_id) {
+            return Err(ReadError::UnknownCursor);
+        }
+        let mut range = NameRange { directory, after: cursor.map(|cursor| cursor.after), end: None };
+        let (snapshot, coverage) = match cursor.and_then(|cursor| cursor.snapshot_id) {
+            Some(id) => {
+                let snapshot = self.view.open_snapshot(directory, id).ok_or(ReadError::UnknownCursor)?;
+                (snapshot, self.source.get_directory_coverage(directory))
+            }
+            None => {
+                let (pause_time, mut coverage) =
+                    (environment.get_time().saturating_add(policy.timeout), Coverage::Current);
+                loop {
+                    let (covered, page_coverage) = self.cover_page(range, MAX_PAGE_LENGTH, policy).await?;
+                    (range.after, coverage) = (covered.end, coverage.min(page_coverage));
+                    let Some(after) = covered.end else { break };
+                    if environment.get_time() >= pause_time {
+                        let next = Some(ListingCursor { boot_id, snapshot_id: None, after });
+                        return Ok(EntryPage { entries: Vec::new(), next });
+                    }
+                }
+                if cursor.is_some() {
+                    coverage = coverage.min(self.source.get_directory_coverage(directory));
+                }
+                self.publish_range(range, coverage, policy).await?;
+                (self.view.create_snapshot(directory), coverage)
+            }
+        };
+        let query = PageQuery { limit, has_tombstones, is_continuation: range.after.is_some(), coverage, policy };
+        let EntryPage { entries, next } = self.read_snapshot(&snapshot, range, query).await?;
+        let next = next.inspect(|_| snapshot.retain());
+        Ok(EntryPage {
+            entries,
+            next: next.map(|after| ListingCursor { boot_id, snapshot_id: Some(snapshot.id), after }),
+        })
+    }
+
+    /// Returns at most `limit` entries of `directory` whose name hashes are greater than `after`. The page is empty only
+    /// at the end of the directory.
+    ///
+    /// Each call takes its own snapshot, so a file that is renamed between two may be in both or neither.
+    pub async fn list_entries(
         &self,
         directory: DirectoryId,
         after: Option<NameHash>,
         limit: usize,
         policy: ReadPolicy,
     ) -> Result<EntryPage, ReadError> {
-        self.list_range(Listing::default(), directory, after, limit, policy).await
+        let (mut fetched, mut coverage) = (NameRange { directory, after, end: None }, Coverage::Current);
+        loop {
+            let (covered, page_coverage) = self.cover_page(fetched, limit, policy).await?;
+            (fetched.after, coverage) = (covered.end, coverage.min(page_coverage));
+            let is_deleted = |head: &Arc<CertifiedRecord>| head.entry.as_ref().is_none_or(Entry::is_tombstone);
+            if covered.end.is_some() && self.read_heads(covered, limit).0.iter().all(is_deleted) {
+                continue;
+            }
+            let query = PageQuery { limit, has_tombstones: false, is_continuation: after.is_some(), coverage, policy };
+            let page = self.list_range(NameRange { after, ..covered }, query).await?;
+            if !page.entries.is_empty() || page.next.is_none() {
+                return Ok(page);
+            }
+        }
     }
 
-    /// Like [`MetadataReader::list_directory`], but with the tombstones.
+    /// Like [`MetadataReader::list_entries`], but with the tombstones.
     pub async fn list_logs(
         &self,
         directory: DirectoryId,
@@ -119,131 +186,116 @@ impl MetadataReader {
         limit: usize,
         policy: ReadPolicy,
     ) -> Result<EntryPage, ReadError> {
-        self.list_range(Listing { has_tombstones: true, ..Listing::default() }, directory, after, limit, policy).await
+        let (range, coverage) = self.cover_page(NameRange { directory, after, end: None }, limit, policy).await?;
+        self.list_range(
+            range,
+            PageQuery { limit, has_tombstones: true, is_continuation: after.is_some(), coverage, policy },
+        )
+        .await
     }
 
-    /// Adds pages to `listing` until it has `limit` entries or, after the timeout, any. No transaction is split anywhere
-    /// in the range that they cover, whereas a file that is renamed between two replies may be in neither.
-    async fn list_range(
+    /// Updates at least the first `limit` heads of `range`, unless a slow link carries fewer. Returns their range.
+    async fn cover_page(
         &self,
-        mut listing: Listing,
-        directory: DirectoryId,
-        after: Option<NameHash>,
+        range: NameRange,
         limit: usize,
         policy: ReadPolicy,
-    ) -> Result<EntryPage, ReadError> {
-        let (context, limit) = (&*self.context, limit.clamp(1, MAX_PAGE_LENGTH));
-        let mut range = HeadPage { heads: Vec::new(), directory, after, next: after };
-        let deadline = context.environment.get_time().saturating_add(policy.timeout);
-        loop {
-            let read = Read::begin(&context.environment, ReadPolicy { min_version: 0, ..policy });
-            context.check_acceptors(context.get_shard(directory), read).await?;
-            let covered = self.source.refresh_page(directory, range.next, limit, read).await?;
-            // A page on a slow link may outlast the timeout, and its versions still need their checks.
-            let is_late = context.environment.get_time() >= read.deadline && policy.consistency == Consistency::Local;
-            let read =
-                if is_late && covered.end.is_some() { Read::begin(&context.environment, read.policy) } else { read };
-            let page = HeadPage::read(context, directory, range.next, limit, covered.end);
-            range.next = page.next;
-            self.add_heads(&mut listing, &page.heads, covered.coverage, read).await;
-            let min_length = if context.environment.get_time() < deadline { limit } else { 1 };
-            if !listing.has_tombstones && listing.entries.len() < min_length && range.next.is_some() {
-                continue;
-            }
-            if page.after != after {
-                // A file may have been created in the earlier pages, and its copy deleted from this one.
-                let mut earlier = HeadPage { heads: Vec::new(), directory, after, next: after };
-                while earlier.next != page.after {
-                    earlier = HeadPage::read(context, directory, earlier.next, MAX_PAGE_LENGTH, page.after);
-                    self.add_heads(&mut listing, &earlier.heads, covered.coverage, read).await;
-                }
-            }
-            self.complete_transactions(&mut listing, &range, covered.coverage, read).await?;
-            self.confirm_moved_copies(&mut listing, &range, covered.coverage, read).await?;
-            self.resolve_partial_moves(&mut listing, read)?;
-            if listing.has_tombstones || !listing.entries.is_empty() || range.next.is_none() {
-                let mut entries = Vec::from_iter(listing.entries.into_values());
-                let is_truncated = entries.len() > limit;
-                entries.truncate(limit);
-                let next = if is_truncated { entries.last().map(|last| last.file_key.name_hash) } else { range.next };
-                return Ok(EntryPage { entries, next });
-            }
-        }
+    ) -> Result<(NameRange, Coverage), ReadError> {
+        let (context, read) = (&*self.context, self.begin_page(policy));
+        context.check_acceptors(context.get_shard(range.directory), read).await?;
+        let covered =
+            self.source.refresh_page(range.directory, range.after, limit.clamp(1, MAX_PAGE_LENGTH), read).await?;
+        Ok((NameRange { end: covered.end, ..range }, covered.coverage))
     }
 
-    /// Evaluates those of `heads` that `listing` lacks.
-    async fn add_heads(&self, listing: &mut Listing, heads: &[Arc<CertifiedRecord>], coverage: Coverage, read: Read) {
-        let is_new = |head: &&Arc<CertifiedRecord>| {
-            head.get_file_key().and_then(|key| listing.positions.get(&key)).is_none_or(|&(slot, _)| slot < head.slot)
-        };
-        let (heads, roster) = (Vec::from_iter(heads.iter().filter(is_new).cloned()), self.context.roster.get_roster());
-        for (head, verdict) in heads.iter().zip(self.visibility_filter.evaluate_heads(&heads, coverage, read).await) {
-            let Some(file_key) = head.get_file_key() else { continue };
-            let version = match &verdict {
-                Verdict::Visible(entry) => {
-                    let range = PartRange { file_key, after: 0, last_version: entry.previous_part_version };
-                    let own_parts = self
-                        .context
-                        .iterate_past_parts(range)
-                        .chain(entry.transaction.is_some().then(|| entry.clone()));
-                    let transactions = own_parts
-                        .filter(|part| !roster.predates_lossy_recovery(part))
-                        .flat_map(|part| part.transaction);
-                    let parts = transactions.flat_map(|transaction| transaction.other_parts);
-                    for (part_key, version) in parts.filter(|(part_key, _)| part_key.directory == file_key.directory) {
-                        let required = listing.required_versions.entry(part_key).or_default();
-                        *required = version.max(*required);
-                    }
-                    entry.version
-                }
-                Verdict::Blocked(..) | Verdict::Pinned(_) => Version::MAX,
-                Verdict::Absent => 0,
-            };
-            listing.positions.insert(file_key, (head.slot, version));
-            match verdict {
-                Verdict::Blocked(_, Blocker::UnknownPart { .. } | Blocker::Outcome) => {
-                    listing.uncertain_keys.insert(file_key)
-                }
-                _ => listing.uncertain_keys.remove(&file_key),
-            };
-            let is_listed = |listed: &ListedEntry| {
-                listing.has_tombstones || !listed.is_available || listed.entry.kind != EntryKind::Tombstone
-            };
-            match self.build_listed_entry(file_key, verdict, head.lease, read).filter(is_listed) {
-                Some(listed) => listing.entries.insert(file_key, listed),
-                None => listing.entries.remove(&file_key),
-            };
-        }
+    /// Each step of a listing has the whole timeout, since a page on a slow link may outlast it.
+    fn begin_page(&self, policy: ReadPolicy) -> Read {
+        Read::begin(&self.context.environment, ReadPolicy { min_version: 0, ..policy })
     }
 
-    /// Reads the lagging logs of `range` again until it has none. The other logs keep their verdicts, so that renames
-    /// of different files cannot prolong that together.
-    async fn complete_transactions(
-        &self,
-        listing: &mut Listing,
-        range: &HeadPage,
-        coverage: Coverage,
-        read: Read,
-    ) -> Result<(), ReadError> {
-        let (mut failure_count, mut lagging_keys) = (0, listing.list_lagging_logs(range));
-        while !lagging_keys.is_empty() {
-            let has_expired = failure_count > 0 && self.context.environment.get_time() >= read.deadline;
-            if failure_count == MAX_FAILED_ATTEMPTS || has_expired {
-                let detail = "the directory has a move or file set that is only partly available";
+    async fn list_range(&self, range: NameRange, query: PageQuery) -> Result<EntryPage, ReadError> {
+        self.publish_range(range, query.coverage, query.policy).await?;
+        self.read_snapshot(&self.view.create_snapshot(range.directory), range, query).await
+    }
+
+    /// Publishes the held logs of `range` as far as possible. It fails if a read with `policy` may not use one's
+    /// published entry, unless that is a pin's.
+    async fn publish_range(&self, range: NameRange, coverage: Coverage, policy: ReadPolicy) -> Result<(), ReadError> {
+        let (environment, mut read) = (&self.context.environment, self.begin_page(policy));
+        let mut file_keys = self.view.list_held_logs(range.directory, range.after, range.end);
+        while !file_keys.is_empty() {
+            let selections = self.view.select_entries(&file_keys, coverage, read).await;
+            // The reply to a write names its version, even if the earlier transactions of its log are unknown here.
+            let is_backward = |file_key| {
+                let (returned, published) = (self.get_watermark_version(file_key), self.view.get_version(file_key));
+                published < returned && self.view.intents.read_entry(file_key, published + 1).is_some()
+            };
+            let (old_count, mut selections) = (file_keys.len(), selections.iter());
+            file_keys.retain(|&key| !matches!(selections.next(), Some(Selection::Published(..))) || is_backward(key));
+            if file_keys.is_empty() || policy.visibility == Visibility::Peek {
+                break;
+            } else if file_keys.len() < old_count {
+                read = self.begin_page(policy);
+            } else if policy.consistency == Consistency::Offline || environment.get_time() >= read.deadline {
+                let detail = "the directory has a move or file set that has reached this peer only in part";
                 return Err(ReadError::Unavailable(detail.to_owned()));
+            } else {
+                environment.sleep(environment.get_remaining_time(read.deadline).min(RECHECK_INTERVAL)).await;
             }
-            let get_version = |position: Option<&(Slot, Version)>| position.map_or(0, |&(_, version)| version);
-            let old_versions =
-                Vec::from_iter(lagging_keys.iter().map(|key| get_version(listing.positions.remove(key).as_ref())));
-            let heads =
-                Vec::from_iter(lagging_keys.iter().filter_map(|&key| self.context.heads.get_head(LogId::File(key))));
-            self.add_heads(listing, &heads, coverage, read).await;
-            let new_versions = lagging_keys.iter().map(|key| get_version(listing.positions.get(key)));
-            let is_late = self.context.environment.get_time() >= read.deadline;
-            failure_count += usize::from(is_late || new_versions.eq(old_versions));
-            lagging_keys = listing.list_lagging_logs(range);
         }
         Ok(())
+    }
+
+    /// Returns the first entries of `range` in `snapshot`.
+    async fn read_snapshot(
+        &self,
+        snapshot: &Snapshot<'_>,
+        mut range: NameRange,
+        query: PageQuery,
+    ) -> Result<EntryPage, ReadError> {
+        let (environment, limit) = (&self.context.environment, query.limit.clamp(1, MAX_PAGE_LENGTH));
+        let deadline = self.begin_page(query.policy).deadline;
+        let (mut entries, mut is_continuation) = (Vec::new(), query.is_continuation);
+        loop {
+            let (mut logs, end) = snapshot.read_page(range.after, MAX_PAGE_LENGTH).ok_or(ReadError::UnknownCursor)?;
+            logs.retain(|log| range.contains(log.file_key));
+            let mut next = end.into_iter().chain(range.end).min();
+            // A deleted name gives an entry only if a read falls back to its earlier version.
+            let is_counted = |log: &SnapshotEntry| {
+                query.has_tombstones || log.entry.as_ref().is_some_and(|entry| !entry.is_tombstone())
+            };
+            if let Some((excess_index, _)) =
+                logs.iter().enumerate().filter(|(_, log)| is_counted(log)).nth(limit - entries.len())
+            {
+                logs.truncate(excess_index);
+                next = logs.last().map(|last| last.file_key.name_hash);
+            }
+            let (is_whole, read) = (!is_continuation && next.is_none(), self.begin_page(query.policy));
+            let verdicts = self.visibility_filter.evaluate_page(&logs, is_whole, query.coverage, read).await;
+            let listed =
+                logs.iter().zip(verdicts).filter_map(|(log, verdict)| self.build_listed_entry(log, verdict, read));
+            entries.extend(
+                listed.filter(|listed| query.has_tombstones || !listed.is_available || !listed.entry.is_tombstone()),
+            );
+            if entries.len() > limit {
+                entries.truncate(limit);
+                next = entries.last().map(|last| last.file_key.name_hash);
+            }
+            let min_length = if environment.get_time() < deadline { limit } else { 1 };
+            if next.is_none() || next == range.end || entries.len() >= min_length {
+                return Ok(EntryPage { entries, next });
+            }
+            (range.after, is_continuation) = (next, true);
+        }
+    }
+
+    /// Returns the first `limit` stored heads of `range`, and the end of the range that they cover.
+    fn read_heads(&self, range: NameRange, limit: usize) -> (Vec<Arc<CertifiedRecord>>, Option<NameHash>) {
+        let limit = limit.clamp(1, MAX_PAGE_LENGTH);
+        let mut heads = self.context.heads.list_directory(range.directory, range.after, limit);
+        let local_end = heads.get(limit - 1).and_then(|head| head.get_file_key()).map(|file_key| file_key.name_hash);
+        heads.retain(|head| head.get_file_key().is_some_and(|file_key| range.contains(file_key)));
+        (heads, local_end.into_iter().chain(range.end).min())
     }
 
     /// Like [`MetadataReader::list_logs`], but it bypasses the visibility filter, ignores transactions' intents and
@@ -257,42 +309,29 @@ impl MetadataReader {
     ) -> Result<EntryPage, ReadError> {
         let (read, limit) = (Read::begin(&self.context.environment, policy), limit.clamp(1, MAX_PAGE_LENGTH));
         let covered = self.source.refresh_page(directory, after, limit, read).await?;
-        let page = HeadPage::read(&self.context, directory, after, limit, covered.end);
+        let (heads, next) = self.read_heads(NameRange { directory, after, end: covered.end }, limit);
         let build_entry = |head: &Arc<CertifiedRecord>| {
             let entry = head.get_parent_intent().map(|intent| &intent.entry).or(head.entry.as_ref());
             let (file_key, entry) = head.get_file_key().zip(entry.cloned())?;
             Some(ListedEntry { file_key, entry, is_available: false, lease: head.lease })
         };
-        Ok(EntryPage { entries: page.heads.iter().filter_map(build_entry).collect(), next: page.next })
+        Ok(EntryPage { entries: heads.iter().filter_map(build_entry).collect(), next })
     }
 
-    fn build_listed_entry(
-        &self,
-        file_key: FileKey,
-        verdict: Verdict,
-        lease: Option<Lease>,
-        read: Read,
-    ) -> Option<ListedEntry> {
-        match verdict {
-            Verdict::Visible(entry) | Verdict::Pinned(entry) => {
-                Some(ListedEntry { file_key, entry, is_available: true, lease })
+    fn build_listed_entry(&self, log: &SnapshotEntry, verdict: Verdict, read: Read) -> Option<ListedEntry> {
+        let &SnapshotEntry { file_key, lease, .. } = log;
+        let (entry, is_available) = match verdict {
+            Verdict::Visible(entry) | Verdict::Pinned(entry) => (entry, true),
+            Verdict::Blocked(entry, _) if self.visibility_filter.has_pinned_former_name(file_key, &entry, read) => {
+                return None;
             }
-            // The move has not arrived whole, so its source is still listed under the old name. A pin needs the
-            // new name anyway, because a head that is older than its subscription causes no event.
-            Verdict::Blocked(entry, Blocker::UnknownPart { .. })
-                if !read.is_latest()
-                    && read.policy.visibility != Visibility::Peek
-                    && self.visibility_filter.is_new_name(
-                        file_key,
-                        &entry,
-                        self.new_parts.lock().get(&file_key).copied(),
-                    ) =>
-            {
-                None
+            Verdict::Blocked(entry, _) => (entry, false),
+            // A pin needs an unpublished name too, because a head that is older than its subscription causes no event.
+            Verdict::Absent if read.policy.visibility == Visibility::Peek => {
+                (self.context.heads.get_head(LogId::File(file_key))?.entry.clone()?, false)
             }
-            Verdict::Blocked(entry, _) if self.visibility_filter.has_pinned_former_name(file_key, &entry, read) => None,
-            Verdict::Blocked(entry, _) => Some(ListedEntry { file_key, entry, is_available: false, lease }),
-            Verdict::Absent => None,
-        }
+            Verdict::Absent | Verdict::Missing => return None,
+        };
+        Some(ListedEntry { file_key, entry, is_available, lease })
     }
 }

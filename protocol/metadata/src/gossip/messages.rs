@@ -19,6 +19,8 @@ use crate::gossip::policy::Read;
 pub(crate) const MAX_LOOKUP_LENGTH: usize = 64;
 /// Most heads in one page of a directory.
 pub(crate) const MAX_PAGE_LENGTH: usize = 1024;
+/// Most ranges in one [`QueryClosures`].
+pub(crate) const MAX_CLOSURE_RANGES: usize = 256;
 /// Most trees that one peer watches.
 pub(crate) const MAX_WATCHED_TREES: usize = 4096;
 /// How long a server holds a [`Poll`] that has nothing to report. With the laptop's timeout, it bounds the delay that
@@ -204,14 +206,34 @@ impl Request for QueryHeads {
     }
 }
 
-/// Asks for superseded parts of moves and file sets.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct QueryPastParts(pub PartRange);
+/// A version that a range of parts depends on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Dependency {
+    pub file_key: FileKey,
+    pub version: Version,
+    pub is_tombstone: bool,
+    /// `false` if only the directories above the parts lead to it.
+    pub is_part: bool,
+}
 
-impl Request for QueryPastParts {
-    const METHOD: Method = Method::QUERY_PAST_PARTS;
-    /// The newest parts of the range, as many as the server has and as fit.
-    type Reply = Vec<Entry>;
+/// Asks what the parts in each range depend on, besides all that the earlier versions of its log do.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryClosures(pub Vec<PartRange>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ClosureReply {
+    /// The server lacks a part, or the closure is too large for one reply.
+    Unknown,
+    /// All parts of a small closure.
+    Parts(Vec<(FileKey, Entry)>),
+    /// The highest version of each log in the closure, including the range's own log.
+    Summary(Vec<Dependency>),
+}
+
+impl Request for QueryClosures {
+    const METHOD: Method = Method::QUERY_CLOSURES;
+    /// The answers for the first ranges, as many as fit.
+    type Reply = Vec<ClosureReply>;
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive

@@ -3,7 +3,7 @@
 mod event_paths;
 pub(crate) mod publisher;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,13 +16,11 @@ use meshdrive_core::content::Availability;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Environment, StorageError};
 use meshdrive_core::ids::{DirectoryId, FileKey, ShardId, Slot, Version};
-use meshdrive_core::interface::Consistency;
+use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT};
 use meshdrive_core::record::{LogId, Record, SignedRecord};
 use meshdrive_roster::RosterStore;
-use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
-use self::event_paths::EventPaths;
 use self::publisher::EventPublisher;
 use crate::gossip::change_feed::ChangeFeed;
 use crate::gossip::context::{Context, FileSignals};
@@ -35,16 +33,14 @@ use crate::gossip::policy::Read;
 use crate::gossip::proposals::ProposalExchange;
 use crate::gossip::server::ServerSource;
 use crate::gossip::source::HeadSource;
-use crate::gossip::visibility_filter::{Verdict, VisibilityFilter, get_highest_version, iterate_other_parts};
+use crate::gossip::view::{PublishedView, get_highest_version, iterate_other_parts};
+use crate::gossip::visibility_filter::{Blocker, Verdict, VisibilityFilter};
 use crate::gossip::{ReadError, ReadPolicy, ServerLiveness, Visibility};
 
 /// Time between a waiting read's checks of what no push announces, such as a holder's return.
-const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the search for the intents that a new directory completes. The readers of the others retry by themselves.
 const MAX_WOKEN_INTENTS: usize = 16;
-/// Bounds [`MetadataReader::new_parts`]. A log that it has dropped is listed as unavailable until its other parts
-/// arrive.
-const MAX_NEW_PARTS: usize = 4096;
 
 type EntryResult = Result<Option<Entry>, ReadError>;
 
@@ -52,12 +48,10 @@ type EntryResult = Result<Option<Entry>, ReadError>;
 pub struct MetadataReader {
     pub(crate) context: Arc<Context>,
     pub(crate) source: Arc<dyn HeadSource>,
+    pub(crate) view: Arc<PublishedView>,
     pub(crate) visibility_filter: VisibilityFilter,
     pub(crate) feed: Arc<ChangeFeed>,
     pub(crate) signals: FileSignals,
-    /// Some logs that were known to be empty or deleted in this start, at these versions, and then got a part of a
-    /// transaction.
-    pub(crate) new_parts: Mutex<BTreeMap<FileKey, Version>>,
     proposals: Arc<ProposalExchange>,
 }
 
@@ -80,15 +74,16 @@ impl MetadataReader {
             true => ServerSource::start(context.clone(), feed.clone()),
             false => LaptopSource::start(context.clone(), feed.clone(), availability.clone()),
         };
-        let visibility_filter = VisibilityFilter::new(context.clone(), source.clone(), availability);
+        let view = PublishedView::start(context.clone(), source.clone());
+        let visibility_filter = VisibilityFilter::new(context.clone(), view.clone(), availability);
         let proposals = ProposalExchange::start(&context, is_server);
         let metadata_reader = Arc::new(Self {
             context: context.clone(),
             source,
+            view,
             visibility_filter,
             feed,
             signals: FileSignals::new(),
-            new_parts: Mutex::default(),
             proposals,
         });
         let weak_metadata_reader = Arc::downgrade(&metadata_reader);
@@ -123,23 +118,16 @@ impl MetadataReader {
         self.context.metrics.pulled_heads.inc_by(u64::from(is_pulled));
         let Some(file_key) = head.get_file_key() else { return };
         let committed_intents =
-            self.visibility_filter.observe_head(head, previous_head.map(|previous_head| &**previous_head));
+            self.view.intents.observe_head(head, previous_head.map(|previous_head| &**previous_head));
         let change = Change::new(head, previous_head, committed_intents);
-        let has_part = head.get_intent().is_some() || head.entry.iter().any(|entry| entry.get_last_part_version() > 0);
-        let is_deletion = |entry: &Entry| {
-            entry.kind == EntryKind::Tombstone && (entry.transaction.is_some() || entry.previous_part_version == 0)
-        };
-        let was_absent = previous_head.and_then(|previous_head| previous_head.entry.as_ref()).is_none_or(is_deletion);
-        if has_part && was_absent && self.source.get_coverage(file_key) == Coverage::Current {
-            let mut new_parts = self.new_parts.lock();
-            if new_parts.len() == MAX_NEW_PARTS {
-                new_parts.pop_first();
-            }
-            new_parts.insert(file_key, change.previous_version);
+        if head.get_intent().is_some() || head.entry.iter().any(|entry| entry.get_last_part_version() > 0) {
+            self.view.publish_stored(file_key);
         }
+        let dependent_keys = self.list_dependent_intents(head);
+        dependent_keys.iter().for_each(|&dependent_key| self.view.publish_stored(dependent_key));
         self.source.handle_change(file_key, &change);
         let part_keys = head.entry.iter().flat_map(iterate_other_parts).map(|(part_key, _)| part_key);
-        for changed_key in part_keys.chain([file_key]).chain(self.list_dependent_intents(head)) {
+        for changed_key in part_keys.chain([file_key]).chain(dependent_keys) {
             self.signals.get_signal(changed_key).notify(usize::MAX);
         }
     }
@@ -168,18 +156,19 @@ impl MetadataReader {
         self.read_entry(file_key, Read::begin(&self.context.environment, policy)).await
     }
 
+    /// Like [`Self::get_entry`], for a caller that needs no content. If no version has its content, it returns the
+    /// published one, and raises no read watermark.
+    pub async fn get_published_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Result<Option<Entry>, ReadError> {
+        self.read_entry(file_key, Read { needs_content: false, ..Read::begin(&self.context.environment, policy) }).await
+    }
+
     async fn read_entry(&self, file_key: FileKey, mut read: Read) -> EntryResult {
         // An acknowledged transaction raises the read watermarks of parts whose heads may not have arrived.
         read.policy.min_version = self.visibility_filter.get_min_version(file_key, read);
-        let (environment, mut is_first_attempt) = (&self.context.environment, true);
+        let environment = &self.context.environment;
         loop {
             let change = self.signals.get_signal(file_key).listen();
             let coverage = self.refresh_file(file_key, read).await?;
-            if std::mem::take(&mut is_first_attempt)
-                && self.visibility_filter.prefetch_earlier_transactions(file_key, read).await
-            {
-                read = Read::begin(environment, read.policy);
-            }
             if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
                 return result;
             }
@@ -200,9 +189,17 @@ impl MetadataReader {
         ControlFlow::Break(match self.evaluate_file(file_key, coverage, read).await {
             Verdict::Absent if min_version == 0 => Ok(None),
             Verdict::Visible(entry) | Verdict::Pinned(entry) if entry.version >= min_version => Ok(Some(entry)),
+            Verdict::Blocked(entry, Blocker::Content | Blocker::OtherPart)
+                if !read.needs_content && entry.version >= min_version =>
+            {
+                Ok(Some(entry))
+            }
             Verdict::Blocked(entry, blocker) if read.is_offline() || has_expired() => {
                 Err(ReadError::Unavailable(format!("version {} is unavailable: {blocker}", entry.version)))
             }
+            Verdict::Missing if read.is_offline() || has_expired() => Err(ReadError::Unavailable(
+                "a move or file set has changed it, and has reached this peer only in part".to_owned(),
+            )),
             _ if has_expired() => {
                 Err(ReadError::Unavailable(format!("version {min_version} has not reached this peer")))
             }
@@ -243,8 +240,10 @@ impl MetadataReader {
     /// checks could outlast the awaited version's arrival.
     pub(crate) async fn evaluate_file(&self, file_key: FileKey, coverage: Coverage, read: Read) -> Verdict {
         let head = self.context.heads.get_head(LogId::File(file_key));
-        let head = head.filter(|head| get_highest_version(head) >= read.policy.min_version);
-        self.visibility_filter.evaluate_heads(head.as_slice(), coverage, read).await.pop().unwrap_or(Verdict::Absent)
+        if head.map_or(0, |head| get_highest_version(&head)) < read.policy.min_version {
+            return Verdict::Absent;
+        }
+        self.visibility_filter.evaluate_log(file_key, coverage, read).await
     }
 
     /// Returns the entry that has the ID `directory`: the directory itself, or what replaced it after its removal.
@@ -288,7 +287,12 @@ impl MetadataReader {
 
     /// Records an acknowledged write: `local` reads of `file_key` never show less than `version`.
     pub fn raise_watermark(&self, file_key: FileKey, version: Version) {
-        self.visibility_filter.record_acknowledged(file_key, version);
+        // A listing needs the version published, also if this peer loses its servers before the next read.
+        if let Some(entry) = self.visibility_filter.record_acknowledged(file_key, version) {
+            let (environment, view) = (&self.context.environment, self.view.clone());
+            let read = Read::begin(environment, ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
+            environment.spawn(async move { view.publish_entries(vec![(file_key, &entry)], read).await });
+        }
     }
 
     /// Waits until no read after a restart can be older than what reads and writes have returned so far.
@@ -346,27 +350,9 @@ impl MetadataReader {
         let deadline = self.context.environment.get_time().saturating_add(timeout);
         // The first wait keeps the catch-up's old versions out of the stream, and the second covers the new tree.
         self.source.wait_for_feed(None, deadline).await?;
-        let start_ns = self.context.environment.runtime.get_wall_time_ns();
-        let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility, start_ns)?;
+        let stream = self.feed.add_watcher(directory, path_keys, prefix, visibility)?;
         self.source.wait_for_feed(Some(directory), deadline).await?;
         Ok(stream)
-    }
-
-    /// Returns whether `entry` may have been saved after `start_ns`, and before the move of a directory above it.
-    pub async fn may_precede_move(
-        self: &Arc<Self>,
-        file_key: FileKey,
-        entry: &Entry,
-        start_ns: i64,
-        policy: ReadPolicy,
-    ) -> bool {
-        let Some(time) = self.context.read_save_time(file_key, entry) else { return true };
-        if time.estimate_latest_ns(self.context.environment.runtime.get_wall_time_ns()) < start_ns {
-            return false;
-        }
-        let paths = EventPaths::new(self.clone(), policy);
-        let Some(path) = paths.find_path(file_key, None).await else { return true };
-        !paths.list_later_moves(&path, time).await.is_ok_and(|moves| moves.is_empty())
     }
 
     /// Streams the entry of each arriving record that acquires or releases a lease. It bypasses the visibility filter,

@@ -1,26 +1,47 @@
 //! The superseded versions of a file that were parts of a move or file set.
 //!
 //! [`Entry::previous_part_version`] links them into a list. A peer stores each part that it sees being replaced, and
-//! fetches the others on demand. A file that was never part of a transaction costs nothing.
+//! fetches the others on demand. For a long list, a laptop stores its server's summary instead. A file that was never part of a transaction costs nothing.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::Table;
+use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::ids::{FileKey, Version};
 
 use crate::gossip::context::Context;
-use crate::gossip::messages::PartRange;
+use crate::gossip::messages::{ClosureReply, Dependency, PartRange};
 
 /// Maps a file key and a version to its entry.
 const PAST_PARTS: Table = Table(49);
 /// Maps a file key and a version that is lost, or that is no part, to the next version that may be a part.
 const PART_LINKS: Table = Table(77);
+/// Maps [`MEMBER_TAG`], a file key and a version to the range whose summary names that version, and [`SUMMARY_TAG`] and
+/// such a range to its dependencies.
+const SUMMARIES: Table = Table(73);
+const MEMBER_TAG: u8 = 0;
+const SUMMARY_TAG: u8 = 1;
 /// Versions in one request to an acceptor. A file that is saved by rename has a part in each.
 const HISTORY_PAGE_LENGTH: Version = 256;
 
 fn encode_key(file_key: FileKey, version: Version) -> Vec<u8> {
     [&file_key.to_bytes()[..], &version.to_be_bytes()].concat()
+}
+
+fn encode_member_key(file_key: FileKey, version: Version) -> Vec<u8> {
+    [&[MEMBER_TAG][..], &encode_key(file_key, version)].concat()
+}
+
+fn encode_summary_key(range: PartRange) -> Vec<u8> {
+    [&[SUMMARY_TAG][..], &encode_key(range.file_key, range.last_version), &range.after.to_be_bytes()].concat()
+}
+
+/// What is stored of one superseded version.
+pub(crate) enum PartLink {
+    Part(Box<Entry>),
+    /// It is lost, or is no part. This lower version is the next that may be one.
+    Next(Version),
 }
 
 impl Context {
@@ -30,28 +51,57 @@ impl Context {
         }
     }
 
-    /// Returns the parts in `range`, newest first, up to the first that is not stored here.
-    pub fn iterate_past_parts(&self, mut range: PartRange) -> impl Iterator<Item = Entry> {
-        std::iter::from_fn(move || self.take_newest_part(&mut range))
-    }
-
-    /// Removes the newest part from `range` if it is stored here, and the lost ones above it in any case.
-    fn take_newest_part(&self, range: &mut PartRange) -> Option<Entry> {
-        let database = &self.environment.database;
-        loop {
-            let key = (!range.is_empty()).then(|| encode_key(range.file_key, range.last_version))?;
-            if let Some(part) = database.get_value(PAST_PARTS, &key) {
-                *range = range.remove_part(&part);
-                return Some(part);
-            }
-            range.last_version = database.get_value(PART_LINKS, &key)?;
-        }
+    pub fn read_part_link(&self, file_key: FileKey, version: Version) -> Option<PartLink> {
+        let (database, key) = (&self.environment.database, encode_key(file_key, version));
+        let part = database.get_value(PAST_PARTS, &key).map(PartLink::Part);
+        part.or_else(|| database.get_value(PART_LINKS, &key).map(PartLink::Next))
     }
 
     /// Returns the rest of `range` from its newest part that is neither stored here nor lost.
     pub fn find_missing_parts(&self, mut range: PartRange) -> PartRange {
-        while self.take_newest_part(&mut range).is_some() {}
+        while !range.is_empty() {
+            range = match self.read_part_link(range.file_key, range.last_version) {
+                Some(PartLink::Part(part)) => range.remove_part(&part),
+                Some(PartLink::Next(last_version)) => PartRange { last_version, ..range },
+                None => break,
+            };
+        }
         range
+    }
+
+    /// Stores a server's answer about `range`.
+    pub fn store_closure(&self, range: PartRange, reply: &ClosureReply) {
+        match reply {
+            ClosureReply::Unknown => {}
+            ClosureReply::Parts(parts) => {
+                parts.iter().for_each(|(file_key, part)| self.store_past_part(*file_key, part))
+            }
+            ClosureReply::Summary(dependencies) => {
+                let mut batch = WriteBatch::default();
+                batch.put(SUMMARIES, encode_summary_key(range), dependencies);
+                for Dependency { file_key, version, .. } in dependencies {
+                    batch.put(SUMMARIES, encode_member_key(*file_key, *version), &range);
+                }
+                self.environment.database.write(batch);
+            }
+        }
+    }
+
+    /// Returns a range whose summary includes `version` of `file_key`, and so all that this version depends on.
+    pub fn find_summarized_range(&self, file_key: FileKey, version: Version) -> Option<PartRange> {
+        let database = &self.environment.database;
+        let [first, last] = [version, Version::MAX].map(|version| encode_member_key(file_key, version));
+        let (_, value) = database.scan(SUMMARIES, Bound::Included(&first), Bound::Included(&last), 1).pop()?;
+        Some(database.decode_value(&value))
+            .filter(|range: &PartRange| range.file_key != file_key || range.after < version)
+    }
+
+    pub fn is_summarized(&self, range: PartRange) -> bool {
+        self.find_summarized_range(range.file_key, range.last_version).is_some()
+    }
+
+    pub fn read_summary(&self, range: PartRange) -> Vec<Dependency> {
+        self.environment.database.get_value(SUMMARIES, &encode_summary_key(range)).unwrap_or_default()
     }
 
     /// Stores the newest parts of `range` from the acceptors' history. After a failure they stay missing.

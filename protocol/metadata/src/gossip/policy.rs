@@ -6,6 +6,9 @@ use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::Version;
 use meshdrive_core::interface::Consistency;
 
+/// Longest wait for a version's dependencies before a read falls back. It is two of the longest round trips.
+pub(crate) const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// How a read treats this peer's read watermark: the newest version of the file that the peer has returned.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Visibility {
@@ -50,6 +53,9 @@ pub enum ReadError {
     /// This peer's disk may be old, and no quorum has confirmed the shard since the peer started.
     #[error("{0}")]
     CatchingUp(String),
+    /// The cursor is from another peer or an earlier start, or its snapshot has ended.
+    #[error("this peer does not have the snapshot of the cursor")]
+    UnknownCursor,
 }
 
 /// A read in progress.
@@ -57,11 +63,19 @@ pub enum ReadError {
 pub(crate) struct Read {
     pub policy: ReadPolicy,
     pub deadline: MonotonicTime,
+    /// Whether the read waits for a version whose content can be fetched.
+    pub needs_content: bool,
 }
 
 impl Read {
     pub fn begin(environment: &Environment, policy: ReadPolicy) -> Self {
-        Self { policy, deadline: environment.get_time().saturating_add(policy.timeout) }
+        Self { policy, deadline: environment.get_time().saturating_add(policy.timeout), needs_content: true }
+    }
+
+    /// Shortens the deadline for one step of this read, so that time is left for a fallback.
+    pub fn limit_wait(self, environment: &Environment) -> Self {
+        let timeout = (environment.get_remaining_time(self.deadline) / 2).min(DEPENDENCY_TIMEOUT);
+        if self.is_latest() { self } else { Self { deadline: environment.get_time() + timeout, ..self } }
     }
 
     pub fn is_latest(self) -> bool {

@@ -39,10 +39,13 @@ pub(crate) trait HeadSource: Send + Sync {
     /// Updates the heads whose entries have the ID `directory`.
     async fn refresh_directory_logs(&self, directory: DirectoryId, read: Read) -> Result<(), ReadError>;
 
-    /// Stores the newest parts of `range` that this laptop's servers have or can fetch.
-    async fn refresh_past_parts(&self, range: PartRange, read: Read);
+    /// Stores what this laptop's servers say of the first `ranges`, and returns the number of their answers.
+    async fn refresh_closures(&self, ranges: &[PartRange], read: Read) -> usize;
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage;
+
+    /// Returns the coverage of the names in `directory` that have none of their own.
+    fn get_directory_coverage(&self, directory: DirectoryId) -> Coverage;
 
     /// Records that a quorum has just confirmed the stored head of `file_key` as the newest.
     fn record_quorum_access(&self, file_key: FileKey);

@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared, pending, select, try_join
 use meshdrive_consensus::paxos::{
     BuildContext, CommitError, CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step,
 };
+use meshdrive_core::ancestry::Ancestry;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, EntryKind, compute_delegation_digest};
 use meshdrive_core::environment::MonotonicTime;
@@ -36,6 +37,8 @@ pub struct AppendOrigin {
     pub delegation: Signature,
     /// The result of [`PendingWrite::list_checked_links`].
     pub links: Vec<PathLink>,
+    /// The result of [`PendingWrite::build_ancestry`].
+    pub ancestry: Ancestry,
 }
 
 /// The appends of a batch that are saved, by this commit or by an earlier one.
@@ -186,7 +189,7 @@ impl BatchBuilder<'_> {
             let AppendOrigin { author, request_id, body, .. } = self.origins[index];
             let fingerprint = Operation::Append(body).compute_fingerprint();
             let mut version = self.namespace.seal_version(&state, &new_version, request_id, Some(fingerprint))?;
-            version.entry.author = author;
+            (version.entry.author, version.entry.ancestry) = (author, self.origins[index].ancestry.clone());
             entries.push(version.entry.clone());
             receipts.extend(new_version.content.receipts);
             (state.current, state.lease_epoch) = (Some(version), state.lease_epoch + 1);

@@ -149,14 +149,16 @@ impl Namespace {
     ) -> DriveResult<ConfirmedPath> {
         let ((parent, name), mut directory, mut links) = (split_path(path)?, Directory::ROOT, Vec::new());
         for (index, name) in parent.iterate_names().enumerate() {
-            let (Location { file_key, path, .. }, component) =
-                (self.locate_child(&directory, name)?, components.get(index));
+            let (location @ Location { file_key, .. }, component) =
+                (&self.locate_child(&directory, name)?, components.get(index));
             let version = component.and_then(|component| component.version.as_ref());
             let entry = version.map(|version| &version.entry);
-            links.push(PathLink::new(file_key, entry));
+            links.push(PathLink::new(*file_key, entry));
             let existing = component.filter(|component| component.get_directory_id().is_some());
-            directory = (existing.and_then(Component::enter_directory))
-                .unwrap_or_else(|| Directory { id: predict_directory_id(file_key, entry), path });
+            directory = (existing.and_then(Component::enter_directory)).unwrap_or_else(|| {
+                let (id, version) = (predict_directory_id(*file_key, entry), entry.map_or(0, |entry| entry.version));
+                location.enter_directory(id, version, location.path.clone())
+            });
         }
         let location = self.locate_child(&directory, name)?;
         let known_slot = known_slots.get(&location.file_key).copied().unwrap_or(0);

@@ -12,6 +12,7 @@ pub(crate) fn convert_read_error(error: ReadError) -> DriveError {
     match error {
         ReadError::Unavailable(detail) => DriveError::Unavailable(detail),
         ReadError::CatchingUp(detail) => DriveError::CatchingUp(detail),
+        ReadError::UnknownCursor => DriveError::PathConflict(format!("{error}; list the directory again")),
     }
 }
 

@@ -11,7 +11,7 @@ use meshdrive_core::path::{DrivePath, fold_name};
 
 use crate::gossip::{ReadPolicy, Visibility};
 use crate::namespace::errors::convert_read_error;
-use crate::namespace::resolution::Component;
+use crate::namespace::resolution::{Component, Directory};
 use crate::namespace::{FileVersion, Namespace};
 
 /// The search for a directory can miss it while it is being moved.
@@ -29,8 +29,8 @@ fn build_gap_error() -> DriveError {
 }
 
 impl Namespace {
-    /// Streams each version that becomes visible after this call, if its folded path starts with the folded `prefix`.
-    /// The stream ends with an error rather than omit one.
+    /// Streams each version that becomes visible after this call, if its folded path starts with the folded `prefix`,
+    /// now or when it was saved. The stream ends with an error rather than omit one.
     pub async fn subscribe_events(self: &Arc<Self>, prefix: &str) -> DriveResult<DriveStream<VersionInfo>> {
         Ok(self.describe_versions(self.watch_prefix(prefix, Delivery::Events).await?, prefix, Delivery::Events))
     }
@@ -56,23 +56,15 @@ impl Namespace {
         delivery: Delivery,
     ) -> DriveStream<VersionInfo> {
         let (namespace, prefix) = (self.clone(), Arc::<str>::from(fold_name(prefix)));
-        let start_ns = self.environment.runtime.get_wall_time_ns();
         let events = versions.try_filter_map(move |version| {
             let (namespace, prefix) = (namespace.clone(), prefix.clone());
             async move {
                 let event = namespace.describe_event(&version).await?;
-                let event = event.filter(|info| info.path.fold().starts_with(&*prefix));
+                let mut event = event.filter(|info| info.path.fold().starts_with(&*prefix));
                 if delivery == Delivery::Events && event.is_none() {
-                    // The version passed under the prefix, and its directory has been moved or replaced since.
-                    let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
-                    if namespace
-                        .metadata_reader
-                        .may_precede_move(version.file_key, &version.entry, start_ns, policy)
-                        .await
-                    {
-                        return Err(build_gap_error());
-                    }
-                } else if delivery == Delivery::Events {
+                    event = namespace.describe_moved_event(&version, &prefix).await?;
+                }
+                if delivery == Delivery::Events && event.is_some() {
                     // A raised read watermark ends the fallback to a pinned version, so only a delivered event raises it.
                     namespace.metadata_reader.record_event(version.file_key, &version.entry);
                 }
@@ -93,6 +85,23 @@ impl Namespace {
             }
         }
         Ok(None)
+    }
+
+    /// Describes `version`, which is not below `prefix` now, at the path at which it was saved, if that is.
+    ///
+    /// It fails if another directory has taken that path, since the consumer would apply the event to a file in there.
+    async fn describe_moved_event(&self, version: &FileVersion, prefix: &str) -> DriveResult<Option<VersionInfo>> {
+        let policy =
+            ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT) };
+        let parent = self.metadata_reader.find_saved_parent(version.file_key, &version.entry, policy).await;
+        let parent: DrivePath = parent.map_err(convert_read_error)?.ok_or_else(build_gap_error)?.parse()?;
+        let event = self.describe_version(&parent, version);
+        if !event.path.fold().starts_with(prefix) {
+            return Ok(None);
+        }
+        let directory = Directory::find_last(&self.resolve_path(&parent, policy).await?);
+        let is_replaced = directory.is_some_and(|directory| directory.id != version.file_key.directory);
+        if is_replaced { Err(build_gap_error()) } else { Ok(Some(event)) }
     }
 
     /// Streams each version below `directory` that becomes visible after this call. It ends if the consumer lags too

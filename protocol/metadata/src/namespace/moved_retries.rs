@@ -142,7 +142,7 @@ impl Namespace {
     }
 
     pub(crate) fn derive_child_key(&self, directory: DirectoryId, name: &str) -> DriveResult<FileKey> {
-        Ok(self.locate_child(&Directory { id: directory, path: DrivePath::ROOT }, name)?.file_key)
+        Ok(self.locate_child(&Directory::from_id(directory, DrivePath::ROOT), name)?.file_key)
     }
 
     /// Returns the directories in which an earlier call for `path` may write, also those that it would first create.
@@ -324,6 +324,7 @@ mod tests {
                 content: None,
                 transaction: None,
                 previous_part_version: 0,
+                ancestry: Default::default(),
                 manifest: SealedManifest::default(),
             };
             add_directory_id(&mut ids, &entry);

@@ -342,7 +342,7 @@ impl OrphanRecovery {
 impl Namespace {
     /// Begins a write that is based on `base`, to which no path leads.
     pub(crate) fn begin_write_on(&self, base: &FileVersion) -> DriveResult<PendingWrite<'_>> {
-        let directory = Directory { id: base.file_key.directory, path: DrivePath::ROOT };
+        let directory = Directory::from_id(base.file_key.directory, DrivePath::ROOT);
         let location = self.locate_child(&directory, &base.manifest.name)?;
         let options = WriteOptions { base_etag: Some(base.get_etag()), ..WriteOptions::default() };
         Ok(self.begin_write_at(location, BaseRule::RequiredIfExists, options))

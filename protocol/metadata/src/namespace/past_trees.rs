@@ -82,7 +82,7 @@ impl Namespace {
             let version = self.find_version_at(newest, time_ns, policy.timeout).await?;
             // A file retains the ID of a deleted directory that had its name, whose entries are all deleted.
             let retained = (version.as_ref().and_then(|version| version.entry.directory_id))
-                .map(|id| Directory { id, path: location.path.clone() });
+                .map(|id| Directory::from_id(id, location.path.clone()));
             let Some(child) = (Component { location, version }).enter_directory().or(retained) else { return Ok(None) };
             directory = child;
         }
@@ -95,7 +95,7 @@ impl Namespace {
         let mut directories = vec![DirectoryId::ROOT];
         for name in path.iterate_names() {
             for id in std::mem::take(&mut directories) {
-                let location = self.locate_child(&Directory { id, path: DrivePath::ROOT }, name)?;
+                let location = self.locate_child(&Directory::from_id(id, DrivePath::ROOT), name)?;
                 let Some(newest) = self.read_named_version(&location, policy).await? else { continue };
                 directories.extend(newest.entry.directory_id);
                 // A removed directory keeps its name until another is moved there. One that moves away leaves no ID.
@@ -120,7 +120,7 @@ impl Namespace {
     ) -> DriveResult<Option<(Location, FileVersion)>> {
         let ((parent, name), policy) = (split_path(path)?, ReadPolicy { min_version: 0, ..policy });
         for id in self.list_former_directories(&parent, policy).await? {
-            let location = self.locate_child(&Directory { id, path: parent.clone() }, name)?;
+            let location = self.locate_child(&Directory::from_id(id, parent.clone()), name)?;
             if let Some(version) = self.read_named_version(&location, policy).await? {
                 return Ok(Some((location, version)));
             }

@@ -15,7 +15,7 @@ use meshdrive_core::interface::{
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
 
-use crate::gossip::{EntryPage, ReadPolicy, Visibility};
+use crate::gossip::{EntryPage, ReadError, ReadPolicy, Visibility};
 use crate::namespace::confirmed_paths::build_moved_error;
 use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
 use crate::namespace::resolution::{Component, Directory, Location, split_path};
@@ -58,6 +58,14 @@ impl<I: PartialEq, P> BoundCursor<I, P> {
             }
             _ => Ok(cursor.as_ref().map(|cursor| &cursor.position)),
         }
+    }
+}
+
+impl<I: PartialEq> BoundCursor<I, String> {
+    /// Like [`Self::get_position`]. A position of another form is from an earlier release, or from a pin's previous tree.
+    pub fn parse_position<P: FromStr>(cursor: &Option<Self>, id: I, path: &DrivePath) -> DriveResult<Option<P>> {
+        let position = Self::get_position(cursor, id, path)?.map(|position| position.parse());
+        position.transpose().or(Err(convert_read_error(ReadError::UnknownCursor)))
     }
 }
 
@@ -163,7 +171,8 @@ impl Namespace {
     ) -> DriveResult<Option<(Location, FileVersion)>> {
         if let Some(file_key) = selection.file_key {
             let (parent, name) = split_path(path)?;
-            let location = Location { file_key, parent, name: name.to_owned(), path: path.clone() };
+            let location =
+                Location { file_key, parent, name: name.to_owned(), path: path.clone(), ancestors: Vec::new() };
             return Ok(self.read_named_version(&location, policy).await?.map(|version| (location, version)));
         }
         if let Some(time_ns) = selection.time_ns {
@@ -291,7 +300,9 @@ impl Namespace {
     ) -> DriveResult<Option<(Location, FileVersion)>> {
         let (parent, name) = split_path(path)?;
         let location = match (selection.file_key, selection.time_ns) {
-            (Some(file_key), _) => Location { file_key, parent, name: name.to_owned(), path: path.clone() },
+            (Some(file_key), _) => {
+                Location { file_key, parent, name: name.to_owned(), path: path.clone(), ancestors: Vec::new() }
+            }
             (None, Some(_)) => return Ok(None),
             (None, None) => {
                 // The failed read has just resolved these directories, or has waited for them in vain.
@@ -392,13 +403,14 @@ impl Namespace {
         page: &PageRequest,
         policy: ReadPolicy,
     ) -> DriveResult<DirectoryPage> {
-        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, NameHash>>(page)?;
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, String>>(page)?;
         let policy = ReadPolicy { min_version: 0, ..policy };
         let deadline = self.environment.get_time().saturating_add(policy.timeout);
         let mut directory_id = self.find_directory_id(path, policy).await?;
         let page = loop {
-            let after = BoundCursor::get_position(&cursor, directory_id, path)?.copied();
-            let page = self.list_entries(directory_id, after, length, policy).await?;
+            let cursor = BoundCursor::parse_position(&cursor, directory_id, path)?;
+            let page = self.metadata_reader.list_directory(directory_id, cursor, length, policy).await;
+            let page = page.map_err(convert_read_error)?;
             // The directory may have been moved away and emptied while it was listed.
             let listed_id = std::mem::replace(&mut directory_id, self.find_directory_id(path, policy).await?);
             if listed_id == directory_id {
@@ -440,6 +452,6 @@ impl Namespace {
         length: usize,
         policy: ReadPolicy,
     ) -> DriveResult<EntryPage> {
-        self.metadata_reader.list_directory(directory_id, cursor, length, policy).await.map_err(convert_read_error)
+        self.metadata_reader.list_entries(directory_id, cursor, length, policy).await.map_err(convert_read_error)
     }
 }

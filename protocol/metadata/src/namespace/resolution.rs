@@ -30,6 +30,15 @@ pub(crate) struct Location {
     /// The name in `parent`, in the caller's spelling.
     pub name: String,
     pub path: DrivePath,
+    /// See [`Directory::ancestors`].
+    pub ancestors: Vec<(FileKey, Version)>,
+}
+
+impl Location {
+    /// Returns the directory `id`, which `version` of this log names, and whose path is `path`.
+    pub fn enter_directory(&self, id: DirectoryId, version: Version, path: DrivePath) -> Directory {
+        Directory { id, path, ancestors: [&self.ancestors[..], &[(self.file_key, version)]].concat() }
+    }
 }
 
 /// One resolved component of a path.
@@ -55,7 +64,7 @@ impl Component {
     pub fn enter_directory(&self) -> Option<Directory> {
         let version = self.version.as_ref().filter(|version| !version.is_file())?;
         let path = self.location.parent.join(&version.manifest.name).unwrap_or_else(|_| self.location.path.clone());
-        Some(Directory { id: version.entry.directory_id?, path })
+        Some(self.location.enter_directory(version.entry.directory_id?, version.entry.version, path))
     }
 }
 
@@ -64,10 +73,17 @@ impl Component {
 pub(crate) struct Directory {
     pub id: DirectoryId,
     pub path: DrivePath,
+    /// The logs that have led to it, with their versions. They begin in the root directory if a path was resolved.
+    pub ancestors: Vec<(FileKey, Version)>,
 }
 
 impl Directory {
-    pub const ROOT: Self = Self { id: DirectoryId::ROOT, path: DrivePath::ROOT };
+    pub const ROOT: Self = Self::from_id(DirectoryId::ROOT, DrivePath::ROOT);
+
+    /// Returns the directory `id`, to which no log has led. `path` only describes it.
+    pub const fn from_id(id: DirectoryId, path: DrivePath) -> Self {
+        Self { id, path, ancestors: Vec::new() }
+    }
 
     /// Returns the directory at the end of `components`, which [`Namespace::resolve_path`] returned.
     pub fn find_last(components: &[Component]) -> Option<Self> {
@@ -97,6 +113,7 @@ impl Namespace {
             parent: directory.path.clone(),
             name: name.to_owned(),
             path: directory.path.join(name)?,
+            ancestors: directory.ancestors.clone(),
         })
     }
 

@@ -73,8 +73,8 @@ impl Namespace {
         timeout: Duration,
     ) -> DriveResult<DirectoryPage> {
         let id = directory.get_directory_id().ok_or_else(|| build_conflict(path, "is a file, not a directory"))?;
-        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, NameHash>>(page)?;
-        let mut entries = list_entries(id, BoundCursor::get_position(&cursor, id, path)?.copied(), length + 1);
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, String>>(page)?;
+        let mut entries = list_entries(id, BoundCursor::parse_position(&cursor, id, path)?, length + 1);
         let next_cursor = (entries.len() > length).then(|| format!("{id}-{}", entries[length - 1].file_key.name_hash));
         entries.truncate(length);
         Ok(DirectoryPage { entries: self.describe_logs(entries, None, false, timeout).await?, next_cursor })

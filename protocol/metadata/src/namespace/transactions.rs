@@ -320,6 +320,7 @@ impl Part<'_> {
             .namespace
             .seal_version(state, &self.new_version, request_id, self.write.get_fingerprint())?
             .entry;
+        let entry = Entry { ancestry: self.write.build_ancestry(), ..entry };
         Ok(entry.into_part(self.transaction.clone(), state.current.as_ref().map(|base| &base.entry)))
     }
 }

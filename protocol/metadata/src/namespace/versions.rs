@@ -221,6 +221,7 @@ impl Namespace {
             content: new_version.content.content.clone(),
             transaction: None,
             previous_part_version: state.current.as_ref().map_or(0, |base| base.entry.get_last_part_version()),
+            ancestry: Default::default(),
             manifest: manifest.seal(
                 &drive_key,
                 state.key_version,

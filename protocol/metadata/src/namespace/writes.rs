@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::{CommitRequest, Committed, Draft, LeaseClaim, QueueWait, Step};
+use meshdrive_core::ancestry::Ancestry;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::entry::Entry;
@@ -117,6 +118,11 @@ impl PendingWrite<'_> {
     /// Returns the path that the write saves.
     pub fn get_path(&self) -> &DrivePath {
         &self.location.path
+    }
+
+    /// Returns the directories that have led to the log of this write.
+    pub fn build_ancestry(&self) -> Ancestry {
+        Ancestry::new(&self.location.ancestors, self.location.file_key.directory)
     }
 
     /// Returns whether an earlier call is known to have saved this write, so that its body needs no upload.
@@ -235,7 +241,7 @@ impl PendingWrite<'_> {
     pub(crate) fn build_write_draft(&self, state: &LogState, new_version: NewVersion) -> DriveResult<Draft> {
         let new_version = new_version.with_attributes(self.get_attributes());
         let entry = self.namespace.seal_version(state, &new_version, self.request_id, self.get_fingerprint())?.entry;
-        Ok(self.build_entry_draft(entry, new_version.content.receipts))
+        Ok(self.build_entry_draft(Entry { ancestry: self.build_ancestry(), ..entry }, new_version.content.receipts))
     }
 
     /// Returns the draft that adds `entry`, and that ends the client's lease if it has asked for that.

@@ -246,7 +246,7 @@ fn laptop_lists_a_directory_whose_heads_take_longer_than_the_timeout_to_arrive()
     let (metadata_reader, mut after, mut entry_count) = (&cluster.get_peer(laptop).metadata_reader, None, 0);
     while entry_count == 0 || after.is_some() {
         let page = cluster.block_on(metadata_reader.list_directory(directory, after, usize::MAX, LOCAL)).unwrap();
-        assert!(!page.entries.is_empty());
+        assert!(!page.entries.is_empty() || (page.next.is_some() && page.next != after), "the page makes no progress");
         (after, entry_count) = (page.next, entry_count + page.entries.len());
     }
     assert_eq!(entry_count, FILE_COUNT);

@@ -135,7 +135,8 @@ fn part_waits_for_the_directories_of_the_other() {
         cluster.drop_repair_and(&[]);
         let directory = cluster.create_directory(create_key(top_directory, "nested"));
         let pair = FilePair { secondary: (create_key(directory, "map.dbf"), 1), ..pair };
-        cluster.commit_intent(&pair);
+        let ancestors = [(top_key, if is_recreated { 3 } else { 1 }), (create_key(top_directory, "nested"), 1)];
+        cluster.commit_intent_below(&pair, &ancestors);
         cluster.commit_primary(&pair);
         cluster.run_for(SECOND);
         cluster.isolate_site(SLOW_SITE);
@@ -169,7 +170,7 @@ fn part_in_a_directory_that_no_log_has_blocks_nothing() {
     for reader in list_readers() {
         let (cluster, pair) = prepare_pair(reader);
         let pair = FilePair { secondary: (create_key(DirectoryId([7; 16]), "orphan"), 1), ..pair };
-        cluster.commit_intent(&pair);
+        cluster.commit_intent_below(&pair, &[(create_root_key("lost"), 1)]);
         cluster.commit_primary(&pair);
         cluster.wait_for_version(reader, pair.primary.0, 2);
     }
@@ -253,7 +254,7 @@ fn read_of_a_part_or_a_later_version_ends_the_fallback_of_the_other_part() {
 
 /// Lets only the new name of a transaction reach a laptop. Returns `is_available` of that name in a listing with
 /// `policy`, or `None` if it is not listed.
-fn list_partial_new_name(is_known_absent: bool, policy: ReadPolicy) -> Option<bool> {
+fn list_partial_new_name(is_known_absent: bool, policy: ReadPolicy) -> Result<Option<bool>, ReadError> {
     let reader = get_laptop(SLOW_SITE);
     let (cluster, pair) = prepare_pair(reader);
     let new_key = create_root_key("new.shp");
@@ -261,17 +262,17 @@ fn list_partial_new_name(is_known_absent: bool, policy: ReadPolicy) -> Option<bo
         assert_eq!(cluster.list_entries(reader, DirectoryId::ROOT, LOCAL).unwrap().len(), 2);
     }
     commit_pair_with_lost_intent(&cluster, &FilePair { primary: (new_key, 1), primary_slot: 1, ..pair });
-    let entries = cluster.list_entries(reader, DirectoryId::ROOT, policy).unwrap();
-    entries.iter().find(|listed| listed.file_key == new_key).map(|listed| listed.is_available)
+    let entries = cluster.list_entries(reader, DirectoryId::ROOT, policy)?;
+    Ok(entries.iter().find(|listed| listed.file_key == new_key).map(|listed| listed.is_available))
 }
 
 #[test]
 fn new_name_of_a_partial_transaction_is_listed_only_for_a_pin() {
-    assert_eq!(list_partial_new_name(true, LOCAL), None);
-    assert_eq!(list_partial_new_name(true, ReadPolicy { visibility: Visibility::Peek, ..LOCAL }), Some(false));
+    assert_eq!(list_partial_new_name(true, LOCAL), Ok(None));
+    assert_eq!(list_partial_new_name(true, ReadPolicy { visibility: Visibility::Peek, ..LOCAL }), Ok(Some(false)));
 }
 
 #[test]
-fn name_of_a_partial_transaction_is_listed_unless_it_is_known_to_be_new() {
-    assert_eq!(list_partial_new_name(false, LOCAL), Some(false));
+fn listing_fails_if_the_state_of_a_name_before_its_partial_transaction_is_unknown() {
+    assert!(matches!(list_partial_new_name(false, LOCAL), Err(ReadError::Unavailable(_))));
 }

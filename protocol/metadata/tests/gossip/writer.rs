@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use meshdrive_consensus::paxos::{BuildContext, CommitRequest, Draft, LeaseClaim};
+use meshdrive_core::ancestry::Ancestry;
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::content::{Content, Holder, StripeSet, TreeRoot};
 use meshdrive_core::entry::{Entry, EntryKind, SealedManifest, Transaction};
@@ -54,6 +55,7 @@ fn build_file(
         content: Some(Content { root, holders: holders.into() }),
         transaction: None,
         previous_part_version: context.entry.as_ref().map_or(0, Entry::get_last_part_version),
+        ancestry: Default::default(),
         manifest: SealedManifest { key_version: context.roster.key_version, ..SealedManifest::default() },
     };
     (entry, holders.map(sign_receipt).into())
@@ -118,8 +120,14 @@ impl Cluster {
     }
 
     pub fn commit_intent(&self, pair: &FilePair) {
+        self.commit_intent_below(pair, &[]);
+    }
+
+    /// Commits the intent of `pair`, whose write has resolved the directories in the logs `ancestors`.
+    pub fn commit_intent_below(&self, pair: &FilePair, ancestors: &[(FileKey, Version)]) {
         self.commit_draft(WRITER, pair.secondary.0, |entry, receipts| {
-            let entry = pair.link_part(entry, pair.primary);
+            let ancestry = Ancestry::new(ancestors, pair.secondary.0.directory);
+            let entry = pair.link_part(Entry { ancestry, ..entry }, pair.primary);
             Draft::Intent {
                 intent: Box::new(Intent {
                     primary: pair.primary.0,

@@ -1,11 +1,13 @@
 //! Checks that an event stream has every version of each file, in order, for as long as it is open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
 use meshdrive_core::ids::{FileKey, PeerId, Version};
+use meshdrive_core::interface::VersionInfo;
+use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
 
 use super::{CheckResult, Model, ensure};
@@ -17,6 +19,16 @@ pub struct StreamProgress {
     /// The version of each file that had taken effect when the stream began. Only later ones must become events.
     initial_versions: BTreeMap<FileKey, Version>,
     last_versions: Mutex<BTreeMap<FileKey, Version>>,
+    /// Present if the stream has only the versions below a prefix.
+    selection: Option<Mutex<Selection>>,
+}
+
+#[derive(Default)]
+struct Selection {
+    prefix: &'static str,
+    /// The versions that clients have saved at paths with `prefix`.
+    expected: BTreeSet<(FileKey, Version)>,
+    received: BTreeSet<(FileKey, Version)>,
 }
 
 impl StreamProgress {
@@ -27,10 +39,10 @@ impl StreamProgress {
 }
 
 impl Model {
-    pub fn begin_stream(&mut self, peer: PeerId) -> Arc<StreamProgress> {
-        let get_newest = |&file_key| (file_key, self.get_entries(file_key).len() as Version);
-        let initial_versions = self.files.keys().map(get_newest).collect();
-        let stream = Arc::new(StreamProgress { peer, initial_versions, last_versions: Mutex::default() });
+    pub fn begin_stream(&mut self, peer: PeerId, prefix: Option<&'static str>) -> Arc<StreamProgress> {
+        let selection = prefix.map(|prefix| Mutex::new(Selection { prefix, ..Selection::default() }));
+        let (initial_versions, last_versions) = (self.capture_cut(), Mutex::default());
+        let stream = Arc::new(StreamProgress { peer, initial_versions, last_versions, selection });
         self.streams.push(Arc::downgrade(&stream));
         stream
     }
@@ -61,12 +73,41 @@ impl Model {
         Ok(())
     }
 
-    /// Checks that every open stream has the newest version of each path.
+    /// Records that a client has saved `version` of `file_key` at `path`, wherever its directory is moved afterwards.
+    pub fn add_saved_path(&self, file_key: FileKey, version: Version, path: &DrivePath) {
+        for stream in self.streams.iter().filter_map(Weak::upgrade) {
+            if let Some(mut selection) = stream.selection.as_ref().map(Mutex::lock)
+                && path.as_str().starts_with(selection.prefix)
+                && Some(&version) > stream.initial_versions.get(&file_key)
+            {
+                selection.expected.insert((file_key, version));
+            }
+        }
+    }
+
+    /// Checks the next event of `stream`, which has a prefix.
+    pub fn check_selected_event(&mut self, stream: &StreamProgress, event: &VersionInfo) -> CheckResult {
+        let (file_key, Entry { version, .. }) = self.find_saved_entry(event)?;
+        let previous = stream.last_versions.lock().insert(file_key, version).unwrap_or(0);
+        ensure!(previous < version, ReadsAreMonotonic, "version {version} of {file_key:?} follows {previous}");
+        stream.selection.iter().for_each(|selection| _ = selection.lock().received.insert((file_key, version)));
+        self.count_event("events below a prefix");
+        Ok(())
+    }
+
+    /// Checks that every open stream has the newest version of each path, or each version saved below its prefix.
     pub fn check_last_events(&self) -> Result<(), String> {
+        for stream in self.streams.iter().filter_map(Weak::upgrade) {
+            if let Some(selection) = stream.selection.as_ref().map(Mutex::lock)
+                && let Some(omitted) = selection.expected.difference(&selection.received).next()
+            {
+                return Err(format!("the stream of {:?} on peer {} omits {omitted:?}", selection.prefix, stream.peer));
+            }
+        }
         let file_keys = self.list_file_keys().into_iter().filter(|file_key| self.has_directory(file_key.directory));
         for file_key in file_keys {
             let version = self.get_entries(file_key).len() as Version;
-            let mut streams = self.streams.iter().filter_map(Weak::upgrade);
+            let mut streams = self.streams.iter().filter_map(Weak::upgrade).filter(|stream| stream.selection.is_none());
             if let Some(stream) = streams.find(|stream| stream.get_covered_version(file_key) < version) {
                 return Err(format!(
                     "a stream of peer {} has no event for version {version} of {file_key:?}",

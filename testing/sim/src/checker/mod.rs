@@ -82,6 +82,8 @@ pub enum Rule {
     EventsAreComplete,
     /// All parts of a move or file set take effect, and are visible, together.
     TransactionsAreAtomic,
+    /// The pages of one listing show no version that was saved after the first of them.
+    PagesFormSnapshot,
     /// No directory is its own ancestor or has two names, and no version is added to a directory that never existed.
     DirectoriesFormTree,
     /// After healing, operations succeed, all peers converge, a path leads to every file, and repair, pins and

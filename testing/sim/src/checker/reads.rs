@@ -44,7 +44,12 @@ fn raise_peer_bounds(bounds: &mut PeerBounds, environment: &Environment, file_ke
 pub struct ReadStart {
     time: Duration,
     lower_bounds: LowerBounds,
+    /// Whether a pin may supply versions below those that the peer has listed.
+    may_use_pin: bool,
 }
+
+/// One version of each log.
+pub type Cut = BTreeMap<FileKey, Version>;
 
 fn raise_bounds(bounds: &mut LowerBounds, file_key: FileKey, entry: &Entry) {
     let parts =
@@ -78,7 +83,7 @@ impl Model {
             Consistency::Local => get_watermarks(None),
             Consistency::Offline => get_watermarks(Some(environment.boot_id)),
         };
-        ReadStart { time: self.world.get_time(), lower_bounds }
+        ReadStart { time: self.world.get_time(), lower_bounds, may_use_pin }
     }
 
     pub fn add_pin(&mut self, peer: PeerId) {
@@ -142,7 +147,56 @@ impl Model {
         start.check_version(services, file_key, entry.map_or(0, |entry| entry.version))
     }
 
-    /// Checks a complete `listing`. It must show the parts of a transaction together.
+    /// Returns the newest version of each log.
+    pub fn capture_cut(&self) -> Cut {
+        self.files.keys().map(|&file_key| (file_key, self.get_entries(file_key).len() as Version)).collect()
+    }
+
+    /// Checks that no entry of `listing` is newer than `first_cut`, the state when its first entries were returned.
+    pub fn check_snapshot(&self, first_cut: &Cut, listing: &[ListedEntry]) -> CheckResult {
+        for ListedEntry { file_key, entry, .. } in listing {
+            let is_old = first_cut.get(file_key).is_some_and(|&version| entry.version <= version);
+            ensure!(is_old, PagesFormSnapshot, "a later page has version {} of {file_key:?}", entry.version);
+        }
+        Ok(())
+    }
+
+    /// Checks that some state with only whole transactions has exactly the names of `listing` in `directory`.
+    ///
+    /// It raises the lowest candidate until that is such a state. An omitted name may be at any of its tombstones.
+    fn check_whole_transactions(&self, directory: DirectoryId, listing: &[ListedEntry]) -> CheckResult {
+        listing.iter().try_for_each(|listed| self.check_decided_entry(listed.file_key, &listed.entry))?;
+        // An unavailable tombstone stands for the file that it deletes.
+        let get_version =
+            |listed: &ListedEntry| listed.entry.version - Version::from(listed.entry.kind == EntryKind::Tombstone);
+        let listed = Cut::from_iter(listing.iter().map(|listed| (listed.file_key, get_version(listed))));
+        let (mut cut, mut unvisited) = (Cut::new(), Vec::from_iter(listed.clone()));
+        while let Some((file_key, mut version)) = unvisited.pop() {
+            if let Some(&listed_version) = listed.get(&file_key) {
+                ensure!(
+                    version <= listed_version,
+                    TransactionsAreAtomic,
+                    "a listing has version {listed_version} of {file_key:?}, and a part that needs version {version}"
+                );
+            } else if file_key.directory == directory {
+                let is_absent = |entry: &&Entry| entry.version >= version && entry.kind == EntryKind::Tombstone;
+                let tombstone = self.get_entries(file_key).iter().find(is_absent);
+                ensure!(
+                    tombstone.is_some(),
+                    TransactionsAreAtomic,
+                    "a listing omits {file_key:?}, and has a part that needs its version {version}"
+                );
+                version = tombstone.map_or(version, |tombstone| tombstone.version);
+            }
+            let visited_version = cut.entry(file_key).or_default();
+            let new_entries = self.get_entries_through(file_key, version).iter().skip(*visited_version as usize);
+            unvisited.extend(new_entries.flat_map(iterate_other_parts));
+            *visited_version = version.max(*visited_version);
+        }
+        Ok(())
+    }
+
+    /// Checks all pages of `listing`. They must show the parts of a transaction together.
     pub fn check_listing(
         &mut self,
         services: &Services,
@@ -150,6 +204,10 @@ impl Model {
         directory: DirectoryId,
         listing: &[ListedEntry],
     ) -> CheckResult {
+        if !start.may_use_pin {
+            self.check_whole_transactions(directory, listing)?;
+        }
+        self.count_event("listings");
         for listed in listing.iter().filter(|listed| listed.is_available) {
             self.check_visibility(services, start.time, listed.file_key, &listed.entry)?;
             for revealed in self.get_entries_through(listed.file_key, listed.entry.version) {

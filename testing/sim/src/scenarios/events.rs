@@ -127,9 +127,7 @@ fn stream_does_not_omit_such_a_version_if_its_writer_has_a_wrong_clock() -> Driv
     check_version_that_overtakes_a_move(PeerId(1), SERVER, -HOUR_NS)
 }
 
-/// A known issue: only the writers' clocks tell that the version precedes the move.
 #[test]
-#[should_panic(expected = "the stream has omitted a version")]
 fn stream_does_not_omit_a_version_whose_directory_a_mover_with_a_wrong_clock_took_from_its_prefix() {
     let (simulation, mover) = (Simulation::new(1), PeerId(1));
     let cluster = start_cluster(&simulation);
@@ -142,7 +140,7 @@ fn stream_does_not_omit_a_version_whose_directory_a_mover_with_a_wrong_clock_too
     simulation.block_on(move_directory(&cluster, mover, "inbox/job", "done")).unwrap();
     simulation.heal_network();
     subscriber.receive_events(&simulation, DEFAULT_TIMEOUT * 4);
-    assert!(subscriber.has_ended || subscriber.has_all(&versions), "the stream has omitted a version");
+    assert!(!subscriber.has_ended && subscriber.has_all(&versions), "the stream has omitted a version");
 }
 
 fn check_version_that_overtakes_a_move(mover: PeerId, skewed_peer: PeerId, clock_offset_ns: i64) -> DriveResult<()> {

@@ -80,6 +80,43 @@ fn listing_has_each_file_once_while_many_are_renamed() {
 }
 
 #[test]
+fn pages_show_the_directory_as_it_was_at_the_first() -> DriveResult<()> {
+    for reader in [PeerId(1), LAPTOP] {
+        let simulation = Simulation::new(1);
+        let cluster = start_cluster(&simulation);
+        let namespace = &cluster.get_services(SERVER).unwrap().namespace;
+        let list_after =
+            |peer, cursor| list_page(&cluster, peer, PageRequest { cursor, limit: Some(5) }, Consistency::Latest);
+        simulation.block_on(async {
+            let mut files = Vec::new();
+            for index in 0..20 {
+                files.push(append_body(&cluster, SERVER, &format!("d/old-{index}"), WriteOptions::default()).await?);
+            }
+            let DirectoryPage { mut entries, next_cursor: mut cursor } = list_after(reader, None).await?;
+            assert!(matches!(list_after(PeerId(2), cursor.clone()).await, Err(DriveError::PathConflict(_))));
+            for (index, file) in files.iter().enumerate() {
+                let (from, to) = (file.path.clone(), parse_path(&format!("d/new-{index}")));
+                let request = MoveRequest { from, to, from_etag: Some(file.etag), ..MoveRequest::default() };
+                namespace.move_entry(request, WriteOptions::default()).await?;
+            }
+            // A second listing stores the new heads, and raises the read watermarks above the first one's snapshot.
+            let second_page = list_page(&cluster, reader, PageRequest::default(), Consistency::Latest).await?;
+            assert!(second_page.entries.iter().all(|entry| entry.name.starts_with("new-")));
+            while cursor.is_some() {
+                let page = list_after(reader, cursor).await?;
+                entries.extend(page.entries);
+                cursor = page.next_cursor;
+            }
+            let mut etags = Vec::from_iter(entries.iter().map(|entry| entry.etag));
+            etags.retain(|etag| files.iter().any(|file| Some(file.etag) == *etag));
+            assert_eq!((etags.len(), entries.len()), (files.len(), files.len()));
+            DriveResult::Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn cursor_is_refused_after_its_directory_was_replaced() -> DriveResult<()> {
     let simulation = Simulation::new(1);
     let cluster = start_cluster(&simulation);

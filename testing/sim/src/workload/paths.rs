@@ -13,6 +13,8 @@ use crate::random::Distributions;
 
 const ROTATED_DIRECTORIES: [&str; 3] = ["p", "q", "p/r"];
 const ROTATED_FILES: [&str; 4] = ["p/f", "p/g", "q/f", "p/r/f"];
+/// Files move among these. One is in another directory, so that a listing does not see every log that links two names.
+const RENAMED_FILES: [&str; 6] = ["t/1", "t/2", "t/3", "t/4", "t/5", "u/1"];
 
 /// The number of versions that each log had when a request began.
 pub(super) struct VersionCounts(BTreeMap<FileKey, usize>);
@@ -44,7 +46,7 @@ impl VersionCounts {
 }
 
 impl Client {
-    /// Reads the bases of a write, and has another peer move a directory before or during that write.
+    /// Reads the bases of a write, and has another peer move a directory before, during or after that write.
     pub(super) async fn write_beside_move(&self) {
         let world = &self.cluster.world;
         let paths = world.generate_sample(&ROTATED_FILES, 2);
@@ -63,11 +65,22 @@ impl Client {
         let unused_name = format!("old-{}", world.generate_range(0..u32::MAX));
         let destination = if world.generate_bool(0.5) { names[1] } else { &unused_name };
         let directory_move = async { mover.submit_write(mover.plan_move(names[0], destination).await).await };
-        if world.generate_bool(0.5) {
-            _ = join(directory_move, self.submit_write(write)).await;
-        } else {
-            _ = directory_move.await;
-            _ = self.submit_write(write).await;
+        match world.generate_range(0..3) {
+            0 => _ = join(directory_move, self.submit_write(write)).await,
+            1 => _ = (directory_move.await, self.submit_write(write).await),
+            _ => _ = (self.submit_write(write).await, directory_move.await),
+        }
+    }
+
+    /// Moves one file through several names, and sometimes changes it in between.
+    pub(super) async fn rename_repeatedly(&self) {
+        let world = &self.cluster.world;
+        let paths = world.generate_sample(&RENAMED_FILES, world.generate_range(2..=5));
+        for pair in paths.windows(2).take_while(|_| self.cluster.is_workload_running()) {
+            if world.generate_bool(0.2) || self.read_target(pair[0]).await.base.is_none() {
+                _ = self.submit_write(Write::Append(Target::new(pair[0]))).await;
+            }
+            _ = self.submit_write(self.plan_move(pair[0], pair[1]).await).await;
         }
     }
 }

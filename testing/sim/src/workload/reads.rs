@@ -15,8 +15,10 @@ use crate::random::Distributions;
 
 /// Reads in one operation. Local reads cost little, and a read goes backward only relative to an earlier one.
 const READ_COUNT: usize = 6;
-/// More entries than any directory of the workload has.
-const PAGE_LENGTH: usize = 100;
+/// The last is more than the entries of any directory of the workload.
+const PAGE_LENGTHS: [usize; 3] = [1, 2, 100];
+/// Directories enter and leave them.
+const EVENT_PREFIXES: [&str; 5] = ["", "p/", "p", "q/", "p/r/"];
 
 impl Client {
     async fn run_read<T: Send, F>(&self, read: impl FnOnce(Arc<Services>, Arc<Checker>) -> F) -> Option<T>
@@ -107,16 +109,31 @@ impl Client {
     pub(super) async fn list_directory(&self) {
         let (directory, policy) =
             (self.generate_file_key().directory, ReadPolicy::new(self.generate_consistency(), self.timeout));
+        let world = &self.cluster.world;
+        let (length, pause) =
+            (world.generate_choice(&PAGE_LENGTHS), self.cluster.plan.pace * world.generate_choice(&[0, 1, 4]));
         self.run_read(async move |services, checker| {
             let start = checker.lock_model().begin_read(&services.environment, policy);
-            tracing::info!(?directory, ?policy, "listing begins");
-            let page = services.metadata_reader.list_directory(directory, None, PAGE_LENGTH, policy).await.ok()?;
-            let versions =
-                page.entries.iter().map(|listed| (listed.file_key, listed.entry.version, listed.is_available));
+            tracing::info!(?directory, ?policy, length, "listing begins");
+            let (mut entries, mut cursor, mut first_cut) = (Vec::new(), None, None);
+            loop {
+                let page = services.metadata_reader.list_directory(directory, cursor, length, policy).await;
+                let page = page.inspect_err(|error| tracing::info!(?directory, %error)).ok()?;
+                if !page.entries.is_empty() {
+                    let first_cut = first_cut.get_or_insert_with(|| checker.lock_model().capture_cut());
+                    checker.check(|model| model.check_snapshot(first_cut, &page.entries));
+                }
+                entries.extend(page.entries);
+                cursor = page.next;
+                if cursor.is_none() {
+                    break;
+                }
+                services.environment.sleep(pause).await;
+            }
+            let versions = entries.iter().map(|listed| (listed.file_key, listed.entry.version, listed.is_available));
             tracing::info!(?directory, ?policy, versions = ?versions.collect::<Vec<_>>(), "listing");
-            page.next
-                .is_none()
-                .then(|| checker.check(|model| model.check_listing(&services, start, directory, &page.entries)))
+            checker.check(|model| model.check_listing(&services, start, directory, &entries));
+            Some(())
         })
         .await;
     }
@@ -137,6 +154,26 @@ impl Client {
         .await
     }
 
+    /// Like [`Self::watch_events`], for the versions below a prefix.
+    pub(super) async fn watch_prefix(&self) {
+        let (peer, prefix) = (self.peer, self.cluster.world.generate_choice(&EVENT_PREFIXES));
+        self.run_read(async move |services, checker| {
+            let mut events = services.namespace.subscribe_events(prefix).await.ok()?;
+            tracing::info!(prefix, "watch begins");
+            let stream = checker.lock_model().begin_stream(peer, Some(prefix));
+            services.environment.spawn(async move {
+                while let Some(Ok(event)) = events.next().await {
+                    tracing::info!(prefix, %event.path, event.version, "event");
+                    checker.check(|model| model.check_selected_event(&stream, &event));
+                }
+                tracing::info!(prefix, "watch ends");
+                checker.add_count("ended streams with a prefix", 1);
+            });
+            Some(())
+        })
+        .await;
+    }
+
     /// Opens a stream that stays open until the peer ends it or stops.
     pub async fn watch_events(&self) {
         let (peer, timeout) = (self.peer, self.timeout);
@@ -144,7 +181,7 @@ impl Client {
             let mut events =
                 services.metadata_reader.watch_tree(DirectoryId::ROOT, Visibility::Newest, timeout).await.ok()?;
             tracing::info!("watch begins");
-            let stream = checker.lock_model().begin_stream(peer);
+            let stream = checker.lock_model().begin_stream(peer, None);
             services.environment.clone().spawn(async move {
                 while let Some((file_key, entry)) = events.next().await {
                     tracing::info!(?file_key, entry.version, "event");

@@ -181,6 +181,7 @@ impl Write {
                 version_counts.check_path(model, &naming_key, &target.path, file_key)?;
             }
             model.add_delivery(&services.environment, file_key, &entry);
+            model.add_saved_path(file_key, entry.version, &target.path);
             if index > 0 || entry.request_id == request_id {
                 model.check_replication(
                     (services.environment.peer_id, &services.roster.get_roster()),

@@ -23,7 +23,7 @@ use super::subscriptions::{SubscriptionState, Subscriptions};
 use crate::gossip::context::Context;
 use crate::gossip::hedging::HedgeTiming;
 use crate::gossip::messages::{
-    Coverage, FilesReply, HeadQuery, LookUpFiles, PartRange, QueryHeads, QueryPastParts, QueryReply,
+    ClosureReply, Coverage, FilesReply, HeadQuery, LookUpFiles, PartRange, QueryClosures, QueryHeads, QueryReply,
     SUBSCRIPTION_LIFETIME,
 };
 use crate::gossip::source::CoveredPage;
@@ -193,14 +193,16 @@ impl LookupClient {
         servers
     }
 
-    /// Stores the newest parts of `range` from the first connected server that has any.
-    pub async fn query_past_parts(&self, range: PartRange, timeout: Duration) {
-        let (servers, request) = (self.list_nearest_servers(), QueryPastParts(range));
-        let timing = HedgeTiming { service_time: QUERY_SERVICE_TIME, timeout };
-        let reply = self.context.hedger.call_any(servers, &request, timing, |parts| !parts.is_empty()).await;
-        for part in reply.into_iter().flat_map(|(_, parts)| parts) {
-            self.context.store_past_part(range.file_key, &part);
-        }
+    /// Stores the answers for the first `ranges` from a connected server that knows any, and returns their number.
+    pub async fn query_closures(&self, ranges: &[PartRange], timeout: Duration) -> usize {
+        let (servers, request) = (self.list_nearest_servers(), QueryClosures(ranges.to_vec()));
+        // A summary can take long on a slow link, which the replies of further servers would fill.
+        let timing = HedgeTiming { service_time: timeout / 4, timeout };
+        let is_known = |replies: &Vec<_>| replies.iter().any(|reply| !matches!(reply, ClosureReply::Unknown));
+        let Some((_, replies)) = self.context.hedger.call_any(servers, &request, timing, is_known).await else {
+            return 0;
+        };
+        ranges.iter().zip(&replies).map(|(&range, reply)| self.context.store_closure(range, reply)).count()
     }
 
     /// Returns whether a connected server answers a request that has no content.

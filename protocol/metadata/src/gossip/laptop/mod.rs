@@ -221,8 +221,12 @@ impl HeadSource for LaptopSource {
         self.retry_request(read, ask_servers, || None).await.map(drop)
     }
 
-    async fn refresh_past_parts(&self, range: PartRange, read: Read) {
-        self.lookups.query_past_parts(range, self.context.environment.get_remaining_time(read.deadline)).await;
+    async fn refresh_closures(&self, ranges: &[PartRange], read: Read) -> usize {
+        self.lookups.query_closures(ranges, self.context.environment.get_remaining_time(read.deadline)).await
+    }
+
+    fn get_directory_coverage(&self, directory: DirectoryId) -> Coverage {
+        self.marks.get_directory_coverage(directory)
     }
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage {

@@ -16,10 +16,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::event_paths::{EventPath, EventPaths};
-use crate::gossip::change_feed::{FeedItem, MAX_BACKLOG, is_concerned};
+use super::event_paths::EventPath;
+use crate::gossip::change_feed::{EventScope, FeedItem, MAX_BACKLOG, is_concerned};
 use crate::gossip::messages::Change;
-use crate::gossip::move_order::SaveTime;
 use crate::gossip::policy::Read;
 use crate::gossip::visibility_filter::{Blocker, Verdict};
 use crate::gossip::{MetadataReader, REPLACEMENT_MARKER_NAME, ReadPolicy, Visibility};
@@ -39,8 +38,6 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
 const PATH_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long an event stream waits for content that seems unavailable. After a partition, liveness lags for seconds.
 const CONTENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a prompt version outside every prefix waits for a move of its directory that it may have overtaken.
-const REORDER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Most versions of one file that become events after an outage. Beyond that, its streams end.
 const MAX_REPLAYED_VERSIONS: Version = 1000;
 
@@ -69,6 +66,8 @@ struct Backlog {
     content_deadline: Option<MonotonicTime>,
     /// When the wait for the file's path ends.
     path_deadline: Option<MonotonicTime>,
+    /// The paths of the `entries` that were saved at another one than the file's current path.
+    saved_paths: BTreeMap<Version, Arc<str>>,
     /// The number of watchers that had been added at the last change.
     added_watcher_count: u64,
 }
@@ -92,6 +91,10 @@ impl Backlog {
         self.entries.retain(|&version, _| version > self.base_version.max(replay_base));
     }
 
+    fn has_skipped_versions(&self) -> bool {
+        self.get_last_version() - self.base_version > self.entries.len() as Version
+    }
+
     fn exceeds_replay_limit(&self) -> bool {
         self.get_last_version() - self.base_version > MAX_REPLAYED_VERSIONS
     }
@@ -113,7 +116,6 @@ fn build_step_policy() -> ReadPolicy {
 
 pub(crate) struct EventPublisher {
     metadata_reader: Arc<MetadataReader>,
-    paths: EventPaths,
     /// Has a key for each file whose task runs, with the changes that the task has not taken yet.
     inboxes: Mutex<BTreeMap<FileKey, Option<Backlog>>>,
 }
@@ -121,8 +123,7 @@ pub(crate) struct EventPublisher {
 impl EventPublisher {
     pub fn start(metadata_reader: Arc<MetadataReader>, mut changes: mpsc::Receiver<FeedItem>) {
         let environment = metadata_reader.context.environment.clone();
-        let paths = EventPaths::new(metadata_reader.clone(), build_step_policy());
-        let publisher = Arc::new(Self { metadata_reader, paths, inboxes: Mutex::default() });
+        let publisher = Arc::new(Self { metadata_reader, inboxes: Mutex::default() });
         environment.spawn(async move {
             while let Some(item) = changes.recv().await {
                 match item {
@@ -231,32 +232,17 @@ impl EventPublisher {
         let MetadataReader { context, visibility_filter, feed, .. } = &*self.metadata_reader;
         let now = context.environment.get_time();
         let is_abandoned = now > backlog.last_change_time + ABANDONMENT_TIMEOUT;
-        let mut path = self.locate_backlog(file_key, backlog).await;
-        let now_ns = context.environment.runtime.get_wall_time_ns();
-        if path.as_ref().is_some_and(|path| feed.list_visibilities(&path.scope).is_empty())
-            && file_key.directory != DirectoryId::ROOT
-            && feed.has_event_stream(backlog.added_watcher_count, |_| true)
-            && let Some(time) = self.read_last_time(file_key, backlog).filter(|time| time.is_prompt(now_ns))
-        {
-            let remaining_time = context.environment.get_remaining_time(backlog.last_change_time + REORDER_TIMEOUT);
-            context.environment.sleep(remaining_time).await;
-            // A version from before the move keeps its path.
-            let later_path = self.locate_backlog(file_key, backlog).await;
-            if let Some(later_path) = later_path
-                && self.paths.list_later_moves(&later_path, time).await.is_ok_and(|moves| moves.is_empty())
-            {
-                path = Some(later_path);
-            }
-        }
-        let Some(path) = path else {
+        let Some(mut path) = self.locate_backlog(file_key, backlog).await else {
             if is_abandoned {
                 backlog.discard_versions();
             }
             return;
         };
-        let scope = &path.scope;
-        if feed.list_visibilities(scope).is_empty() {
-            self.paths.record_entries(file_key, &path, backlog.entries.values());
+        // The versions that the heads have skipped may have been saved at any earlier path of the directory.
+        let has_unknown_paths = path.has_moved
+            && backlog.has_skipped_versions()
+            && feed.has_event_stream(backlog.added_watcher_count, |_| true);
+        if feed.list_visibilities(&path.scope).is_empty() && !has_unknown_paths {
             return backlog.discard_versions();
         }
         if is_abandoned {
@@ -264,11 +250,12 @@ impl EventPublisher {
         }
         // A server whose session began later may have known more than the streams have received.
         if let Some(last) = self.read_publication(file_key).filter(|last| last.boot_id == context.environment.boot_id)
-            && feed.has_early_watcher(scope, last.added_watcher_count)
+            && feed.has_early_watcher(&path.scope, last.added_watcher_count)
         {
             backlog.base_version = last.version;
             backlog.advance_base(0);
         }
+        let known_count = backlog.entries.len();
         if self.complete_backlog(file_key, backlog).await {
             backlog.history_deadline = None;
         } else if !backlog.exceeds_replay_limit()
@@ -276,10 +263,18 @@ impl EventPublisher {
         {
             return;
         } else {
-            feed.end_tree_streams(scope);
+            feed.end_tree_streams(&path.scope);
+            feed.end_event_streams(backlog.added_watcher_count, |_| has_unknown_paths);
             return backlog.discard_versions();
         }
-        self.paths.record_entries(file_key, &path, backlog.entries.values());
+        if backlog.entries.len() != known_count {
+            let Some(later_path) = self.locate_backlog(file_key, backlog).await else { return };
+            path = later_path;
+        }
+        let scope = &path.scope;
+        if feed.list_visibilities(scope).is_empty() {
+            return backlog.discard_versions();
+        }
         let versions: Vec<_> = backlog.entries.values().map(|entry| (file_key, entry)).collect();
         let check_time = context.environment.get_time();
         let results = visibility_filter.check_versions(&versions, self.begin_step()).await;
@@ -300,7 +295,9 @@ impl EventPublisher {
                 return backlog.discard_versions();
             }
         }
-        let needs_file = |prefix: &str| scope.path.as_ref().is_none_or(|path| path.starts_with(prefix));
+        let needs_file = |prefix: &str| {
+            scope.path.is_none() || scope.path.iter().chain(&scope.saved_paths).any(|path| path.starts_with(prefix))
+        };
         let omitted_index = results[..passed_count].iter().position(|result| !is_available(result));
         let mut has_omission = false;
         match omitted_index.filter(|_| feed.has_event_stream(backlog.added_watcher_count, needs_file)) {
@@ -313,13 +310,15 @@ impl EventPublisher {
         let results = backlog.entries.values().zip(results).take(passed_count);
         let mut published_version = None;
         for (entry, _) in results.filter(|(_, result)| is_available(result)) {
+            let saved_paths = backlog.saved_paths.get(&entry.version).into_iter().cloned().collect();
+            let scope = &EventScope { saved_paths, ..scope.clone() };
             if feed.list_visibilities(scope).iter().any(|&visibility| visibility != Visibility::Peek) {
                 visibility_filter.record_returned(file_key, entry);
             }
             feed.send_event(scope, file_key, entry.clone());
             // No change names the other parts of a version that came from the history.
             if entry.version < backlog.get_last_version() {
-                self.queue_intents(visibility_filter.list_committed_intents(entry));
+                self.queue_intents(self.metadata_reader.view.intents.list_committed_intents(entry));
             }
             published_version = Some(entry.version);
         }
@@ -347,37 +346,48 @@ impl EventPublisher {
             // The first part of the marker's transaction is in the log that named the directory.
             file_key = marker.transaction?.other_parts.first()?.0;
             let entry = metadata_reader.get_entry(file_key, policy).await.ok()??;
-            if let Some(path) = self.paths.find_path(file_key, Some(&entry)).await {
+            if let Some(path) = metadata_reader.find_path(file_key, Some(&entry), policy).await {
                 return path.scope.path;
             }
         }
         None
     }
 
-    fn read_last_time(&self, file_key: FileKey, backlog: &Backlog) -> Option<SaveTime> {
-        self.metadata_reader.context.read_save_time(file_key, backlog.entries.values().next_back()?)
+    /// Returns the path of `file_key`, with the other paths of `entries`, which it also returns by their versions.
+    async fn find_paths(
+        &self,
+        file_key: FileKey,
+        entries: &[&Entry],
+        has_event_stream: bool,
+    ) -> Option<(EventPath, BTreeMap<Version, Arc<str>>)> {
+        let (metadata_reader, policy) = (&self.metadata_reader, build_step_policy());
+        let saved_entries = if has_event_stream { entries } else { &[] };
+        for entry in saved_entries {
+            metadata_reader.wait_for_ancestors(file_key, entry, policy).await?;
+        }
+        let (mut path, mut saved_paths) =
+            (metadata_reader.find_path(file_key, entries.first().copied(), policy).await?, BTreeMap::new());
+        for &entry in saved_entries {
+            let saved_path = metadata_reader.find_other_path((file_key, entry), &path, policy).await.ok()?;
+            saved_paths.extend(saved_path.map(|saved_path| (entry.version, saved_path)));
+        }
+        path.scope.saved_paths = saved_paths.values().cloned().collect();
+        Some((path, saved_paths))
     }
 
-    /// Returns the path of `file_key`, after ending the event streams that need `backlog` under another one.
+    /// Returns the path of `file_key`. If it stays unknown, this ends the event streams that may need `backlog`.
     async fn locate_backlog(&self, file_key: FileKey, backlog: &mut Backlog) -> Option<EventPath> {
-        let MetadataReader { context, feed, .. } = &*self.metadata_reader;
-        let now_ns = context.environment.runtime.get_wall_time_ns();
-        // A stream needs no version from before its start.
-        let saved_ns = self.read_last_time(file_key, backlog).map_or(i64::MAX, |time| time.estimate_latest_ns(now_ns));
-        let added_count = backlog.added_watcher_count.min(feed.count_added_by(saved_ns));
-        let first_entry = backlog.entries.values().next();
-        let head = context.heads.get_head(LogId::File(file_key)).filter(|_| first_entry.is_none());
+        let (MetadataReader { context, feed, .. }, added_count) = (&*self.metadata_reader, backlog.added_watcher_count);
+        let head = context.heads.get_head(LogId::File(file_key)).filter(|_| backlog.entries.is_empty());
         let head_entry =
             head.as_ref().and_then(|head| head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref()));
-        let mut path = self.paths.find_path(file_key, first_entry.or(head_entry)).await;
+        let entries = Vec::from_iter(backlog.entries.values().chain(head_entry));
+        let (path, saved_paths) =
+            self.find_paths(file_key, &entries, feed.has_event_stream(u64::MAX, |_| true)).await.unzip();
+        backlog.saved_paths = saved_paths.unwrap_or_default();
         // An intent may never take effect. If it does, the record that settles it brings its entry.
-        if first_entry.is_none() {
+        if backlog.entries.is_empty() {
             return path;
-        }
-        if let Some(found) = &path {
-            let check =
-                self.paths.check_departure((file_key, backlog.base_version + 1), first_entry, found, added_count);
-            path = check.await.ok().and(path);
         }
         let now = context.environment.get_time();
         if path.is_some() {

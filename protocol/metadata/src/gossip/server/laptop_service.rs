@@ -17,10 +17,9 @@ use super::session::{SESSION_TIMEOUT, Session};
 use crate::gossip::context::Context;
 use crate::gossip::messages::{
     ByteBudget, Change, Coverage, FilesReply, HeadQuery, LookUpFiles, MAX_LOOKUP_LENGTH, MAX_PAGE_LENGTH,
-    POLL_HOLD_TIME, Poll, PollReply, QueryHeads, QueryPastParts, QueryReply, RequestLeaseOffer, SessionCursor,
-    SessionId,
+    POLL_HOLD_TIME, Poll, PollReply, QueryHeads, QueryReply, RequestLeaseOffer, SessionCursor, SessionId,
 };
-use crate::gossip::move_order::{RecentVersions, get_moved_directory};
+use crate::gossip::view::get_highest_version;
 
 /// A standby poll gets watched changes only after this time. It is the most that a failure of the laptop's fastest
 /// server adds to an event.
@@ -38,18 +37,14 @@ pub(crate) struct LaptopService {
     context: Arc<Context>,
     sync: Arc<QuorumSync>,
     state: DiskMutex<State>,
-    /// The changes that a watching laptop did not get. Describes each location by the directories above the file.
-    withheld_versions: RecentVersions<Arc<BTreeSet<DirectoryId>>>,
 }
 
 impl LaptopService {
     pub fn start(context: Arc<Context>, sync: Arc<QuorumSync>) -> Arc<Self> {
-        let service =
-            Arc::new(Self { context, sync, state: DiskMutex::default(), withheld_versions: RecentVersions::new() });
+        let service = Arc::new(Self { context, sync, state: DiskMutex::default() });
         let environment = &service.context.environment;
         environment.serve(&service, Self::look_up_files);
         environment.serve(&service, Self::query_heads);
-        environment.serve(&service, Self::query_past_parts);
         environment.serve(&service, Self::hold_poll);
         environment.serve(&service, |service, _, RequestLeaseOffer| async move {
             service.context.consensus.roster_lease.create_offer(service.context.environment.get_time())
@@ -91,67 +86,37 @@ impl LaptopService {
     /// Queues `change` for each laptop that subscribes to the file or watches a tree that holds it.
     pub fn push_change(&self, file_key: FileKey, change: &Change) {
         let part_keys = change.committed_intents.iter().map(|&(part_key, _)| part_key);
-        let ancestors =
-            LazyCell::new(|| self.context.collect_ancestors(part_keys.chain([file_key]).collect()).map(Arc::new));
-        let is_overtaken =
-            LazyCell::new(|| ancestors.iter().any(|ancestors| self.record_withheld(file_key, change, ancestors)));
-        let outdated_locations = LazyCell::new(|| self.list_outdated_locations(file_key, change));
+        let ancestors = LazyCell::new(|| self.context.collect_ancestors(part_keys.chain([file_key]).collect()));
+        let has_other_path = LazyCell::new(|| self.may_have_other_path(file_key, change));
         let shard = self.context.get_shard(file_key.directory);
         let State { required_rounds, sessions } = &mut *self.state.lock();
         sessions.retain(|laptop, session| {
-            let is_outside = |ancestors: &Arc<BTreeSet<_>>| ancestors.is_disjoint(&session.watched_trees);
+            let is_outside = |ancestors: &BTreeSet<_>| ancestors.is_disjoint(&session.watched_trees);
             // Before the sync, a change may be old news: this server's disk may have been empty.
             let is_watched = !session.watched_trees.is_empty()
                 && self.sync.get_coverage(shard, required_rounds[laptop].1) == Coverage::Current
                 && (session.is_watching_all()
                     || change.displaces_directory
                     || !ancestors.as_ref().is_some_and(is_outside)
-                    || *is_overtaken);
-            let has_gap = is_watched
-                && outdated_locations.iter().any(is_outside)
-                && (change.displaces_directory || !ancestors.as_ref().is_some_and(is_outside));
-            !has_gap && session.push_change(file_key, change, is_watched)
+                    || *has_other_path);
+            session.push_change(file_key, change, is_watched)
         });
     }
 
-    /// Remembers that `change` is outside a watched tree. Returns whether it may precede the move of one of `ancestors`,
-    /// and so have been inside.
-    fn record_withheld(&self, file_key: FileKey, change: &Change, ancestors: &Arc<BTreeSet<DirectoryId>>) -> bool {
-        let Context { environment, heads, .. } = &*self.context;
+    /// Returns whether a version that `change` adds may have been saved at another path than this server's heads show.
+    fn may_have_other_path(&self, file_key: FileKey, change: &Change) -> bool {
         let entries = change.head.list_new_entries().into_iter().chain(&change.head.entry);
         let entries = Vec::from_iter(entries.filter(|entry| entry.version > change.previous_version));
-        let Some(first) = entries.iter().min_by_key(|entry| entry.version) else { return false };
-        let Some(time) = self.context.read_save_time(file_key, first) else { return false };
-        let (skips_versions, now_ns) =
-            (first.version > change.previous_version + 1, environment.runtime.get_wall_time_ns());
-        let mut is_overtaken = false;
-        for &directory in ancestors.iter() {
-            for location_key in heads.find_directory_logs(directory) {
-                let Some(head) = heads.get_head(LogId::File(location_key)) else { continue };
-                let Some(location) = &head.entry else { continue };
-                let Some(location_time) = self.context.read_save_time(location_key, location) else { continue };
-                self.withheld_versions.record_version(directory, location_time, time, now_ns, ancestors);
-                is_overtaken |=
-                    location.get_last_part_version() > 0 && (skips_versions || time.may_precede(location_time, now_ns));
-            }
-        }
-        is_overtaken
-    }
-
-    /// If `change` has moved a directory, returns the directories above each withheld version that may follow that move.
-    fn list_outdated_locations(&self, file_key: FileKey, change: &Change) -> Vec<Arc<BTreeSet<DirectoryId>>> {
-        let find_locations = || {
-            let entry = change.head.entry.as_ref()?;
-            // The move may be among the versions that `change` skips.
-            let directory = entry.directory_id.filter(|_| entry.get_last_part_version() > change.previous_version)?;
-            let time = self.context.read_save_time(file_key, entry)?;
-            let now_ns = self.context.environment.runtime.get_wall_time_ns();
-            Some(match get_moved_directory(entry) {
-                Some(_) => self.withheld_versions.list_outdated_locations(directory, time, now_ns),
-                None => self.withheld_versions.list_locations(directory),
+        let skips_versions = entries.iter().all(|entry| entry.version > change.previous_version + 1);
+        let logs = entries.iter().flat_map(|entry| entry.ancestry.list_logs(file_key.directory)).flatten();
+        BTreeSet::from_iter(logs).into_iter().any(|(log, version)| {
+            let head =
+                self.context.heads.get_head(LogId::File(log)).filter(|head| get_highest_version(head) >= version);
+            head.is_none_or(|head| {
+                let newest = head.get_intent().map(|intent| &intent.entry).or(head.entry.as_ref());
+                newest.map_or(0, Entry::get_last_part_version) > if skips_versions { 0 } else { version }
             })
-        };
-        find_locations().unwrap_or_default()
+        })
     }
 
     async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> FilesReply {
@@ -212,19 +177,6 @@ impl LaptopService {
             return QueryReply { coverage: Coverage::Unknown, heads: Vec::new(), end: None };
         }
         reply
-    }
-
-    /// Fetches what this server lacks, so that the site still has it after losing its link.
-    async fn query_past_parts(self: Arc<Self>, _: PeerId, QueryPastParts(range): QueryPastParts) -> Vec<Entry> {
-        let context = &self.context;
-        let head = context.heads.get_head(LogId::File(range.file_key));
-        if head.is_some_and(|head| head.get_version() >= range.last_version)
-            && context.iterate_past_parts(range).next().is_none()
-        {
-            context.fetch_part_history(range, SYNC_TIMEOUT).await;
-        }
-        let mut budget = ByteBudget::new();
-        context.iterate_past_parts(range).take_while(|part| budget.admit_record(part)).collect()
     }
 
     /// Returns the heads of one page that are newer than `known_slots`, and the end of the page.

@@ -91,10 +91,16 @@ impl HeadSource for ServerSource {
     }
 
     /// A server asks the acceptors directly.
-    async fn refresh_past_parts(&self, _: PartRange, _: Read) {}
+    async fn refresh_closures(&self, _: &[PartRange], _: Read) -> usize {
+        0
+    }
 
     fn get_coverage(&self, file_key: FileKey) -> Coverage {
-        self.sync.get_coverage(self.context.get_shard(file_key.directory), FIRST_ROUND)
+        self.get_directory_coverage(file_key.directory)
+    }
+
+    fn get_directory_coverage(&self, directory: DirectoryId) -> Coverage {
+        self.sync.get_coverage(self.context.get_shard(directory), FIRST_ROUND)
     }
 
     /// A server tracks coverage by shard only.

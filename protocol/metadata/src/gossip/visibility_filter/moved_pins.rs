@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{FileKey, Version};
 
-use crate::gossip::messages::PartRange;
+use crate::gossip::past_parts::PartLink;
 use crate::gossip::policy::Read;
-use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
+use crate::gossip::view::iterate_other_parts;
+use crate::gossip::visibility_filter::VisibilityFilter;
 
 /// The moves that a search for the former names of a file follows.
 const MAX_FOLLOWED_MOVES: usize = 16;
@@ -30,7 +31,7 @@ impl VisibilityFilter {
         let mut successors = Vec::new();
         while let Some((part_key, version)) = unvisited.pop() {
             let is_pinned = || self.get_pinned_entry(part_key).is_some_and(|pinned| pinned.version >= version);
-            match self.transactions.read_entry(part_key, version).filter(|_| visited.insert(part_key) && !is_pinned()) {
+            match self.view.intents.read_entry(part_key, version).filter(|_| visited.insert(part_key) && !is_pinned()) {
                 Some(newest) if newest.kind == EntryKind::File => successors.push((part_key, newest)),
                 Some(newest) if newest.version > version => unvisited.extend(iterate_other_parts(&newest)),
                 _ => {}
@@ -52,13 +53,14 @@ impl VisibilityFilter {
 
     /// Returns `version` of `file_key` if it is the newest entry here, or a stored part of a transaction.
     pub fn read_part(&self, file_key: FileKey, version: Version) -> Option<Entry> {
-        let range = PartRange { file_key, after: version.checked_sub(1)?, last_version: version };
-        let newest = self.transactions.read_entry(file_key, version).filter(|newest| newest.version == version);
-        newest.or_else(|| self.context.iterate_past_parts(range).next())
+        match self.context.read_part_link(file_key, version) {
+            Some(PartLink::Part(part)) => Some(*part),
+            _ => self.view.intents.read_entry(file_key, version).filter(|newest| newest.version == version),
+        }
     }
 
     /// Returns the log and the version of each tombstone that the last moves of the file of `entry` have left.
-    pub(super) fn list_former_names(&self, mut file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
+    fn list_former_names(&self, mut file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
         let (mut part_version, mut names) = (entry.get_last_part_version(), Vec::new());
         while names.len() < MAX_FOLLOWED_MOVES
             && let Some(part) = self.read_part(file_key, part_version).filter(|part| part.kind == EntryKind::File)

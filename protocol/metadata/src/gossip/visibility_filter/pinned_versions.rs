@@ -8,9 +8,9 @@ use meshdrive_core::environment::Table;
 use meshdrive_core::ids::{FileKey, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::gossip::messages::PartRange;
 use crate::gossip::policy::Read;
-use crate::gossip::visibility_filter::{VisibilityFilter, iterate_other_parts};
+use crate::gossip::view::iterate_other_parts;
+use crate::gossip::visibility_filter::VisibilityFilter;
 use crate::gossip::{MetadataReader, ReadPolicy, Visibility};
 
 /// Maps a file key to its [`PinnedVersion`], and the keys of its [`MoveMark`]s to versions of tombstones.
@@ -48,7 +48,7 @@ impl VisibilityFilter {
         self.read_mark(file_key, MoveMark::Departure).is_some_and(|departure| {
             departure > version
                 && (self.read_mark(file_key, MoveMark::Shown) >= Some(departure)
-                    || self.transactions.read_entry(file_key, departure + 1).is_none())
+                    || self.view.intents.read_entry(file_key, departure + 1).is_none())
         })
     }
 
@@ -156,22 +156,11 @@ impl VisibilityFilter {
             return;
         }
         // Also if `entry` is the pinned version: once a transaction is returned, a pin gets its parts one by one.
-        let end_fallbacks = |part: &Entry| {
-            iterate_other_parts(part).for_each(|(key, version)| self.raise_delivered_version(key, version))
-        };
-        end_fallbacks(entry);
-        if entry.previous_part_version > 0 {
-            let (database, key) = (&self.context.environment.database, file_key.to_bytes());
-            let after = database.get_value(DELIVERED_PART_VERSIONS, &key).unwrap_or(0);
-            let range = PartRange { file_key, after, last_version: entry.previous_part_version };
-            let oldest_part = self.context.iterate_past_parts(range).inspect(end_fallbacks).last();
-            if oldest_part.is_some_and(|part| range.remove_part(&part).is_empty()) {
-                database.put_value(DELIVERED_PART_VERSIONS, key, &range.last_version);
-            }
-        }
-        for (source, version) in self.list_former_names(file_key, entry) {
-            self.raise_delivered_version(source, version);
-        }
+        let database = &self.context.environment.database;
+        let get_floor = |key: FileKey| database.get_value(DELIVERED_PART_VERSIONS, &key.to_bytes()).unwrap_or(0);
+        let parts = self.view.list_dependencies([(file_key, entry)], &get_floor);
+        parts.iter().for_each(|(&part_key, &version)| self.raise_delivered_version(part_key, version));
+        parts.iter().for_each(|(key, version)| database.put_value(DELIVERED_PART_VERSIONS, key.to_bytes(), version));
         self.raise_delivered_version(file_key, entry.version);
     }
 }

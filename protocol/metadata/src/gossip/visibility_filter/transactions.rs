@@ -1,175 +1,102 @@
-//! What this peer knows of moves and file sets: whether an intent took effect, and where the other parts are.
+//! The content of a transaction's parts. A read prefers the versions before a transaction to some of its parts.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::ops::BitOr;
 
-use futures::{StreamExt, stream};
-use meshdrive_core::entry::Entry;
-use meshdrive_core::environment::Table;
-use meshdrive_core::ids::{FileKey, TransactionId, Version};
-use meshdrive_core::record::{Intent, LogId, Record};
+use meshdrive_core::content::{Content, Holder, StripeSet};
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::{FileKey, Version};
 
-use crate::gossip::context::Context;
-use crate::gossip::messages::Coverage;
+use super::{Blocker, VisibilityFilter};
 use crate::gossip::policy::Read;
-use crate::gossip::source::HeadSource;
+use crate::gossip::view::iterate_other_parts;
 
-/// Has a row for each transaction that has passed the visibility filter and raised the read watermarks of all its
-/// parts.
-const RETURNED_TRANSACTIONS: Table = Table(47);
-/// Most quorum reads in flight for one read's missing parts.
-pub(super) const MAX_CONCURRENT_FETCHES: usize = 64;
-
-/// Returns the versions that the transaction of `entry` adds to other logs.
-pub(crate) fn iterate_other_parts(entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
-    entry.transaction.iter().flat_map(|transaction| transaction.other_parts.iter().copied())
-}
-
-/// Returns the version of `head` if its intent, where it has one, takes effect.
-pub(crate) fn get_highest_version(head: &Record) -> Version {
-    head.get_intent().map_or(head.get_version(), |intent| intent.entry.version)
-}
-
+/// How far a published transaction is from passing.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum LocalOutcome {
-    /// Holds whether the transaction committed.
-    Decided(bool),
-    /// The local head of this log is before the deciding slot.
-    Pending(FileKey),
-    /// The local primary head is past the deciding slot.
-    Overwritten,
+pub(super) enum Readiness {
+    /// A part is unavailable, and the transaction would hide an older version that is available.
+    Superseding,
+    /// A part is unavailable, and so is whatever it replaces.
+    Unavailable,
+    Ready,
 }
 
-pub(super) struct Transactions {
-    pub context: Arc<Context>,
-    pub source: Arc<dyn HeadSource>,
-    /// Held during a quorum sync that looks for a directory.
-    pub sync_lock: tokio::sync::Mutex<()>,
-}
-
-impl Transactions {
-    fn read_outcome(&self, entry: &Entry) -> Option<bool> {
-        self.context.read_outcome(entry.transaction.as_ref()?.id)
-    }
-
-    /// Stores the outcome of the transaction of `entry`, if it has one. Returns whether the outcome was unknown.
-    pub fn record_outcome(&self, entry: &Entry, is_committed: bool) -> bool {
-        let Some(transaction) = entry.transaction.as_ref().filter(|_| self.read_outcome(entry).is_none()) else {
-            return false;
-        };
-        self.context.store_outcome(transaction.id, is_committed);
-        true
-    }
-
-    /// Returns the ID of the transaction of `entry`, unless it has none or this peer has returned it.
-    pub fn find_unreturned_transaction(&self, entry: &Entry) -> Option<TransactionId> {
-        let id = entry.transaction.as_ref()?.id;
-        self.context.environment.database.get(RETURNED_TRANSACTIONS, &id.0).is_none().then_some(id)
-    }
-
-    /// Returns the other parts of the transaction of `entry`, except unknown ones that a recovery since may have lost.
-    pub fn iterate_remaining_parts(&self, entry: &Entry) -> impl Iterator<Item = (FileKey, Version)> {
-        let is_complete = !self.context.roster.get_roster().predates_lossy_recovery(entry);
-        iterate_other_parts(entry).filter(move |&(key, version)| is_complete || self.read_entry(key, version).is_some())
-    }
-
-    pub fn record_returned(&self, entry: &Entry) {
-        if let Some(id) = self.find_unreturned_transaction(entry) {
-            self.context.environment.database.put_value(RETURNED_TRANSACTIONS, id.0, &true);
+impl VisibilityFilter {
+    /// Returns the versions that the transaction of `entry` adds to other logs. If it names only its primary, they
+    /// include the other secondaries once that primary is stored.
+    pub fn list_other_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
+        let mut parts = Vec::from_iter(iterate_other_parts(entry));
+        if let [(primary_key, version)] = parts[..]
+            && let Some(primary) = self.read_part(primary_key, version)
+        {
+            parts.extend(iterate_other_parts(&primary).filter(|&(part_key, _)| part_key != file_key));
         }
+        parts
     }
 
-    fn find_local_outcome(&self, intent: &Intent) -> LocalOutcome {
-        if let Some(is_committed) = self.read_outcome(&intent.entry) {
-            return LocalOutcome::Decided(is_committed);
-        }
-        let head = self.context.heads.get_head(LogId::File(intent.primary));
-        match head.as_ref().filter(|head| head.slot >= intent.primary_slot) {
-            None => LocalOutcome::Pending(intent.primary),
-            Some(head) if intent.is_committed_by(head) => LocalOutcome::Decided(true),
-            Some(head) if let Some(parent) = intent.find_parent_intent(head) => self.find_local_outcome(parent),
-            Some(head) if head.slot == intent.primary_slot => {
-                self.record_outcome(&intent.entry, false);
-                LocalOutcome::Decided(false)
+    /// Returns the other parts of the transaction of `entry` that are not superseded, as far as this peer can get them.
+    async fn fetch_other_parts(&self, file_key: FileKey, entry: &Entry, read: Read) -> Vec<(FileKey, Entry)> {
+        let (intents, mut requested_keys) = (&self.view.intents, BTreeSet::new());
+        loop {
+            let parts = self.list_other_parts(file_key, entry);
+            let is_missing = |&&(part_key, version): &&(FileKey, Version)| {
+                intents.read_entry(part_key, version).is_none()
+                    && !self.view.has_tombstone_minimum(part_key, version)
+                    && requested_keys.insert(part_key)
+            };
+            let missing_keys = Vec::from_iter(parts.iter().filter(is_missing).map(|&(part_key, _)| part_key));
+            if missing_keys.is_empty() {
+                let read_part = |(part_key, version)| {
+                    Some((part_key, intents.read_entry(part_key, version).filter(|newest| newest.version == version)?))
+                };
+                return parts.into_iter().filter_map(read_part).collect();
             }
-            Some(_) => LocalOutcome::Overwritten,
+            intents.refresh_parts(missing_keys, self.limit_wait(read)).await;
         }
     }
 
-    /// Returns the newest entry of `head` that is known here to have taken effect.
-    pub fn get_decided_entry<'a>(&self, head: &'a Record) -> Option<&'a Entry> {
-        let intent = head.get_intent().filter(|intent| self.find_local_outcome(intent) == LocalOutcome::Decided(true));
-        intent.map(|intent| &intent.entry).or(head.entry.as_ref())
-    }
-
-    /// Updates the primary heads of the pending ones among `intents`, in one request.
-    pub async fn refresh_primaries(&self, intents: Vec<&Intent>, read: Read) {
-        let find_primary = |intent| match self.find_local_outcome(intent) {
-            LocalOutcome::Pending(primary) => Some(primary),
-            LocalOutcome::Decided(_) | LocalOutcome::Overwritten => None,
+    /// Checks that every part of the transaction of `entry`, which is published, is superseded or passes.
+    pub(super) async fn check_transaction(&self, file_key: FileKey, entry: &Entry, read: Read) -> Readiness {
+        let mut parts = self.fetch_other_parts(file_key, entry, read).await;
+        parts.push((file_key, entry.clone()));
+        let mut parts: Vec<_> = parts.iter().map(|(part_key, part)| (*part_key, part)).collect();
+        let results = self.check_dependencies(&parts, read).await;
+        let is_blocking = |&(result, (_, part)): &(&Result<(), Blocker>, &(FileKey, &Entry))| {
+            result.is_err() && !self.may_be_lost(part)
         };
-        let primaries: Vec<FileKey> = intents.into_iter().filter_map(find_primary).collect();
-        if !primaries.is_empty() && !read.is_latest() {
-            // After a failure, `settle_intent` asks a quorum.
-            let _ = self.source.refresh_files(&primaries, read).await;
+        let blocking_keys = Vec::from_iter(results.iter().zip(&parts).filter(is_blocking).map(|(_, &(key, _))| key));
+        // The local head of another part may be old, and the content of a superseded version is collected.
+        let other_keys = Vec::from_iter(blocking_keys.iter().copied().filter(|&part_key| part_key != file_key));
+        self.view.intents.refresh_parts(other_keys, self.limit_wait(read)).await;
+        parts.retain(|&(part_key, part)| {
+            part_key == file_key || self.view.intents.read_entry(part_key, part.version + 1).is_none()
+        });
+        if !parts.iter().any(|(part_key, _)| blocking_keys.contains(part_key)) {
+            return Readiness::Ready;
         }
-    }
-
-    /// Returns whether `read` must see `intent` as having taken effect, or `None` if that cannot be found out.
-    pub async fn settle_intent(&self, intent: &Intent, read: Read) -> Option<bool> {
-        // Behind an old primary head, this peer may have returned the transaction before its restart.
-        let primary = self.context.heads.find_deciding_intent(intent).primary;
-        let is_primary_current = self.source.get_coverage(primary) == Coverage::Current && !read.is_latest();
-        match self.find_local_outcome(intent) {
-            LocalOutcome::Decided(is_committed) => Some(is_committed),
-            LocalOutcome::Pending(key) if read.is_offline() || (is_primary_current && key == primary) => Some(false),
-            LocalOutcome::Pending(_) | LocalOutcome::Overwritten => {
-                let timeout = self.context.environment.get_remaining_time(read.deadline);
-                let outcome = self.context.consensus.reader.read_intent_outcome(intent, timeout).await.ok()?;
-                Some(
-                    outcome
-                        .inspect(|&is_committed| _ = self.record_outcome(&intent.entry, is_committed))
-                        .unwrap_or(false),
-                )
-            }
-        }
-    }
-
-    /// Returns the newest entry of `file_key` that is known to have taken effect, if it reaches `min_version`.
-    pub fn read_entry(&self, file_key: FileKey, min_version: Version) -> Option<Entry> {
-        let head = self.context.heads.get_head(LogId::File(file_key))?;
-        self.get_decided_entry(&head).filter(|entry| entry.version >= min_version).cloned()
-    }
-
-    /// Fetches the heads of the missing ones among `parts`: from this laptop's servers, or else from a quorum.
-    /// The parts that it cannot fetch stay missing.
-    pub async fn fetch_parts(&self, mut parts: Vec<(FileKey, Version)>, read: Read) {
-        let mut list_missing = || {
-            parts.retain(|&(file_key, version)| self.read_entry(file_key, version).is_none());
-            parts.iter().map(|&(file_key, _)| file_key).collect::<Vec<_>>()
+        let find_replaced_file = |&(part_key, part): &(FileKey, &Entry)| {
+            let returned = self.watermarks.get_watermark(part_key).entry?;
+            let is_replaced = [returned.kind, part.kind] == [EntryKind::File; 2] && returned.version < part.version;
+            is_replaced.then_some((part_key, returned))
         };
-        if !read.is_latest() {
-            let _ = self.source.refresh_files(&list_missing(), read).await;
-        }
-        self.read_at_quorums(list_missing(), read).await;
-    }
-
-    /// Makes the heads of `file_keys` as recent as `read` asks for, if that is possible.
-    pub async fn refresh_parts(&self, file_keys: Vec<FileKey>, read: Read) {
-        if read.is_latest() {
-            self.read_at_quorums(file_keys, read).await;
-        } else if !file_keys.is_empty() {
-            let _ = self.source.refresh_files(&file_keys, read).await;
+        let replaced_files: Vec<_> = parts.iter().filter_map(find_replaced_file).collect();
+        let replaced_files: Vec<_> = replaced_files.iter().map(|(part_key, returned)| (*part_key, returned)).collect();
+        match self.check_dependencies(&replaced_files, read).await.iter().any(Result::is_ok) {
+            true => Readiness::Superseding,
+            false => Readiness::Unavailable,
         }
     }
 
-    async fn read_at_quorums(&self, file_keys: Vec<FileKey>, read: Read) {
-        let Context { environment, consensus, .. } = &*self.context;
-        let read_head = |file_key| async move {
-            let _ = consensus
-                .reader
-                .read_latest(LogId::File(file_key), environment.get_remaining_time(read.deadline))
-                .await;
+    /// Returns whether the drive was recovered, and some of the content of `entry` was saved only on removed servers.
+    ///
+    /// If such a part is unavailable, it does not block the others, since it may never return.
+    pub fn may_be_lost(&self, entry: &Entry) -> bool {
+        let roster = self.context.roster.get_roster();
+        let is_enrolled = |holder: &&Holder| roster.get_peer(holder.peer).is_none_or(|peer| peer.removed_at.is_none());
+        let get_stripes = |holder: &Holder| if holder.is_delta_holder() { StripeSet::ALL.0 } else { holder.stripes.0 };
+        let lacks_stripes = |content: &Content| {
+            content.holders.iter().filter(is_enrolled).map(get_stripes).fold(0, BitOr::bitor) != StripeSet::ALL.0
         };
-        stream::iter(file_keys).for_each_concurrent(MAX_CONCURRENT_FETCHES, read_head).await;
+        !roster.recovery_versions.is_empty() && entry.content.as_ref().is_some_and(lacks_stripes)
     }
 }

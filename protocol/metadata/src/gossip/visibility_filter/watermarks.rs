@@ -32,6 +32,11 @@ impl ReadWatermark {
     }
 }
 
+/// Returns the version of the read watermark of `file_key`, or 0.
+pub(crate) fn read_watermark_version(environment: &Environment, file_key: FileKey) -> Version {
+    environment.database.get_value(WATERMARKS, &file_key.to_bytes()).map_or(0, |stored: ReadWatermark| stored.version)
+}
+
 pub(super) struct ReadWatermarks {
     environment: Environment,
     update_lock: DiskMutex<()>,

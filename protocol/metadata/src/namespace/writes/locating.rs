@@ -64,8 +64,9 @@ impl Namespace {
         let is_saved = earlier_parts.iter().any(PendingWrite::is_saved);
         let folded_parent = parent.fold();
         let sibling = earlier_parts.iter().find(|part| part.location.parent.fold() == folded_parent);
-        if let Some(Location { file_key, parent, .. }) = sibling.map(|sibling| &sibling.location) {
-            let location = self.locate_child(&Directory { id: file_key.directory, path: parent.clone() }, name)?;
+        if let Some(Location { file_key, parent, ancestors, .. }) = sibling.map(|sibling| &sibling.location) {
+            let directory = Directory { id: file_key.directory, path: parent.clone(), ancestors: ancestors.clone() };
+            let location = self.locate_child(&directory, name)?;
             return Ok(PendingWrite { is_saved, ..self.begin_write_at(location, base_rule, options) });
         }
         let primary = PendingWrite { is_saved, ..primary.clone() };

@@ -165,9 +165,10 @@ impl PendingWrite<'_> {
         state.get_existing().is_none().then_some(())?;
         let new_version = namespace.draft_version(&state, EntryKind::Directory, &location.name);
         let entry = namespace.seal_version(&state, &new_version, self.request_id, None).ok()?.entry;
+        let entry = Entry { ancestry: self.build_ancestry(), ..entry };
         let link = ParentLink::new(&entry, parent.map(|parent| parent.link));
         _ = sender.send(ProposedDirectory {
-            directory: Directory { id: entry.directory_id?, path: location.path.clone() },
+            directory: location.enter_directory(entry.directory_id?, entry.version, location.path.clone()),
             position: (location.file_key, state.head_slot + 1),
             link,
             has_new_id: state.get_retained_directory_id().is_none(),

@@ -86,6 +86,12 @@ impl Namespace {
         let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
         let hash = self.get_naming_key()?.hash_value(kind, &(member, &options.idempotency_key, path.fold()));
         let file_key = FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(truncate_hash(hash)) };
-        Ok(Location { file_key, parent: DrivePath::ROOT, name: String::new(), path: path.clone() })
+        Ok(Location {
+            file_key,
+            parent: DrivePath::ROOT,
+            name: String::new(),
+            path: path.clone(),
+            ancestors: Vec::new(),
+        })
     }
 }

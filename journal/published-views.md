@@ -1,0 +1,75 @@
+# Published views
+
+## The problem
+
+A peer showed the newest head of each log, and checked at read time whether the other parts of its transactions were known. If they were not, the
+previous entry was gone, and the code guessed: `is_new_name` from an in-memory map of 4,096 absences, `partial_moves.rs` from equal content IDs and
+times, and otherwise it refused the listing. Each guess had been added for one case. Four rows of the known issues remained: a moved file under two
+names or none on a cut-off server, refused listings, files lost between two pages, and first reads that failed on slow links. Event streams ordered a
+version and the move of its directory by their writers' clocks, with three tolerances.
+
+The simulator did not see any of it, because its listings had one page, it followed only one link from a listed version, and its streams had no prefix.
+It now checks three invariants, with two new profiles:
+
+| Invariant | Failures of the old code in 3,000 schedules | Now |
+| --- | ---: | ---: |
+| Some state with whole transactions has exactly the names of a listing | 10 | 0 |
+| No page has a version that was saved after the first entries were returned | 138 | 0 |
+| An open stream has each version that was saved below its prefix | 28 | 0 |
+
+One further schedule listed the entry of an undecided intent, as unavailable.
+
+## The rules
+
+1. A peer publishes a version only with its closure. Until then it keeps the previous entry.
+2. Servers compute long closures for laptops, which store minimums for the logs that they do not have.
+3. A cursor names a snapshot.
+4. A version names the logs of its directories.
+
+They come from a design with a seeded model (5 logs, one laptop, no content). In that model, a closure that stops at unstored logs split a transaction in
+4,589 of 200,000 schedules, and one without minimums in 4,165. Those figures are the model's.
+
+## Options for the view
+
+| Option | Result |
+| --- | --- |
+| Use the read watermarks as the view, and close them at read time | Rejected on paper. A server that has never read a file has no watermark, so it has no previous entry when it is cut off. |
+| Store the closed version of every log with a part | Rejected on paper. It needs a migration that scans all heads, and a row for each moved file for ever. |
+| Write the previous entry from the existing write hook or observer | Rejected on paper. The hook's batch is written after it returns, so it races with a publication. The observer runs after the write, so a crash or a reader can fall between. |
+| **A row only while a log is held, in the head's batch and under the view's lock** | Chosen. A log without a row is published, so old databases need no migration, and the steady state stores nothing. |
+
+A closure is tried twice. The least one is finite, so a hot pair of logs cannot starve it. But a link skips a part that a later transaction
+supersedes in every log, so a peer may lack a part that the least closure names. The closure of the newest stored versions covers that.
+
+A held entry may come from an old disk. So a row records whether its log was published after the catch-up, and only then may a `local` read use it.
+Otherwise the listing fails. It used to show such a name as unavailable, which could be a file's second name.
+
+A part that a quorum lacks is lost. That needs no comparison of roster versions, and it also ends a false minimum from a modified server.
+
+The directories above a part are now dependencies like any other, named by the part itself. That deleted a search by directory ID which could end in a quorum
+sync of all shards. Parts from before this release name no directories, and are published without that check.
+
+## Options for cursors
+
+| Option | Result |
+| --- | --- |
+| Fail a cursor if its directory has changed | A busy directory could never be listed. |
+| Copy the directory at the first page | Memory and the first page's time grow with the directory. |
+| Freeze only the transactions | A copy and a deletion between two pages still lose the file. |
+| A snapshot on the laptop's server | The laptop's first page would come sooner. But its own saves can be ahead of that snapshot, every page would need that one server, and the entries that replace newer heads would be unsigned. Not built. |
+| **Keep what the first later change of each log replaces** | Chosen. Taking a snapshot costs nothing, and listings of an unchanged directory share one. |
+
+The price is that a laptop stores all heads of a directory before its first entries. The whole listing takes as long as before.
+
+An unknown cursor is `path_conflict`, which programs already had to handle for a replaced directory.
+
+Content adds a second cut: a file whose content is unavailable falls back to its read watermark. Within one page, a fallback is dropped if another entry depends on the
+transaction that it precedes. A later page cannot change an earlier one, so with several pages only a pinned file falls back across a transaction.
+
+## Events
+
+A version is owed to a stream if the path that its write resolved has the prefix. A log's folded name never changes, so the logs give that path at any later time.
+A write that overlaps the move of its directory counts as before the move.
+
+Such an event could have ended the stream, as before. It is delivered instead, under the path at which it was saved. The exception is a path that another
+directory has taken: a consumer would apply the event, perhaps a deletion, to the wrong file. That still ends the stream.
