@@ -41,6 +41,8 @@ pub enum Outcome {
     Planned(u64),
     /// The file needed no transfer.
     Unchanged,
+    /// The local file has changes that are not saved, and the drive has no newer version.
+    Edited,
     /// The entry is a directory, which the summary does not count.
     Directory,
     /// The local path belongs to meshdrive itself, for this reason.
@@ -66,6 +68,7 @@ pub struct BatchOptions {
 struct Summary {
     changed_count: u64,
     unchanged_count: u64,
+    edited_count: u64,
     byte_count: u64,
 }
 
@@ -75,7 +78,9 @@ impl Summary {
         if self.byte_count > 0 {
             text += &format!(" ({})", format_size(self.byte_count));
         }
-        for (count, label) in [(self.unchanged_count, "unchanged"), (failure_count, "failed")] {
+        for (count, label) in
+            [(self.unchanged_count, "unchanged"), (self.edited_count, "edited locally"), (failure_count, "failed")]
+        {
             if count > 0 {
                 text += &format!(", {count} {label}");
             }
@@ -119,6 +124,7 @@ impl BatchOptions {
                     summary.byte_count += size;
                 }
                 Ok(Outcome::Unchanged) => summary.unchanged_count += 1,
+                Ok(Outcome::Edited) => summary.edited_count += 1,
                 Ok(Outcome::Directory | Outcome::Unit(_)) => {}
                 Ok(Outcome::Excluded(path, reason)) => progress.suspend(|| print_exclusion(&path, reason, format)),
                 Err(error) => {

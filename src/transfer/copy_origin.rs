@@ -114,6 +114,11 @@ impl CopyOrigin {
         self.etag == base.etag || self.list_content_hashes().next() == Some(base.content_hash)
     }
 
+    /// Returns whether `status` is that of the fetched file, with no write since.
+    pub fn is_unmodified(&self, status: &FileStatus) -> bool {
+        (status.file_id, status.created_ns, status.modified_ns) == (self.file_id, self.created_ns, self.modified_ns)
+    }
+
     /// Returns whether `path` is the very file that was fetched.
     pub fn describes_file(&self, path: &Path) -> bool {
         let status = fs::canonicalize(path).and_then(|path| get_path_status(&path));

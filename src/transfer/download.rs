@@ -1,5 +1,6 @@
 //! Fetching a file into a local copy. The copy appears whole or not at all, and unsaved edits are never overwritten.
 
+mod local_changes;
 pub mod units;
 
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use meshdrive_platform::{
 };
 use serde_json::json;
 
+use self::local_changes::LocalChange;
 use super::batch::{Outcome, acquire_transfer_slot};
 use super::canonicalize_parent;
 use super::copy_origin::CopyOrigin;
@@ -250,23 +252,26 @@ impl Downloader<'_> {
         Ok(is_advanced)
     }
 
-    /// Fetches the `listed` version of a file of a tree, unless the copy came from that version, even if it was edited.
-    async fn download_if_changed(&self, listed: &TreeEntry, local_path: &Path) -> Result<Outcome> {
+    /// Fetches the `listed` version of a file of a tree, unless the copy came from that version. `change` is what
+    /// has happened to it since.
+    async fn download_if_changed(&self, listed: &TreeEntry, local_path: &Path, change: LocalChange) -> Result<Outcome> {
         let TreeEntry { path: remote_path, entry } = listed;
         let is_current = match self.bases.get_base(remote_path, local_path)? {
             Some(base) if Some(&base.etag) != entry.etag.as_ref() => false,
             Some(base) if self.discard_edits || self.is_replaced(remote_path, local_path)? => {
                 hash_existing_copy(local_path).await? == Some(base.content_hash)
             }
-            Some(_) => local_path.symlink_metadata().is_ok(),
+            Some(_) => change != LocalChange::RolledBack && local_path.symlink_metadata().is_ok(),
             None => false,
         };
         if is_current {
-            return Ok(Outcome::Unchanged);
+            return Ok(if change == LocalChange::Edited { Outcome::Edited } else { Outcome::Unchanged });
         }
         let reader = self.open_listed_version(listed, local_path).await?;
-        if self.advance_edited_copy(remote_path, local_path, reader.get_info()).await? {
-            return Ok(Outcome::Unchanged);
+        if change != LocalChange::RolledBack
+            && self.advance_edited_copy(remote_path, local_path, reader.get_info()).await?
+        {
+            return Ok(Outcome::Edited);
         }
         Ok(Outcome::Changed(Box::new(self.download_file(&reader, remote_path, local_path, local_path).await?)))
     }

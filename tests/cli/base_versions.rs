@@ -216,17 +216,36 @@ async fn edit_of_older_content_after_a_saved_chmod_leaves_a_conflict_copy() -> R
     Ok(())
 }
 
+/// A current edit makes the same calls, and its bytes are as unrelated to both versions.
 #[tokio::test]
-#[should_panic(expected = "the colleague's version is only in the history")]
-async fn edit_of_older_content_in_an_unknown_encoding_leaves_a_conflict_copy() {
+async fn edit_of_older_content_in_an_unknown_encoding_shows_whose_version_it_replaced() {
     let (_fleet, ana, ben) = launch_drive().await.unwrap();
     let (encode, fetch) = ("gzip | tail -c +2", "meshdrive get --consistency latest job/plan");
     ana.run_script(&format!("seq 2000 | {encode} | meshdrive put - job/plan; {fetch}")).await.unwrap();
     ben.run_script(&format!("(echo ben; seq 2000) | {encode} | meshdrive put -f - job/plan")).await.unwrap();
     let script = format!("{fetch}; (seq -f 'ana %g' 50; seq 2000) | {encode} > plan; meshdrive put plan job/");
     ana.run_script(&script).await.unwrap();
-    let names = ana.run_script("meshdrive ls --consistency latest job").await.unwrap();
-    assert_ne!(names, "plan\n", "the colleague's version is only in the history");
+    let log = ana.run_script("meshdrive log job/plan").await.unwrap();
+    assert!(log.ends_with("(replaced a version by user-1; base inferred)\n"), "{log}");
+}
+
+#[tokio::test]
+async fn tree_that_was_rolled_back_is_fetched_again_and_an_edit_is_counted() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let fetch = "meshdrive get -r --consistency latest job";
+    ben.run_script("for name in plan a.shp a.dbf notes; do echo monday | meshdrive put - job/$name; done").await?;
+    ana.run_script(&format!("{fetch}; cp -a job snapshot")).await?;
+    ben.run_script("for name in plan a.dbf; do echo tuesday | meshdrive put --force - job/$name; done").await?;
+    ana.run_script(fetch).await?;
+    for rollback in ["cp -a snapshot/* job", "rm -r job; cp -r snapshot job"] {
+        let summary = ana.run_script(&format!("{rollback}; echo edit >> job/notes; {fetch}")).await?;
+        assert!(summary.ends_with(", 1 edited locally\n"), "{summary}");
+        let contents = ana.run_script("cd job; grep -r . | sort | xargs").await?;
+        let expected = "a.dbf:tuesday a.local-1.dbf:monday a.local-1.shp:monday a.shp:monday notes:edit notes:monday \
+                        plan.local-1:monday plan:tuesday\n";
+        assert_eq!(contents, expected);
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use meshdrive_core::interface::{Drive, DriveError, FileReader, ReadOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{remove_file, rename_no_replace};
 
+use super::local_changes::LocalChange;
 use super::{Downloader, EDITED_REASON, create_backup_path, hash_existing_copy};
 use crate::base_versions::BaseVersion;
 use crate::session::allow_missing;
@@ -42,18 +43,24 @@ fn is_spatial_index(listed: &TreeEntry) -> bool {
 impl Downloader<'_> {
     /// Fetches the changed files of a unit. An edited file never stays beside a part of a colleague's later state.
     pub async fn download_unit_if_changed(&self, items: &[DownloadItem]) -> Result<Outcome> {
-        if items.len() > 1 && !self.discard_edits {
+        let mut changes = Vec::new();
+        for (listed, local_path) in items {
+            changes.push(self.find_local_change(&listed.path, local_path).await.context(listed.path.clone())?);
+        }
+        if items.len() > 1 && changes.contains(&LocalChange::RolledBack) {
+            self.rename_to_backup_paths(items, &[])?;
+        } else if items.len() > 1 && !self.discard_edits {
             self.displace_stale_unit(items).await.context(items[0].0.path.clone())?;
         }
         let mut outcomes = Vec::new();
-        for (listed, local_path) in items {
+        for ((listed, local_path), change) in items.iter().zip(changes) {
             let download = async {
                 match items.len() > 1
                     && is_spatial_index(listed)
                     && self.skip_index(&items[0], listed, local_path).await?
                 {
                     true => Ok(Outcome::Unchanged),
-                    false => self.download_if_changed(listed, local_path).await,
+                    false => self.download_if_changed(listed, local_path, change).await,
                 }
             };
             outcomes.push(download.await.context(listed.path.clone()));
