@@ -31,5 +31,5 @@ pub use open_tickets::derive_name_key;
 pub use removal::Removal;
 pub use roles::{check_admin, get_current_role, revokes_writing};
 pub use spec::{DriveSpec, PeerSpec, SiteSettings, validate_address};
-pub use store::{DiscardedBranch, RosterStore};
+pub use store::{BranchId, DiscardedBranch, Revocation, RosterStore, UndoneChange};
 pub use ticket::{JoinRequest, SignedTerms, TicketTerms};

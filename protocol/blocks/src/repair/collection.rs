@@ -4,15 +4,17 @@
 //! `n` after a receipt was given, and slot `n + 2` is then decided, the history says for good whether it was used.
 //! Clocks decide only when that question is asked.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshdrive_consensus::paxos::ConsensusError;
 use meshdrive_core::content::Content;
 use meshdrive_core::entry::Entry;
+use meshdrive_core::ids::FileKey;
 use meshdrive_core::record::{LogId, Record};
 
 use crate::repair::archive::MIN_ARCHIVED_REFERENCE_COUNT;
-use crate::repair::history_search::HistoryIndexes;
+use crate::repair::history_search::{BLOCK_SUMMARIES, Fingerprint, HistoryIndexes};
 use crate::repair::retention_states::{EvaluatedReference, ReceiptHorizon, RetentionState};
 use crate::repair::{Repair, STEP_TIMEOUT};
 
@@ -63,6 +65,39 @@ impl EvaluatedReference {
 }
 
 impl Repair {
+    /// Makes this server forget what it has learned from the log of each undone head, whose slots and versions are used
+    /// again. It releases nothing of a file for which `is_guarded` holds.
+    pub fn follow_undone_heads(self: &Arc<Self>, is_guarded: impl Fn(FileKey) -> bool + Send + Sync + 'static) {
+        _ = self.retention_states.release_guard.set(Box::new(is_guarded));
+        let observer = Arc::downgrade(self);
+        self.heads.add_undo_hook(Box::new(move |head, batch| {
+            let Some(repair) = observer.upgrade() else { return };
+            repair.retention_states.invalidate_loaded_states();
+            repair.retention_states.delete_file_states(head.file_key, batch);
+            let (database, prefix) = (&repair.environment.database, head.file_key.to_bytes().to_vec());
+            let summaries = database.iterate_prefix::<Vec<Fingerprint>>(BLOCK_SUMMARIES, prefix);
+            summaries.for_each(|(key, _)| batch.delete(BLOCK_SUMMARIES, key));
+        }));
+        let observer = Arc::downgrade(self);
+        self.heads.add_undo_observer(Box::new(move |head| {
+            let Some(repair) = observer.upgrade() else { return };
+            repair.retention_states.invalidate_loaded_states();
+            repair.reported_files.lock().insert(head.file_key);
+        }));
+    }
+
+    /// Fails unless the states of `references` rest on the drive's present history, and no undone save needs their trees.
+    fn check_not_undone(
+        &self,
+        file_key: FileKey,
+        references: &[&mut EvaluatedReference],
+    ) -> Result<(), ConsensusError> {
+        let is_valid = self.heads.is_verified(self.roster.get_roster().get_log_shard(LogId::File(file_key)))
+            && references.iter().all(|evaluated| self.retention_states.is_current(evaluated))
+            && !self.retention_states.release_guard.get().is_some_and(|is_guarded| is_guarded(file_key));
+        is_valid.then_some(()).ok_or_else(|| ConsensusError::Unavailable(format!("file {file_key} may be undone")))
+    }
+
     /// Brings the retention states of `references`, which belong to one file, up to date with its log.
     ///
     /// With `closes_horizons`, it decides the slots in which a save in flight could still use their receipts.
@@ -94,6 +129,7 @@ impl Repair {
             _ => local_head.as_ref().filter(|_| evaluated.intended_holders.is_some()).map(|head| head.slot + 1),
         };
         if let Some(last_slot) = open_references.iter().filter_map(|evaluated| find_due_slot(evaluated)).max() {
+            self.check_not_undone(file_key, &open_references)?;
             for slot in last_slot.saturating_sub(RECEIPT_SLOT_COUNT - 1)..=last_slot {
                 self.consensus.proposer.fill_slot(log, slot, STEP_TIMEOUT).await?;
             }
@@ -117,6 +153,7 @@ impl Repair {
             .await?;
         open_references.iter_mut().for_each(|evaluated| self.advance_horizon(evaluated, head));
         let mut references: Vec<_> = open_references.into_iter().chain(expired_references).collect();
+        self.check_not_undone(file_key, &references)?;
         for evaluated in &mut references {
             evaluated.is_releasable = !evaluated.match_head(head)
                 && evaluated.intended_holders.is_none()

@@ -18,14 +18,14 @@ use crate::repair::retention_states::EvaluatedReference;
 use crate::repair::{Repair, STEP_TIMEOUT};
 
 /// Maps a file key and the big-endian number of a complete block to the [`Fingerprint`] of each tree that it names.
-const BLOCK_SUMMARIES: Table = Table(99);
+pub(crate) const BLOCK_SUMMARIES: Table = Table(99);
 /// The versions in a block. The first block begins with version 1.
 pub(crate) const BLOCK_LENGTH: u64 = 512;
 /// More than the files that a pass evaluates at once.
 const MAX_INDEXED_FILES: usize = 256;
 
 /// The first bytes of the ID of a tree. A false match costs one read of a block.
-type Fingerprint = [u8; 4];
+pub(crate) type Fingerprint = [u8; 4];
 
 fn compute_fingerprint(root: TreeRoot) -> Fingerprint {
     std::array::from_fn(|index| root.id.0[index])

@@ -1,11 +1,13 @@
 //! What earlier passes learned about each replica reference, and the uptime clock that retention is counted on.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meshdrive_core::codec::encode;
 use meshdrive_core::content::{Holder, count_replicas};
-use meshdrive_core::environment::{Environment, MonotonicTime, Table};
-use meshdrive_core::ids::{BootId, Slot, Version};
+use meshdrive_core::environment::{Environment, MonotonicTime, Table, WriteBatch};
+use meshdrive_core::ids::{BootId, FileKey, Slot, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::repair::server_view::ServerView;
@@ -92,12 +94,17 @@ pub(crate) struct EvaluatedReference {
     pub expired_version: Version,
     /// Whether a quorum read in this pass has shown that no version needs the tree, or ever will.
     pub is_releasable: bool,
+    /// The count of undone heads when `state` was loaded.
+    undo_count: u64,
 }
 
 pub(crate) struct RetentionStateTable {
     environment: Environment,
     uptime_at_start: Duration,
     start_time: MonotonicTime,
+    undo_count: AtomicU64,
+    /// Tells whether a file has an undone save whose content only the replica references retain so far.
+    pub release_guard: OnceLock<Box<dyn Fn(FileKey) -> bool + Send + Sync>>,
 }
 
 fn build_key(reference: &ReplicaReference) -> Vec<u8> {
@@ -110,7 +117,8 @@ impl RetentionStateTable {
         let uptime_at_start = environment.database.get_value(UPTIME, &[]).unwrap_or_default();
         let uptime_at_start = if is_new { INITIAL_UPTIME.max(uptime_at_start) } else { uptime_at_start };
         environment.database.put_value(UPTIME, [], &uptime_at_start);
-        Self { start_time: environment.get_time(), environment, uptime_at_start }
+        let (undo_count, release_guard) = Default::default();
+        Self { start_time: environment.get_time(), environment, uptime_at_start, undo_count, release_guard }
     }
 
     /// Returns how long this server has run, plus a constant. A crash, a suspend or an old disk can only make it too low.
@@ -128,6 +136,7 @@ impl RetentionStateTable {
     }
 
     pub fn load_retention_state(&self, reference: ReplicaReference) -> EvaluatedReference {
+        let undo_count = self.undo_count.load(Ordering::SeqCst);
         let mut state: RetentionState =
             self.environment.database.get_value(RETENTION_STATES, &build_key(&reference)).unwrap_or_default();
         if state.nonce != reference.nonce {
@@ -145,11 +154,12 @@ impl RetentionStateTable {
             intended_holders: None,
             expired_version: 0,
             is_releasable: false,
+            undo_count,
         }
     }
 
     pub fn store_retention_state(&self, evaluated: &EvaluatedReference) {
-        if evaluated.state != evaluated.unchanged_state {
+        if evaluated.state != evaluated.unchanged_state && self.is_current(evaluated) {
             self.environment.database.put_value(RETENTION_STATES, build_key(&evaluated.reference), &evaluated.state);
         }
     }
@@ -174,6 +184,22 @@ impl RetentionStateTable {
                 None => state.restart_retention(),
             }
         }
+    }
+
+    /// Returns whether no head has been undone since `evaluated` was loaded.
+    pub fn is_current(&self, evaluated: &EvaluatedReference) -> bool {
+        evaluated.undo_count == self.undo_count.load(Ordering::SeqCst)
+    }
+
+    /// Makes [`Self::is_current`] false for all that is loaded.
+    pub fn invalidate_loaded_states(&self) {
+        self.undo_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Deletes the retention states of `file_key` in `batch`.
+    pub fn delete_file_states(&self, file_key: FileKey, batch: &mut WriteBatch) {
+        let rows = self.environment.database.iterate_prefix::<RetentionState>(RETENTION_STATES, encode(&file_key));
+        rows.for_each(|(key, _)| batch.delete(RETENTION_STATES, key));
     }
 
     pub fn delete_retention_state(&self, reference: &ReplicaReference) {

@@ -26,11 +26,12 @@ mod service;
 mod settings;
 mod site_names;
 mod ticket;
+mod undone_changes;
 mod wall_clock;
 
 pub use self::boot_history::{BootHistories, Instability};
 pub use self::divergence::DivergenceDetector;
 pub use self::joining::{EnrolRequest, RecordsRequest};
-pub use self::reporting::{create_problem, format_peer_names};
+pub use self::reporting::{create_problem, format_list, format_peer_names};
 pub use self::service::{Membership, ReplicaReporter};
 pub use self::ticket::{Contact, Ticket, TicketError};

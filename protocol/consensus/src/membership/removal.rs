@@ -26,10 +26,7 @@ impl Membership {
         let call = self.begin_call("role", &(member, role), options);
         let build_change = |roster: &Roster| {
             let id = find_member(roster, member).ok_or_else(|| describe_unknown_name("member", member))?;
-            let rotation = revokes_writing(roster, id, role)
-                .then(|| self.create_rotation(roster, &Removal::default()))
-                .transpose()?;
-            Ok((get_current_role(roster, id) != Some(role)).then_some(RosterChange::SetRole(id, role, rotation)))
+            self.plan_role_change(roster, id, role)
         };
         let record = self.commit_call(call, build_change).await?;
         let roster = self.roster.get_roster();
@@ -39,6 +36,19 @@ impl Membership {
         // A roster record names the key version of the roster that it changes.
         let next_record = record.and_then(|record| self.roster.get_record(record.slot + 1));
         Ok(KeyRotation { key_version: next_record.map_or(roster.key_version, |record| record.key_version) })
+    }
+
+    /// Returns the change that gives `role` to `member`, unless it has that role.
+    pub(crate) fn plan_role_change(
+        &self,
+        roster: &Roster,
+        member: MemberId,
+        role: Role,
+    ) -> DriveResult<Option<RosterChange>> {
+        let rotation = revokes_writing(roster, member, role)
+            .then(|| self.create_rotation(roster, &Removal::default()))
+            .transpose()?;
+        Ok((get_current_role(roster, member) != Some(role)).then_some(RosterChange::SetRole(member, role, rotation)))
     }
 
     /// Removes members and peers in one key rotation, and returns after the cutover. If servers must be drained first,

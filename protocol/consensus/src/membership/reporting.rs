@@ -72,6 +72,7 @@ impl Membership {
         let roster = self.roster.get_roster();
         let problems = [
             self.describe_missing_quorums(&roster),
+            self.describe_undone_changes(),
             self.describe_pending_removal(&roster),
             describe_single_inbound_site(&roster),
             self.describe_single_admin_peer(&roster),
@@ -184,7 +185,8 @@ pub fn format_peer_names(roster: &Roster, peers: impl IntoIterator<Item = PeerId
     format_list(peers.into_iter().filter_map(|id| roster.get_peer(id)).map(|peer| &peer.name).collect())
 }
 
-fn format_list(values: Vec<impl Display>) -> String {
+/// Lists the first few `values`, and the number of the others.
+pub fn format_list(values: Vec<impl Display>) -> String {
     let listed = values.iter().take(MAX_LISTED_COUNT).map(ToString::to_string).collect::<Vec<_>>().join(", ");
     match values.len().saturating_sub(MAX_LISTED_COUNT) {
         0 => listed,

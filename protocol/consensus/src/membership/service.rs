@@ -15,6 +15,7 @@ use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::{RosterChange, RosterError, RosterStore, check_admin};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::paxos::{BuildContext, CommitError, CommitRequest, Committed, Consensus, ConsensusError, Draft, LeaseClaim};
 
@@ -47,6 +48,8 @@ pub struct Membership {
     pub(crate) readiness_deadline: Mutex<Option<MonotonicTime>>,
     /// The shards on which restarted acceptors were catching up at the last [`Self::poll_restarted_acceptors`].
     pub(crate) catching_up_acceptors: Mutex<BTreeSet<(ShardId, PeerId)>>,
+    /// Wakes the task that reports and repeats undone changes.
+    pub(crate) undone_branch_requests: Notify,
 }
 
 impl Membership {
@@ -69,18 +72,21 @@ impl Membership {
             rotation_times: Mutex::default(),
             readiness_deadline: Mutex::default(),
             catching_up_acceptors: Mutex::default(),
+            undone_branch_requests: Notify::new(),
         });
         membership.serve_boot_id();
         membership.serve_boot_registry();
         membership.serve_wall_time();
         membership.serve_recovery();
         membership.serve_tickets();
+        membership.serve_undone_branches();
         membership.serve_record_lookups();
         membership.serve_catch_up_state();
         membership.environment.spawn(membership.clone().time_rotations());
         membership.environment.spawn(membership.clone().register_boot_continuously());
         membership.environment.spawn(membership.clone().rebalance_continuously());
         membership.environment.spawn(membership.clone().finish_removals_continuously());
+        membership.environment.spawn(membership.clone().repeat_undone_changes_continuously());
         membership
     }
 

@@ -140,6 +140,8 @@ declare_methods! {
     808 LIST_BOOTS: Servers,
     810 PROPOSE_RECOVERY: Writers,
     850 FETCH_TICKET: Writers,
+    851 COMPARE_UNDONE_BRANCHES: Members,
+    852 REPORT_UNDONE_BRANCH: Members,
 
     // blocks::repair
     900 COPY_REPLICA: Servers,

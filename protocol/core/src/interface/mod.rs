@@ -10,6 +10,7 @@ mod replies;
 mod requests;
 mod settings;
 mod syncs;
+mod undone;
 mod version_ids;
 
 pub use self::administration::*;
@@ -20,4 +21,5 @@ pub use self::replies::*;
 pub use self::requests::*;
 pub use self::settings::*;
 pub use self::syncs::*;
+pub use self::undone::*;
 pub use self::version_ids::*;

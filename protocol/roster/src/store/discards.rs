@@ -51,6 +51,12 @@ impl RosterStore {
         Ok(DiscardedBranch { records, roster: log.roster, keys })
     }
 
+    /// Returns all records of the branch at `index` after the first.
+    pub(super) fn list_branch_records(&self, index: u32) -> Vec<Arc<CertifiedRecord>> {
+        let records = self.list_discarded_records(index);
+        [self.list_common_records(index, &records), records].concat()
+    }
+
     fn list_discarded_records(&self, index: u32) -> Vec<Arc<CertifiedRecord>> {
         let rows = self.environment.database.iterate_prefix(DISCARDED_RECORDS, index.to_be_bytes().into());
         rows.map(|(_, record)| record).collect()

@@ -6,6 +6,7 @@ mod forks;
 mod founding;
 mod rotations;
 mod routing;
+mod undone_changes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::discards::DiscardedBranch;
 use self::exchange::Exchange;
+use self::undone_changes::UndoneBranches;
+pub use self::undone_changes::{BranchId, Revocation, UndoneChange};
 use crate::admission::check_admission;
 use crate::change::RosterChange;
 use crate::error::{RosterError, require};
@@ -62,6 +65,7 @@ pub struct RosterStore {
     is_upgrade_required: AtomicBool,
     /// The log of the drive, if `log` is a fork of it.
     replacement_log: Mutex<Option<Genesis>>,
+    undone_branches: Mutex<UndoneBranches>,
     exchange: Exchange,
 }
 
@@ -88,9 +92,11 @@ impl RosterStore {
             changes: Event::new(),
             is_upgrade_required: AtomicBool::new(false),
             replacement_log: Mutex::default(),
+            undone_branches: Mutex::default(),
             exchange: Exchange::default(),
         });
         store.load_records(genesis)?;
+        store.load_undone_branches();
         store.start_exchange();
         Ok(store)
     }

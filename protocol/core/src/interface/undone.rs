@@ -1,0 +1,67 @@
+//! What a restore from backups or a recovery has undone.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::interface::{Etag, FileId};
+use crate::path::DrivePath;
+
+/// Names one version of one file, on any branch of the drive's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VersionRef {
+    /// The file.
+    pub file_id: FileId,
+    /// The version, with the history epoch in which it was saved.
+    pub etag: Etag,
+}
+
+/// Whether the drive has a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VersionStatus {
+    /// It is in its file's history.
+    Saved,
+    /// It was undone. It or a later version has been saved again, under a new etag or as a conflict copy.
+    SavedAgain,
+    /// It was undone, and a client's copy may be the only one.
+    Undone,
+}
+
+/// What one peer knows to be undone, and has not put right yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoneList {
+    /// The saves.
+    pub saves: Vec<UndoneSaveInfo>,
+    /// The revocations and purges.
+    pub changes: Vec<UndoneChangeInfo>,
+}
+
+/// An undone save that is not saved again yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoneSaveInfo {
+    /// Where it belongs, as far as this peer knows.
+    pub path: DrivePath,
+    /// Its number before it was undone.
+    pub version: u64,
+    /// The member who saved it.
+    pub member: String,
+    /// The saving peer's clock at the save, in nanoseconds since 1970.
+    pub saved_ns: i64,
+    /// Length in bytes.
+    pub size: u64,
+    /// Whether all of its content is on this peer.
+    pub local: bool,
+    /// Why the last attempt to save it again failed; null before the first.
+    pub cause: Option<String>,
+}
+
+/// An undone revocation or purge that no admin has repeated or dismissed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoneChangeInfo {
+    /// `remove`, `set_role`, `revoke` or `purge`, as in the audit trail.
+    pub action: String,
+    /// What it changed.
+    pub detail: String,
+    /// Whether an admin's peer repeats it by itself.
+    pub automatic: bool,
+}
