@@ -13,13 +13,22 @@ use meshdrive_core::environment::wait_until;
 use parking_lot::Mutex;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
+use tokio::sync::Notify;
+
+/// The least that QUIC needs of a path.
+const MIN_DATAGRAM_BYTES: u64 = 1200;
+/// quinn returns to [`MIN_DATAGRAM_BYTES`] after 4 losses of long packets, so that this many show that those fail too.
+const BLACK_HOLE_LOSS_COUNT: u64 = 12;
 
 #[derive(Default)]
 pub(crate) struct AckCounter {
     count: AtomicU64,
     /// When the newest acknowledged packet was sent.
     last_send_time: Mutex<Option<Instant>>,
+    /// The losses of at least [`MIN_DATAGRAM_BYTES`] since a packet of that length was acknowledged.
+    long_loss_count: AtomicU64,
     changes: Event,
+    black_hole_detected: Notify,
 }
 
 impl AckCounter {
@@ -30,6 +39,11 @@ impl AckCounter {
     /// Returns whether a packet that was sent at or after `time` has been acknowledged.
     pub(crate) fn has_ack_since(&self, time: Instant) -> bool {
         *self.last_send_time.lock() >= Some(time)
+    }
+
+    /// Completes when the path passes only short packets, whose acknowledgements make the connection seem responsive.
+    pub(crate) async fn wait_for_black_hole(&self) {
+        self.black_hole_detected.notified().await;
     }
 
     pub(crate) async fn wait_until_above(&self, count: u64) {
@@ -63,10 +77,18 @@ impl Controller for AckCounting<Box<dyn Controller>> {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
         let mut last_send_time = self.counter.last_send_time.lock();
         *last_send_time = last_send_time.max(Some(sent));
+        if bytes >= MIN_DATAGRAM_BYTES {
+            self.counter.long_loss_count.store(0, Ordering::Relaxed);
+        }
         self.inner.on_ack(now, sent, bytes, app_limited, rtt);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost_bytes: u64) {
+        if lost_bytes >= MIN_DATAGRAM_BYTES
+            && self.counter.long_loss_count.fetch_add(1, Ordering::Relaxed) + 1 == BLACK_HOLE_LOSS_COUNT
+        {
+            self.counter.black_hole_detected.notify_one();
+        }
         self.inner.on_congestion_event(now, sent, is_persistent, lost_bytes);
     }
 

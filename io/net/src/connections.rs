@@ -287,6 +287,7 @@ impl Network {
         tokio::select! {
             _ = self.wait_for_topology(|topology| topology.roster.get_peer(peer)?.removed_at) => CloseCode::Removed,
             () = self.keep_link_alive(peer, link) => CloseCode::Redundant,
+            () = link.wait_for_black_hole() => CloseCode::BlackHole,
             code = probing => code,
             code = self.retry_udp(peer), if is_dialed_tunnel => code,
             code = self.follow_measurements(peer, link) => code,

@@ -319,6 +319,10 @@ impl Link {
         timeout(self.get_ack_timeout() + backoff, self.controller.acks.wait_until_above(ack_count)).await.is_ok()
     }
 
+    pub(crate) async fn wait_for_black_hole(&self) {
+        self.controller.acks.wait_for_black_hole().await;
+    }
+
     pub(crate) fn send_probe_datagram(&self) {
         // This fails only on a closed connection, whose task then stops probing.
         _ = self.connection.send_datagram(Bytes::from_static(&[0]));

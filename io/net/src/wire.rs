@@ -129,6 +129,7 @@ pub(crate) enum CloseCode {
     Removed = 2,
     GuestLimit = 3,
     ObsoleteVersion = 4,
+    BlackHole = 5,
 }
 
 impl CloseCode {
@@ -138,6 +139,7 @@ impl CloseCode {
             Self::Shutdown => b"the peer shut down",
             Self::Removed => b"this peer was removed from the drive",
             Self::GuestLimit => b"this peer's key is not in the remote roster, and a limit for guests was reached",
+            Self::BlackHole => b"the path drops UDP packets of QUIC's minimum size, 1,200 bytes",
             Self::ObsoleteVersion => {
                 b"this peer's wire protocol is too old for the remote peer; upgrade meshdrive here"
             }

@@ -90,3 +90,25 @@ fn server_without_udp_serves_its_site_through_tcp_443() -> Result<()> {
     wait_for_route(&server, "direct_tls")?;
     wait_for_route(&laptop, "relayed")
 }
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn laptop_saves_on_a_vpn_that_drops_long_packets_and_icmp() -> Result<()> {
+    const VPN: &str = "meta length > 1200 drop; ip protocol icmp drop; accept;";
+    let backbone = Machine::create_switch()?;
+    let (servers, router) = (start_public_servers(&backbone)?, Machine::create_router(&backbone, 100, &[])?);
+    set_firewall(&router, VPN)?;
+    let join = format!("join {} --site hotel", servers[0].run_meshdrive("invite ana")?);
+    let laptop = Machine::create_host(&router, "192.168.1.100")?.start_peer(&join)?;
+    check_transfer(&laptop, &servers[1], "upload")?;
+    check_transfer(&servers[2], &laptop, "download")?;
+
+    // The VPN starts while UDP connections are open, whose short packets still pass.
+    for (writer, reader, name) in [(&laptop, &servers[3], "later-upload"), (&servers[3], &laptop, "later-download")] {
+        set_firewall(&router, "accept;")?;
+        wait_for_route(&laptop, "direct")?;
+        set_firewall(&router, VPN)?;
+        check_transfer(writer, reader, name)?;
+    }
+    Ok(())
+}

@@ -20,10 +20,16 @@ const MAX_HANDSHAKE_COUNT: usize = 256;
 /// The pause after a failed `accept`, which would fail again at once if the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Both ends then send packets of at most 1,084 bytes, which pass a VPN that drops longer ones without an ICMP message.
+#[cfg(unix)]
+const MAX_SEGMENT_BYTES: u32 = 1024;
+
 impl Network {
     /// Accepts tunnels on the TCP `address` until the network closes. Returns the bound address.
     pub fn listen_for_tunnels(self: &Arc<Self>, address: SocketAddr) -> io::Result<SocketAddr> {
         let socket = bind_socket(address, Type::STREAM)?;
+        #[cfg(unix)]
+        socket.set_tcp_mss(MAX_SEGMENT_BYTES)?;
         socket.listen(MAX_HANDSHAKE_COUNT as i32)?;
         socket.set_nonblocking(true)?;
         let listener = TcpListener::from_std(socket.into())?;
