@@ -33,6 +33,7 @@ mod relay_tags;
 mod routing;
 mod shared_peak;
 mod site_tunnel;
+mod slow_links;
 #[cfg(test)]
 mod testing;
 mod tls;
@@ -83,6 +84,7 @@ pub struct Network {
     pub(crate) key_agreement: KeyAgreement,
     pub(crate) address_database: OnceLock<Weak<dyn Database>>,
     pub(crate) dial_window: DialWindow,
+    pub(crate) median_delay: slow_links::MedianDelay,
     /// The traffic since the last [`Network::take_wan_traffic`].
     pub(crate) wan_traffic: Mutex<Traffic>,
     pub(crate) payload_io: PayloadIo,

@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermi
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::ack_counter::AckCounter;
-use crate::ack_margin::AckMargin;
+use crate::ack_margin::{AckMargin, LinkMargin};
 use crate::congestion::{ControllerInputs, PathProfile};
 use crate::ip::is_private_ip;
 use crate::rate_limit::PRIORITY_COUNT;
@@ -153,8 +153,7 @@ pub(crate) struct Link {
     urgent_message_sent: Notify,
     clock_offset: parking_lot::Mutex<ClockOffset>,
     controller: ControllerHandles,
-    /// Shared by all links of this peer.
-    ack_margin: Arc<AckMargin>,
+    ack_margin: LinkMargin,
     /// Indexed by [`Priority`].
     outbound_budgets: [OutboundBudget; PRIORITY_COUNT],
     /// Indexed by the successor count.
@@ -170,8 +169,9 @@ impl Link {
         controller: ControllerHandles,
         ack_margin: Arc<AckMargin>,
     ) -> Self {
+        let remote_key = get_remote_key(&connection);
         Self {
-            remote_key: get_remote_key(&connection),
+            remote_key,
             connection,
             link_protocol,
             probe_requested: Notify::new(),
@@ -182,7 +182,7 @@ impl Link {
             urgent_message_sent: Notify::new(),
             clock_offset: Default::default(),
             controller,
-            ack_margin,
+            ack_margin: LinkMargin::new(remote_key, ack_margin),
             outbound_budgets: std::array::from_fn(|_| OutboundBudget::new(OUTBOUND_BUDGET_BYTES)),
             chain_budgets: std::array::from_fn(|_| OutboundBudget::new(CHAIN_BUDGET_BYTES)),
             inbound_budget: Semaphore::new(INBOUND_BUDGET_BYTES),
@@ -300,7 +300,7 @@ impl Link {
 
     /// Sends probes until an acknowledgement arrives. Notifies `link_changes` when a stall begins and when it ends.
     pub(crate) async fn probe_until_acknowledged(&self, link_changes: &Event) {
-        let (ack_count, margin) = (self.controller.acks.get_count(), self.ack_margin.get_margin());
+        let (ack_count, record_false_alarm) = (self.controller.acks.get_count(), self.ack_margin.prepare_false_alarm());
         if self.send_probe(ack_count, Duration::ZERO).await {
             return;
         }
@@ -308,7 +308,7 @@ impl Link {
         self.stalled_since.send_replace(Some(stall_start));
         link_changes.notify(usize::MAX);
         while !self.send_probe(ack_count, stall_start.elapsed() / 4).await {}
-        self.ack_margin.record_false_alarm(margin);
+        record_false_alarm();
         self.stalled_since.send_replace(None);
         link_changes.notify(usize::MAX);
     }
@@ -356,6 +356,11 @@ impl Link {
     /// Returns the smoothed round trip, without the samples of many seconds that follow a pause of either peer.
     pub(crate) fn get_round_trip(&self) -> Duration {
         self.connection.rtt().min(self.connection.min_rtt() + MAX_QUEUE_DELAY)
+    }
+
+    /// Returns how much the smoothed round trip exceeds the minimum.
+    pub(crate) fn get_queueing_delay(&self) -> Duration {
+        self.connection.rtt().saturating_sub(self.connection.min_rtt())
     }
 
     fn get_ack_timeout(&self) -> Duration {

@@ -97,6 +97,7 @@ impl Network {
             key_agreement: identity.derive_key_agreement(),
             address_database: OnceLock::new(),
             dial_window: DialWindow::default(),
+            median_delay: Default::default(),
             wan_traffic: Mutex::default(),
             payload_io: PayloadIo::new(RateLimits { upload_limit, download_limit, limits_only_wan }, metrics.clone()),
             metrics,
@@ -451,13 +452,15 @@ impl Transport for Network {
         self.payload_io.get_reply_idle_time(peer)
     }
 
-    fn is_stalled(&self, peer: PeerId) -> bool {
+    fn is_unresponsive(&self, peer: PeerId) -> bool {
         let tolerance = MIN_REPORTED_STALL + self.endpoint.ack_margin.get_duplication_delay();
-        self.neighbors
+        let is_stalled = self
+            .neighbors
             .lock()
             .get(&peer)
             .and_then(Neighbor::get_best_link)
-            .is_some_and(|link| link.is_stalled(tolerance))
+            .is_some_and(|link| link.is_stalled(tolerance));
+        is_stalled || self.has_slow_link(peer)
     }
 
     fn get_site_link_rate(&self, peer: PeerId) -> Option<u64> {

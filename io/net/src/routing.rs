@@ -114,8 +114,10 @@ impl<'a> RouteSearch<'a> {
             return Ok(RouteChoice::WaitUntil(Instant::now() + ROUTE_TIMEOUT));
         }
         self.dial_past_remote_gateway(&topology, destination);
-        let relays = self.list_relays(&topology, destination);
-        if let Some(route) = relays.iter().find_map(|relay| self.claim_route(relay.server, relay.relay_limit)) {
+        let (relays, network) = (self.list_relays(&topology, destination), self.network);
+        // The second pass takes a slow relay if no other is usable.
+        let mut ranked_relays = relays.iter().filter(|relay| !network.has_slow_link(relay.server)).chain(&relays);
+        if let Some(route) = ranked_relays.find_map(|relay| self.claim_route(relay.server, relay.relay_limit)) {
             return Ok(RouteChoice::Send(route));
         }
         let get_deadline = |peer| self.network.lock_neighbor(peer).get_route_deadline(self.start);
@@ -140,7 +142,9 @@ impl<'a> RouteSearch<'a> {
                 if server == destination.id {
                     return None;
                 }
-                if let Some(route) = self.claim_route(server, relay_limit) {
+                if !self.network.has_slow_link(server)
+                    && let Some(route) = self.claim_route(server, relay_limit)
+                {
                     return Some(route);
                 }
             }
@@ -161,7 +165,7 @@ impl<'a> RouteSearch<'a> {
         }
         let relay = topology.list_laptop_relays(destination, &[]).into_iter().find(|relay| {
             let link = self.network.lock_neighbor(relay.server).get_usable_link(Duration::ZERO);
-            link.is_some_and(|link| !link.get_path().is_wan())
+            link.is_some_and(|link| !link.get_path().is_wan()) && !self.network.has_slow_link(relay.server)
         })?;
         self.claim_route(relay.server, relay.relay_limit)
     }

@@ -99,30 +99,59 @@ async fn requests_to_a_dead_peer_fail_without_a_timeout_of_the_caller() {
 
 #[tokio::test]
 async fn stall_after_many_false_alarms_causes_no_hedge_and_no_dial() {
-    let cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server)]).start_peers().await;
-    let call_during_stall = async |stall_duration| {
-        let pause = cluster.pause_peer(1).await;
+    let cluster = Cluster::new(&[(0, Server), (1, Server), (2, Server), (3, Server)]).start_peers().await;
+    let call_during_stall = async |peer, stall_duration| {
+        let pause = cluster.pause_peer(peer).await;
         let end_stall = async {
-            wait_until("the link stalls", async || !cluster.is_connected(0, 1)).await;
+            wait_until("the link stalls", async || !cluster.is_connected(0, peer)).await;
             tokio::time::sleep(stall_duration).await;
             drop(pause);
-            cluster.wait_until_connected(0, 1).await;
+            cluster.wait_until_connected(0, peer).await;
         };
-        tokio::join!(cluster.call_echo(0, 1, 100), end_stall).0.unwrap();
+        tokio::join!(cluster.call_echo(0, peer, 100), end_stall).0.unwrap();
     };
     let get_round_trip = || cluster.get_network(0).get_round_trip_time(to_peer_id(1)).unwrap();
     let count_duplicates = || ["hedged_requests_total", "dials_total"].map(|name| cluster.read_metric(0, name));
+    // The stalls of one peer alone show that it is slow, and not that this one is overloaded.
+    let mut stalled_peers = [1, 3].into_iter().cycle();
     let is_overloaded = async || {
         let (round_trip, [hedge_count, _]) = (get_round_trip(), count_duplicates());
-        call_during_stall(Duration::ZERO).await;
+        call_during_stall(stalled_peers.next().unwrap(), Duration::ZERO).await;
         // Simultaneous dials leave a spare link. Its stall must be found without a hedge on it.
         assert!(round_trip < Duration::from_millis(600) || count_duplicates()[0] == hedge_count);
         get_round_trip() > Duration::from_secs(1)
     };
     wait_until("the round trip includes the overload", is_overloaded).await;
     let duplicate_counts = count_duplicates();
-    call_during_stall(Duration::from_millis(1700)).await;
+    call_during_stall(1, Duration::from_millis(1700)).await;
     assert_eq!(count_duplicates(), duplicate_counts);
+}
+
+#[tokio::test]
+async fn laptop_avoids_a_slow_gateway_until_it_recovers() {
+    let mut peers = vec![(0, Server), (0, Server), (0, Laptop)];
+    peers.extend([(1, Laptop); 6]);
+    peers.push((1, Server));
+    let cluster = Cluster::new(&peers).start_peers().await;
+    let count_relayed_requests = async || {
+        let earlier_count = cluster.read_metric(0, "relayed_requests_total");
+        for destination in 3..9 {
+            cluster.call_echo(2, destination, 100).await.unwrap();
+        }
+        cluster.read_metric(0, "relayed_requests_total") - earlier_count
+    };
+    wait_until("the gateway relays", async || count_relayed_requests().await > 0).await;
+    let is_avoided = async || {
+        // The gateway answers each request, but late. It is running while the requests are counted.
+        for _ in 0..4 {
+            let pause = cluster.pause_peer(0).await;
+            let resume_gateway = tokio::time::sleep(Duration::from_millis(500)).map(|()| drop(pause));
+            tokio::join!(cluster.call_echo(2, 0, 100), resume_gateway).0.unwrap();
+        }
+        count_relayed_requests().await == 0
+    };
+    wait_until("the laptop avoids the gateway", is_avoided).await;
+    wait_until("the gateway relays again", async || count_relayed_requests().await > 0).await;
 }
 
 #[tokio::test]

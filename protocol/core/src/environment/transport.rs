@@ -117,9 +117,9 @@ pub trait Transport: Send + Sync {
     /// Returns the time since bytes of a reply below [`Priority::Control`] last arrived from `peer`, if any have.
     fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration>;
 
-    /// Returns whether the direct connection to `peer` has stopped acknowledging packets. The default is for a transport
-    /// without acknowledgements.
-    fn is_stalled(&self, _peer: PeerId) -> bool {
+    /// Returns whether the direct connection to `peer` has stopped acknowledging packets, or acknowledges them much
+    /// later than those to other servers. The default is for a transport without acknowledgements.
+    fn is_unresponsive(&self, _peer: PeerId) -> bool {
         false
     }
 

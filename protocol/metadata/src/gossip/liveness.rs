@@ -247,6 +247,7 @@ impl Liveness for ServerLiveness {
     }
 
     fn is_suspect(&self, server: PeerId) -> bool {
-        self.suspicions.is_suspect(server, self.environment.get_time()) || self.environment.transport.is_stalled(server)
+        self.suspicions.is_suspect(server, self.environment.get_time())
+            || self.environment.transport.is_unresponsive(server)
     }
 }

@@ -28,6 +28,8 @@ pub(super) enum BenchFault {
     Pause,
     /// Their members are removed, one by one at even intervals. Each window ends 2 s after the removal returns.
     Remove,
+    /// Whatever --fault-command does.
+    Command,
 }
 
 /// Returns, for each victim, the peers that its fault affects.
@@ -58,6 +60,20 @@ async fn save_until_refused(victim: &Endpoint, run_name: &str, start: Timestamp)
     last_end
 }
 
+async fn run_fault_command(script: &str, victim: &Peer, duration: Duration) -> Result<()> {
+    let process_id = victim.get_pid()?.as_raw_pid().to_string();
+    let mut command = tokio::process::Command::new("nsenter");
+    command
+        .args(["--net", "--target", &process_id, "bash", "-ec", script])
+        .env("VICTIM_PID", &process_id)
+        .env("VICTIM_PORT", victim.spec.listen.rsplit(':').next().unwrap_or_default())
+        .env("VICTIM_DIRECTORY", &victim.data_directory)
+        .env("FAULT_SECONDS", duration.as_secs().to_string());
+    let status = command.kill_on_drop(true).status().await?;
+    ensure!(status.success(), "--fault-command ended with {status}");
+    Ok(())
+}
+
 /// Injects and records `options.fault` in a measurement that begins at `start`, and returns the fault windows.
 pub(super) async fn inject_faults(
     options: &BenchOptions,
@@ -80,6 +96,12 @@ pub(super) async fn inject_faults(
         let end = match kind {
             BenchFault::Kill => hold(Peer::kill, Peer::start).await?,
             BenchFault::Pause => hold(Peer::pause, Peer::resume).await?,
+            BenchFault::Command => {
+                let victim = deployment.get_fleet()?.peers.iter().find(|peer| peer.spec.name == peers[0]);
+                let command = options.fault_command.as_deref().unwrap_or_default();
+                run_fault_command(command, victim.context("the victim is not in the fleet")?, third).await?;
+                Timestamp::now()
+            }
             BenchFault::Remove => {
                 let member = &group[0].member;
                 let request = Request::Remove { member: Some(member.clone()), peers: peers.clone() };

@@ -67,6 +67,10 @@ pub struct BenchOptions {
     /// Kill, pause or remove --victims during the middle third of the run.
     #[arg(long, value_enum)]
     fault: Option<BenchFault>,
+    /// The shell command of `--fault command`. It runs in the victim's network, and must undo its fault after $FAULT_SECONDS.
+    /// $VICTIM_PID, $VICTIM_PORT and $VICTIM_DIRECTORY describe the victim.
+    #[arg(long, required_if_eq("fault", "command"))]
+    fault_command: Option<String>,
     /// The peers that --fault hits. They get no client requests.
     #[arg(long, value_delimiter = ',', default_value = "server-0,server-1")]
     victims: Vec<String>,

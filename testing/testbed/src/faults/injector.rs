@@ -21,7 +21,8 @@ use crate::record::{Entry, Fault, Timestamp};
 
 const CRASH_LOOP_RESTART_COUNT: u32 = 4;
 const CRASH_LOOP_MAX_UPTIME: Duration = Duration::from_millis(600);
-const THROTTLED_PAUSE: Duration = Duration::from_millis(98);
+const THROTTLED_FLEET_PAUSE: Duration = Duration::from_millis(98);
+const THROTTLED_PEER_PAUSE: Duration = Duration::from_millis(498);
 const THROTTLED_RUN: Duration = Duration::from_millis(2);
 /// Long enough for every other peer to lose its connections to the relay servers.
 const RELAY_OUTAGE_DURATION: Duration = Duration::from_secs(15);
@@ -197,7 +198,8 @@ impl<'a> Injector<'a> {
                 block_in_place(|| affected.iter().try_for_each(|peer| peer.kill()))?;
                 block_in_place(|| affected.iter().try_for_each(|peer| peer.start()))
             }
-            FaultKind::ThrottleAll => block_in_place(|| throttle_peers(affected, fault.duration)),
+            FaultKind::ThrottleAll => throttle_peers(affected, THROTTLED_FLEET_PAUSE, fault.duration).await,
+            FaultKind::Throttle => throttle_peers(affected, THROTTLED_PEER_PAUSE, fault.duration).await,
             FaultKind::IsolateSite | FaultKind::OneWayPartition => {
                 let (wan, site) = peer.get_wan_site().expect("network faults are planned only with a WAN");
                 if fault.kind == FaultKind::IsolateSite {
@@ -231,13 +233,13 @@ fn list_disconnected_sites<'a>(sites: &'a [SiteSpec], target_site: &'a str, faul
     fault.list_blocked_sites(sites.len()).map(|index| sites[index].name.as_str()).chain([target_site]).collect()
 }
 
-fn throttle_peers(peers: &[&Peer], duration: Duration) -> Result<()> {
+async fn throttle_peers(peers: &[&Peer], pause: Duration, duration: Duration) -> Result<()> {
     let end = Timestamp::now() + duration;
     while Timestamp::now() < end {
         peers.iter().try_for_each(|peer| peer.pause())?;
-        std::thread::sleep(THROTTLED_PAUSE);
+        sleep(pause).await;
         peers.iter().try_for_each(|peer| peer.resume())?;
-        std::thread::sleep(THROTTLED_RUN);
+        block_in_place(|| std::thread::sleep(THROTTLED_RUN));
     }
     Ok(())
 }

@@ -44,6 +44,8 @@ pub(super) enum FaultKind {
     RetireServers,
     /// Bits are flipped in one kind of stored file. A peer that exits afterwards is restarted.
     BitFlip,
+    /// One peer runs for 2 ms in every 500, so that it neither answers in time nor counts as failed.
+    Throttle,
 }
 
 impl FaultKind {

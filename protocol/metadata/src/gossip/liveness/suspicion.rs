@@ -101,12 +101,14 @@ impl ServerLiveness {
     async fn monitor_reply(self: Arc<Self>, server: PeerId, mut reply: impl Future<Output = bool> + Unpin) {
         let (environment, start_time) = (&self.environment, self.environment.get_time());
         let half_timeout = self.suspicions.get_reply_timeout(start_time) / 2;
-        // A pause of this peer uses up only one half, so it does not report its whole site when it resumes.
         let result = match environment.run_with_timeout(half_timeout, &mut reply).await {
             Err(_) => environment.run_with_timeout(half_timeout, &mut reply).await,
             result => result,
         };
-        if result != Ok(true) {
+        // A pause of this peer uses up only one half, and one that is starved of CPU time overruns both.
+        let is_own_delay = result.is_err() && environment.get_time() - start_time > 4 * half_timeout;
+        // A server that is always slow raises the timeout, but not the round trips of the others.
+        if result != Ok(true) && !is_own_delay || environment.transport.is_unresponsive(server) {
             self.report_suspect(server);
         }
         if result == Ok(true) || (result.is_err() && reply.await) {
