@@ -1,4 +1,4 @@
-# Overwritten bytes outlive their retention (open)
+# Overwritten bytes outlive their retention
 
 **Found by** model-run review of the code.
 
@@ -13,6 +13,5 @@ sends whole chunks. An edit that is otherwise a short patch took 262,160 bytes, 
 | Copying them at the first save after the expiry | It misses every file that is not saved again. |
 | A key for each block of a chunk | A patch needs its whole base. |
 
-[SECURITY.md](../SECURITY.md#old-bytes) says how an admin removes the bytes.
-
-**Test.** `overwritten_bytes_expire_with_their_version` is an expected failure.
+Since then, [`purge` removes the bytes](purging-overwritten-bytes.md). That they outlive an expiry without a purge is a stated limit, as on a local disk, which does not erase
+overwritten blocks of a copy-on-write file system either. The expected failure `overwritten_bytes_expire_with_their_version` was replaced by the test of the purge.

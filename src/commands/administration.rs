@@ -1,17 +1,16 @@
-//! `ticket`, `settings`, `site`, `audit` and `purge`.
+//! `ticket`, `settings`, `site` and `audit`.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use meshdrive_client::retry_write;
 use meshdrive_core::interface::{
     Administration, ChangeOptions, DriveResult, LinkClass, PageRequest, SettingsChange, WriteOptions, format_period,
 };
-use meshdrive_core::path::DrivePath;
 use serde_json::json;
 
-use crate::arguments::{create_variant_parser, parse_drive_path, parse_version};
+use crate::arguments::create_variant_parser;
 use crate::failure::{Failures, create_usage_error};
 use crate::session::Session;
 use crate::terminal::{format_time, format_variant};
@@ -61,16 +60,6 @@ pub enum SiteCommand {
         #[arg(long, group = "change")]
         no_inbound: bool,
     },
-}
-
-#[derive(Args)]
-pub struct PurgeArguments {
-    /// The file on the drive
-    #[arg(value_parser = parse_drive_path)]
-    path: DrivePath,
-    /// Versions from `meshdrive log`, except the newest
-    #[arg(required = true, value_name = "VERSION", value_parser = parse_version)]
-    versions: Vec<u64>,
 }
 
 /// Calls `change` with one idempotency key until its outcome is settled.
@@ -166,18 +155,4 @@ pub async fn list_audit_events(session: &Session) -> Result<()> {
             event.detail.clone(),
         ]
     })?)
-}
-
-pub async fn purge_versions(session: &Session, PurgeArguments { path, versions }: PurgeArguments) -> Result<()> {
-    let mut failures = Failures::new(session.format);
-    for version in versions {
-        let result = retry_change(session, |options| session.drive.purge_version(&path, version, options)).await;
-        if failures.check_result(result.context(path.clone())).is_some() {
-            session.format.print_result(
-                &json!({"path": path, "version": version}),
-                format!("purged version {version} of {path}"),
-            )?;
-        }
-    }
-    failures.into_result()
 }

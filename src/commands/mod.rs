@@ -14,6 +14,7 @@ mod mount;
 mod netcheck;
 mod organize;
 mod pin;
+mod purge;
 mod put;
 mod recovery;
 mod recovery_key;
@@ -158,7 +159,7 @@ pub enum ClientCommand {
     /// List joins, removals and other administrative changes
     Audit,
     /// Make earlier versions of a file unreadable for good (admins only)
-    Purge(administration::PurgeArguments),
+    Purge(purge::PurgeArguments),
     /// Continue the drive after too many servers are gone for good, and list the lost files (admins only)
     ///
     /// All other servers must be running. Saves that reached only the lost servers are undone.
@@ -228,7 +229,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Site(command) => administration::run_site_command(session, command).await,
         ClientCommand::Settings(arguments) => administration::show_or_change_settings(session, arguments).await,
         ClientCommand::Audit => administration::list_audit_events(session).await,
-        ClientCommand::Purge(arguments) => administration::purge_versions(session, arguments).await,
+        ClientCommand::Purge(arguments) => purge::purge_versions(session, arguments).await,
         ClientCommand::Member(command) => membership::run_member_command(session, command).await,
         ClientCommand::Peer(command) => membership::run_peer_command(session, command).await,
     }

@@ -6,6 +6,7 @@ mod joining;
 mod load;
 mod lost_parts;
 mod nat;
+mod purges;
 mod recovery;
 mod removal;
 mod replacement;

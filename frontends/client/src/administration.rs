@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, RecoveryRequest, RemovalRequest, Role, SettingsChange,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RemovalRequest, Role, SettingsChange,
     SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
@@ -134,13 +134,14 @@ impl Administration for HttpDrive {
         Call::new(self, Method::GET, "/v1/audit").with_page(page).receive_json().await
     }
 
-    async fn purge_version(&self, path: &DrivePath, version: u64, options: ChangeOptions) -> DriveResult<()> {
-        Call::new(self, Method::POST, "/v1/purges")
-            .with_json(&PurgeRequest { path: path.clone(), version })
-            .with_change_options(options)?
-            .receive_json::<EmptyReply>()
-            .await
-            .map(drop)
+    async fn purge_version(
+        &self,
+        path: &DrivePath,
+        version: Option<u64>,
+        options: ChangeOptions,
+    ) -> DriveResult<PurgeReport> {
+        let call = Call::new(self, Method::POST, "/v1/purges").with_json(&PurgeRequest { path: path.clone(), version });
+        call.with_change_options(options)?.receive_json().await
     }
 
     async fn set_draining(&self, peer: &str, draining: bool, options: ChangeOptions) -> DriveResult<()> {

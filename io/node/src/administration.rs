@@ -5,47 +5,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_core::interface::{
-    Administration, AuditPage, ChangeOptions, Consistency, DirectoryPage, DriveError, DriveResult, DriveSettings,
-    Invitation, InvitationRequest, KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, RecoveryRequest,
-    RemovalRequest, Role, SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
+    Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, PurgeReport, RecoveryRequest, RemovalRequest, Role,
+    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::record::LogId;
-use meshdrive_metadata::gossip::ReadPolicy;
 
 use crate::Node;
 use crate::explanations::REQUEST_OUTCOME;
-
-impl Node {
-    async fn purge_superseded_version(
-        &self,
-        path: &DrivePath,
-        version: u64,
-        options: ChangeOptions,
-    ) -> DriveResult<()> {
-        let timeout = options.timeout;
-        let policy = ReadPolicy::new(Consistency::Latest, timeout);
-        let (found, _) = self.namespace.find_version(path, Some(version), policy).await?;
-        let build_refusal = |cause: &str| DriveError::InvalidRequest(format!("version {version} {cause}"));
-        let root = found.entry.content.as_ref().ok_or_else(|| build_refusal("has no content to purge"))?.root;
-        let newest = self.consensus.reader.read_latest(LogId::File(found.file_key), timeout).await;
-        let newest = newest.map_err(|error| DriveError::Unavailable(error.to_string()))?.head;
-        let mut newest_entries = Vec::from_iter(newest.iter().filter_map(|head| head.entry.as_ref()));
-        // The newest version of a part, or of a file in a new directory, is an intent until that is settled.
-        if let Some(intent) = newest.as_ref().and_then(|head| head.get_intent()) {
-            let outcome = self.consensus.reader.read_intent_outcome(intent, timeout).await;
-            match outcome.map_err(|error| DriveError::Unavailable(error.to_string()))? {
-                Some(true) => newest_entries = vec![&intent.entry],
-                Some(false) => {}
-                None => newest_entries.push(&intent.entry),
-            }
-        }
-        if newest_entries.iter().filter_map(|entry| entry.content.as_ref()).any(|content| content.root == root) {
-            return Err(build_refusal("has the newest content; replace or delete the file first"));
-        }
-        self.membership.purge_version(found.file_key, root, version, options).await
-    }
-}
 
 #[async_trait]
 impl Administration for Node {
@@ -164,8 +131,13 @@ impl Administration for Node {
         self.explain_result(self.namespace.add_request_note(path, options, number, note).await, REQUEST_OUTCOME)
     }
 
-    async fn purge_version(&self, path: &DrivePath, version: u64, options: ChangeOptions) -> DriveResult<()> {
-        self.explain_result(self.purge_superseded_version(path, version, options).await, REQUEST_OUTCOME)
+    async fn purge_version(
+        &self,
+        path: &DrivePath,
+        version: Option<u64>,
+        options: ChangeOptions,
+    ) -> DriveResult<PurgeReport> {
+        self.explain_result(Box::pin(self.purge_content(path, version, options)).await, REQUEST_OUTCOME)
     }
 
     async fn set_draining(&self, peer: &str, draining: bool, options: ChangeOptions) -> DriveResult<()> {

@@ -5,6 +5,7 @@
 
 mod operations;
 mod pins;
+mod purging;
 mod reading;
 mod saving;
 mod task;

@@ -18,7 +18,7 @@ mod walk;
 
 pub use self::baseline::Baseline;
 pub use self::changes::{ChangeFilter, list_changes, stream_history};
-pub use self::comparison::{hash_content, list_earlier_encryptions};
+pub use self::comparison::hash_content;
 pub use self::conflicts::{OpenConflict, list_conflicts};
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
 pub use self::restores::{plan_deletion, plan_restore};

@@ -226,6 +226,8 @@ pub struct TicketList {
 pub struct PurgeRequest {
     /// The file.
     pub path: meshdrive_core::path::DrivePath,
-    /// Any version but the newest.
-    pub version: u64,
+    /// Any version but the newest. Null selects all overwritten bytes in the newest version's chunks.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    pub version: Option<u64>,
 }

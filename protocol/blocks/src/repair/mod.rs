@@ -19,6 +19,7 @@ mod history_search;
 mod laptop_reports;
 mod lost_files;
 mod missing_shares;
+mod object_search;
 mod passes;
 mod problems;
 mod replica_reports;
@@ -45,6 +46,7 @@ use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 use parking_lot::Mutex;
 
+pub use self::object_search::FoundTrees;
 use crate::transfer::BlockService;
 
 /// The longest wait without progress in one step of background work. A later pass repeats a step that fails.
@@ -119,6 +121,7 @@ impl Repair {
             repair.environment.serve(&repair, Self::handle_retention_request);
             repair.environment.serve(&repair, Self::handle_checkpoint_request);
             repair.environment.serve(&repair, Self::handle_witness_request);
+            repair.environment.serve(&repair, Self::handle_search_request);
             repair.serve_replica_reports();
             repair.serve_laptop_reports();
             let observer = Arc::downgrade(&repair);

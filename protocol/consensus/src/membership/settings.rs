@@ -26,7 +26,7 @@ impl Membership {
         self.commit_call(call, build_change).await.map(drop)
     }
 
-    /// Ends the retention period of `version`, which must be superseded.
+    /// Ends the retention period of `version`, which must be superseded. An idempotency key must be unique to the file.
     pub async fn purge_version(
         &self,
         file_key: FileKey,
@@ -34,11 +34,29 @@ impl Membership {
         version: Version,
         options: impl Into<ChangeOptions>,
     ) -> DriveResult<()> {
-        let call = self.begin_call("purge", &(file_key, version), options);
+        let options = options.into();
+        let is_keyed = options.idempotency_key.is_some();
+        // The record of a keyed call tells its retry which file the path has led to.
         let build_change = |roster: &Roster| {
-            Ok((!roster.is_purged(file_key, root, version)).then_some(RosterChange::Purge(file_key, root, version)))
+            let is_needed = is_keyed || !roster.is_purged(file_key, root, version);
+            Ok(is_needed.then_some(RosterChange::Purge(file_key, root, version)))
         };
-        self.commit_call(call, build_change).await.map(drop)
+        self.commit_call(self.begin_call("purge", &version, options), build_change).await.map(drop)
+    }
+
+    /// Fails unless this peer's member is an admin. Returns the file whose `version` a call with `options` has purged.
+    pub async fn find_purged_file(
+        &self,
+        version: Option<Version>,
+        options: ChangeOptions,
+    ) -> DriveResult<Option<FileKey>> {
+        self.read_roster_as_admin(options.timeout).await?;
+        let call = version.map(|version| self.begin_call("purge", &version, options));
+        let record = call.and_then(|call| self.roster.find_request(call.request_id));
+        Ok(match record.and_then(|record| RosterChange::from_record(&record).ok()?) {
+            Some(RosterChange::Purge(file_key, ..)) => Some(file_key),
+            _ => None,
+        })
     }
 }
 

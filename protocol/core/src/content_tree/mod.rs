@@ -83,7 +83,7 @@ impl Tree {
     }
 
     /// Returns whether this is all of one object. A manifest can name nothing else.
-    fn is_one_object(&self) -> bool {
+    pub fn is_one_object(&self) -> bool {
         self.trim.is_empty() && self.bases.is_empty()
     }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::interface::{
-    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, SettingsChange, SiteConnectivity,
-    SyncStatus, TicketInfo, WriteOptions,
+    AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PurgeReport, SettingsChange,
+    SiteConnectivity, SyncStatus, TicketInfo, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -58,8 +58,14 @@ pub trait Administration: Send + Sync {
     async fn revoke_ticket(&self, id: &str, options: ChangeOptions) -> DriveResult<()>;
     /// Returns one page of the changes of the membership and the settings.
     async fn list_audit_events(&self, page: PageRequest) -> DriveResult<AuditPage>;
-    /// Ends the retention period of a superseded version.
-    async fn purge_version(&self, path: &DrivePath, version: u64, options: ChangeOptions) -> DriveResult<()>;
+    /// Ends the retention period of a superseded `version`, and removes its overwritten bytes from the newest one.
+    /// Without `version`, it removes all overwritten bytes from that.
+    async fn purge_version(
+        &self,
+        path: &DrivePath,
+        version: Option<u64>,
+        options: ChangeOptions,
+    ) -> DriveResult<PurgeReport>;
     /// Asks a quorum for the newest note of this member's request for `path` with the idempotency key in `options`.
     ///
     /// A request of many writes stores its progress in notes. Only a peer's own process can reach them.

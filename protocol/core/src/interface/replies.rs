@@ -68,6 +68,9 @@ pub struct VersionInfo {
     /// Present if the file is a conflict copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conflict: Option<Box<Conflict>>,
+    /// Whether the content has expired or is purged. Only a history, and a call that names a version or a time, say so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expired: bool,
     /// The path from which a move brought this version. Only a history that traces moves has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_from: Option<DrivePath>,
@@ -88,6 +91,9 @@ pub struct DirectoryEntry {
     /// Whether the entry is a deletion, which only a listing with `deleted=true` has. `kind` is that of what it deleted.
     #[serde(default)]
     pub deleted: bool,
+    /// Whether the content has expired or is purged, which only a listing with `at` has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expired: bool,
     /// Length in bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub size: Option<u64>,

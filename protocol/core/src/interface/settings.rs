@@ -1,9 +1,40 @@
 //! What an admin can inspect and change besides members and peers.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::interface::{LinkClass, PeerKind, Role};
+use crate::interface::{FileId, LinkClass, PeerKind, Role, VersionInfo};
+use crate::path::DrivePath;
+
+/// The outcome of a purge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PurgeReport {
+    /// The file.
+    pub file_id: FileId,
+    /// The requested version, earlier ones with the same bytes, and the one that `saved` has replaced.
+    pub purged_versions: BTreeSet<u64>,
+    /// A new version with the content of the newest, if that referred to overwritten bytes.
+    pub saved: Option<VersionInfo>,
+    /// The files whose retained versions still show or refer to purged bytes. This file can be one of them.
+    pub references: Vec<TreeReference>,
+    /// Whether servers or versions that did not answer may have those bytes too. A repetition searches again.
+    pub incomplete: bool,
+}
+
+/// The versions of one file that refer to certain stored bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TreeReference {
+    /// The file's path, or only its name if no path leads to its directory.
+    pub path: DrivePath,
+    /// The file.
+    pub file_id: FileId,
+    /// In ascending order.
+    pub versions: BTreeSet<u64>,
+    /// Whether the last of `versions` is the file's newest version.
+    pub has_newest: bool,
+}
 
 /// The settings of the whole drive that can change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -190,13 +190,3 @@ fn random_saves_patches_and_appends_match_a_byte_vector() {
         }
     }
 }
-
-#[test]
-#[should_panic(expected = "the chunk with the overwritten bytes is still needed")]
-fn overwritten_bytes_expire_with_their_version() {
-    let (mut file, mut random) = (TestFile::with_chunk_size(CHUNK_SIZE), SmallRng::seed_from_u64(1));
-    file.write(0, &generate_noise(&mut random, CHUNK_SIZE), CHUNK_SIZE);
-    let old_objects = file.list_objects();
-    file.write(CHUNK_SIZE / 2, &[0; 100], CHUNK_SIZE);
-    assert!(file.list_objects().is_disjoint(&old_objects), "the chunk with the overwritten bytes is still needed");
-}

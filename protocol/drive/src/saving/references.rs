@@ -4,6 +4,7 @@
 //! candidates are then the files of that directory which this peer has recently read or saved.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,6 +15,7 @@ use meshdrive_core::content_tree::{Aligner, ContentError, ObjectSource, Tree};
 use meshdrive_core::ids::{FileKey, KeyVersion};
 use meshdrive_core::interface::WriteMode;
 use meshdrive_core::path::DrivePath;
+use meshdrive_core::roster::Roster;
 use meshdrive_metadata::namespace::{FileVersion, PendingWrite, PredictedHead, PreparedContent};
 use meshdrive_store::{ChunkStore, Protection};
 use parking_lot::Mutex;
@@ -81,22 +83,40 @@ impl ObjectSource for LocalObjects {
 }
 
 /// The files that this peer has read or saved last.
-pub(super) struct RecentFiles(Mutex<LruCache<FileKey, (DrivePath, DeltaReference)>>);
+pub(super) struct RecentFiles {
+    files: Mutex<LruCache<FileKey, (DrivePath, DeltaReference)>>,
+    /// The number of purged trees in the roster when `files` was last cleared.
+    purge_count: AtomicUsize,
+    /// The trees that a purge on this peer is replacing.
+    excluded_roots: Mutex<LruCache<TreeRoot, ()>>,
+}
 
 impl RecentFiles {
     pub fn new() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_RECENT_FILES)))
+        Self {
+            files: Mutex::new(LruCache::new(MAX_RECENT_FILES)),
+            purge_count: AtomicUsize::new(0),
+            excluded_roots: Mutex::new(LruCache::new(MAX_RECENT_FILES)),
+        }
     }
 
     pub fn record_file(&self, path: &DrivePath, reference: Option<DeltaReference>) {
         if let Some(reference) = reference {
-            self.0.lock().insert(reference.file_key, (path.clone(), reference));
+            self.files.lock().insert(reference.file_key, (path.clone(), reference));
+        }
+    }
+
+    /// Forgets all files after a purge. Any of them may have the purged bytes, which a save would bring back.
+    fn observe_purges(&self, roster: &Roster) {
+        let purge_count = roster.purged_versions.len();
+        if self.purge_count.swap(purge_count, Ordering::Relaxed) != purge_count {
+            self.files.lock().clear();
         }
     }
 
     /// Returns the files of which `path` may be a new version, the likeliest first.
     fn list_candidates(&self, path: &DrivePath, size: Option<u64>) -> Vec<DeltaReference> {
-        let files = self.0.lock();
+        let files = self.files.lock();
         let ranked = files.iter().rev().filter_map(|(_, (other_path, reference))| {
             let rank = rank_candidate(path, other_path)?;
             Some(((rank, size.map(|size| size.abs_diff(reference.tree.size))), reference))
@@ -131,7 +151,13 @@ fn rank_candidate(path: &DrivePath, other_path: &DrivePath) -> Option<u8> {
 impl FileSaver {
     /// Makes `version` a candidate for later saves in its directory.
     pub fn record_read(&self, path: &DrivePath, version: &FileVersion) {
+        self.recent_files.observe_purges(&self.roster.get_roster());
         self.recent_files.record_file(path, DeltaReference::from_version(version));
+    }
+
+    /// Keeps later saves on this peer from encoding their bodies against the tree `root`.
+    pub(crate) fn exclude_reference(&self, root: TreeRoot) {
+        self.recent_files.excluded_roots.lock().insert(root, ());
     }
 
     /// Returns the version against which the unread body of `chunker` is encoded, if there is a usable one.
@@ -142,6 +168,7 @@ impl FileSaver {
         mode: &WriteMode,
         chunker: &mut Chunker,
     ) -> Option<OpenReference> {
+        self.recent_files.observe_purges(&self.roster.get_roster());
         let size = chunker.get_length();
         if size.is_some_and(|size| size < MIN_FILE_BYTES) {
             return None;
@@ -204,6 +231,7 @@ impl FileSaver {
             (self.roster.get_roster(), &self.uploader.block_service, self.uploader.store.clone());
         reference.content = block_service.locate_content(reference.file_key, &reference.content, Duration::ZERO).await;
         if reference.key_version < roster.key_version
+            || self.recent_files.excluded_roots.lock().contains_key(&reference.tree.root)
             || reference.content.count_replicas(|holder| self.liveness.is_live(holder.peer)) == 0
         {
             return None;

@@ -6,7 +6,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, pending, select};
+use meshdrive_consensus::paxos::MAX_VERSIONS_PER_READ;
 use meshdrive_core::content::REPLICA_COUNT;
+use meshdrive_core::ids::{FileKey, Version};
 use meshdrive_core::interface::{DriveError, DriveResult};
 use meshdrive_core::record::LogId;
 
@@ -48,6 +50,26 @@ impl Namespace {
                 .is_some_and(|head| entry.version <= head.get_expired_version())
             && self.metadata_reader.get_pinned_entry(*file_key).is_none_or(|pinned| pinned.version != entry.version);
         if is_expired { Err(build_expired_error(version)) } else { Ok(()) }
+    }
+
+    /// Returns the versions of `file_key` up to `last_version` that pass `is_selected`, have content, and are neither
+    /// expired nor purged. They are in ascending order.
+    pub async fn list_retained_versions(
+        &self,
+        file_key: FileKey,
+        last_version: Version,
+        is_selected: impl Fn(&FileVersion) -> bool,
+        timeout: Duration,
+    ) -> DriveResult<Vec<FileVersion>> {
+        let expired_version = self.heads.get_head(LogId::File(file_key)).map_or(0, |head| head.get_expired_version());
+        let mut versions = Vec::new();
+        for first_version in (expired_version + 1..=last_version).step_by(MAX_VERSIONS_PER_READ as usize) {
+            let range = first_version..=last_version.min(first_version + MAX_VERSIONS_PER_READ - 1);
+            versions.extend(self.read_past_versions(file_key, range, timeout).await?.into_iter().filter(|version| {
+                version.entry.content.is_some() && is_selected(version) && self.check_not_purged(version).is_ok()
+            }));
+        }
+        Ok(versions)
     }
 
     /// Runs `operation`, which needs the content of `version`. It fails with `not_found` if that is expired, purged or

@@ -237,7 +237,10 @@ impl Namespace {
             directory if directory == origin.file_key.directory => origin.parent.clone(),
             directory => self.find_directory_path(directory, policy).await?.unwrap_or_default(),
         };
-        let info = self.describe_version(&parent, version);
+        let info = VersionInfo {
+            expired: self.check_not_expired(version).is_err(),
+            ..self.describe_version(&parent, version)
+        };
         let lacks_name = version.is_damaged && version.file_key == origin.file_key;
         Ok(if lacks_name { VersionInfo { path: origin.path.clone(), ..info } } else { info })
     }

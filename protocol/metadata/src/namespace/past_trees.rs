@@ -277,6 +277,7 @@ impl Namespace {
             kind: if deleted { self.find_former_kind(&version, timeout).await? } else { info.kind },
             available,
             deleted,
+            expired: version.entry.version < newest_version && self.check_not_expired(&version).is_err(),
             size: available.then_some(info.size),
             manifest_size: (!version.is_damaged).then_some(info.size),
             version: available.then_some(info.version),

@@ -155,7 +155,9 @@ impl Namespace {
         if found.is_tombstone() {
             return Err(build_not_found(path, Some(found.entry.version)));
         }
-        let info = self.describe_version(&location.parent, found.check_manifest()?);
+        let mut info = self.describe_version(&location.parent, found.check_manifest()?);
+        info.expired =
+            (selection.version.is_some() || selection.time_ns.is_some()) && self.check_not_expired(&found).is_err();
         Ok((found, info))
     }
 

@@ -291,6 +291,7 @@ impl Namespace {
             replaced_member: (manifest.replaced_author.filter(|_| manifest.base > Some(BaseKind::Named)))
                 .map(|author| self.get_member_and_peer_names(author).0),
             conflict: self.find_conflict(version),
+            expired: false,
             moved_from: None,
             moved_to: None,
         }

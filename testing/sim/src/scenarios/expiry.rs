@@ -1,5 +1,7 @@
 //! Reads and copies of versions that have expired or are lost.
 
+mod purges;
+
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{ReadOptions, SettingsChange};
 

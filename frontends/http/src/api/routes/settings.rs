@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use meshdrive_client::trees::list_earlier_encryptions;
 use meshdrive_client::wire::{EmptyReply, PageQuery, PurgeRequest, TicketList};
-use meshdrive_core::interface::{AuditPage, DriveSettings, PageRequest, SettingsChange, WriteOptions};
+use meshdrive_core::interface::{AuditPage, DriveSettings, PageRequest, PurgeReport, SettingsChange, WriteOptions};
 
 use crate::api::Backend;
 use crate::api::error::ApiResult;
@@ -75,21 +74,16 @@ pub async fn list_audit_events(
 }
 
 /// End the retention period of a superseded version (admin only)
+///
+/// If the newest version refers to its overwritten bytes, that is saved again without them, and purged too.
 #[utoipa::path(
-    post, path = "/v1/purges", tag = "membership", request_body = PurgeRequest, params(KeyHeader),
-    responses((status = OK, description = "The version can no longer be read or restored", body = EmptyReply))
+    post, path = "/v1/purges", tag = "membership", request_body = PurgeRequest,
+    responses((status = OK, description = "The version can no longer be read or restored", body = PurgeReport))
 )]
 pub async fn purge_version(
     State(backend): State<Backend>,
     Parsed(options): Parsed<WriteOptions>,
-    JsonBody(request): JsonBody<PurgeRequest>,
-) -> ApiResult<Json<EmptyReply>> {
-    let PurgeRequest { path, version } = request;
-    // The requested version is last, because a repeated call must still be able to compare the others with it.
-    for version in
-        list_earlier_encryptions(&*backend.drive, &path, version, options.timeout).await?.into_iter().chain([version])
-    {
-        backend.administration.purge_version(&path, version, options.clone().into()).await?;
-    }
-    Ok(Json(EmptyReply {}))
+    JsonBody(PurgeRequest { path, version }): JsonBody<PurgeRequest>,
+) -> ApiResult<Json<PurgeReport>> {
+    Ok(Json(backend.administration.purge_version(&path, version, options.into()).await?))
 }
