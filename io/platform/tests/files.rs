@@ -27,7 +27,8 @@ fn read_files(paths: &[PathBuf; 3]) -> [String; 3] {
 #[test]
 fn open_state_follows_other_handles() {
     let (_root, [path, _, missing_path]) = create_files();
-    let path = path.canonicalize().unwrap();
+    // Wine cannot resolve so long a path.
+    let path = if cfg!(unix) { path.canonicalize().unwrap() } else { path };
     let read_state = || {
         let is_open = block_opens(&path).unwrap().is_open;
         [is_any_file_open(&[&path]), is_open, is_open_for_writing(&path).unwrap()]
