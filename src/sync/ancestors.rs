@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use meshdrive_client::HttpDrive;
-use meshdrive_client::sync::Tree;
-use meshdrive_client::sync::keys::iterate_ancestors;
 use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, Etag, FileId, ReadOptions};
 use meshdrive_core::path::{DrivePath, PathError};
 
 use super::roots::Roots;
+use crate::sync::model::Tree;
+use crate::sync::model::keys::iterate_ancestors;
 
 /// The nearest directory above a key that the tree has on the drive.
 #[derive(Clone)]

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::names::{list_unit_keys, parse_shapefile_part};
-use meshdrive_client::sync::{Kind, Node, Tree};
 use tokio::time::Instant;
 
 use super::local_entries::compute_age;
+use crate::sync::model::keys::Key;
+use crate::sync::model::names::{list_unit_keys, parse_shapefile_part};
+use crate::sync::model::{Kind, Node, Tree};
 
 /// A file that a program has closed may be renamed next, or opened again.
 const FILE_DELAY: Duration = Duration::from_millis(10);

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use meshdrive_client::sync::Identity;
-use meshdrive_client::sync::keys::{Key, iterate_ancestors};
-
 use super::local_entries::read_stamp;
+use crate::sync::model::Identity;
+use crate::sync::model::keys::{Key, iterate_ancestors};
 
 /// An excluded file gets a new identity with each save by rename.
 const MAX_IDENTITY_COUNT: usize = 16;

@@ -5,9 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use meshdrive_client::sync::keys::{Key, get_descendant_range, split_key};
-use meshdrive_client::sync::names::list_unit_keys;
-use meshdrive_client::sync::{Kind, Tree};
 use meshdrive_client::{HttpDrive, Lease, find_moved_path};
 use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, DriveError, Etag, FileId, LeaseGrant, WriteOptions};
 use meshdrive_core::path::DrivePath;
@@ -19,6 +16,9 @@ use tokio::task::JoinSet;
 use super::ancestors::Ancestor;
 use super::roots::Roots;
 use super::watcher::Watcher;
+use crate::sync::model::keys::{Key, get_descendant_range, split_key};
+use crate::sync::model::names::list_unit_keys;
+use crate::sync::model::{Kind, Tree};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Further open files get no lease. Their stale edits are still refused.

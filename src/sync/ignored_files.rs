@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use meshdrive_client::lock_files::LockName;
-use meshdrive_client::sync::Tree;
-use meshdrive_client::sync::keys::{Key, get_descendant_range, split_key};
-use meshdrive_client::sync::names::{IgnoredKind, classify_ignored_file};
 use meshdrive_platform::{HAS_DEFERRED_DELETION, LocalKind, get_path_status, read_uptime};
 
 use super::local_entries::{compute_age, is_missing};
+use crate::sync::model::Tree;
+use crate::sync::model::keys::{Key, get_descendant_range, split_key};
+use crate::sync::model::names::{IgnoredKind, classify_ignored_file};
 
 pub struct IgnoredFile {
     pub path: PathBuf,

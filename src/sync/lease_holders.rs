@@ -6,9 +6,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meshdrive_client::HttpDrive;
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::names::list_unit_keys;
-use meshdrive_client::sync::{Record, Tree, Update};
 use meshdrive_core::interface::{Drive, LeaseHolder};
 use meshdrive_platform::{LocalKind, get_path_status, set_read_only};
 use tokio::task::JoinSet;
@@ -17,6 +14,9 @@ use tokio::time::Instant;
 use super::local_entries::{list_sidecar_paths, read_stamp};
 use super::roots::Roots;
 use super::store::Store;
+use crate::sync::model::keys::Key;
+use crate::sync::model::names::list_unit_keys;
+use crate::sync::model::{Record, Tree, Update};
 
 const MAX_CONCURRENT_QUERIES: usize = 32;
 

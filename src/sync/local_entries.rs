@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use meshdrive_client::sqlite_files::{DATABASE_MAGIC, Sidecar, has_sidecar_prefix};
-use meshdrive_client::sync::names::strip_sidecar_suffix;
-use meshdrive_client::sync::{Kind, Stamp};
 use meshdrive_platform::{
     FileStatus, HAS_DEFERRED_DELETION, LocalKind, get_path_status, is_mount_point, is_open_for_writing,
     open_without_access_time,
 };
+
+use crate::sync::model::names::strip_sidecar_suffix;
+use crate::sync::model::{Kind, Stamp};
 
 pub const SIDECAR_PREFIX_BYTES: usize = 8;
 

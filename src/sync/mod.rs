@@ -1,6 +1,6 @@
 //! Keeps a local directory and a tree of the drive the same. docs/sync.md describes the behaviour.
 //!
-//! [`meshdrive_client::sync`] makes the decisions. The [`engine`] observes both sides for it, and runs each action as
+//! The [`model`] makes the decisions. The [`engine`] observes both sides for it, and runs each action as
 //! a job of the [`executor`].
 
 mod ancestors;
@@ -12,6 +12,7 @@ mod held_leases;
 mod ignored_files;
 mod lease_holders;
 mod local_entries;
+mod model;
 pub mod registry;
 mod remote;
 pub mod report;
@@ -22,14 +23,14 @@ pub mod store;
 mod watcher;
 use std::path::{Path, PathBuf};
 
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::names::{create_conflict_name, create_git_conflict_name, is_git_state};
-use meshdrive_client::sync::{Kind, LocalEntry, Node, Record, RemoteEntry, Update};
 use meshdrive_core::interface::{Etag, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::escape_name;
 
 use self::ancestors::Ancestor;
+use crate::sync::model::keys::Key;
+use crate::sync::model::names::{create_conflict_name, create_git_conflict_name, is_git_state};
+use crate::sync::model::{Kind, LocalEntry, Node, Record, RemoteEntry, Update};
 
 /// One key of an action, as the planner saw it.
 #[derive(Clone)]

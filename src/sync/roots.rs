@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key, split_key};
-use meshdrive_client::sync::names::{classify_ignored_file, is_reserved_name};
-use meshdrive_client::sync::{Kind, Tree};
 use meshdrive_core::path::{DrivePath, PathError};
 use meshdrive_platform::{escape_name, unescape_name};
+
+use crate::sync::model::keys::{Key, iterate_ancestors, join_key, split_key};
+use crate::sync::model::names::{classify_ignored_file, is_reserved_name};
+use crate::sync::model::{Kind, Tree};
 
 /// The two directories that are synchronized.
 #[derive(Clone)]

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use meshdrive_client::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
-use meshdrive_client::sync::{Identity, Kind, LocalEntry, Stamp, Tree};
 use meshdrive_platform::{LocalKind, escape_name, get_path_status, unescape_name};
 
 use super::exclusions::Exclusions;
 use super::ignored_files::IgnoredFiles;
 use super::local_entries::{inspect_path, is_missing, read_stamp};
 use super::roots::{Roots, get_name};
+use crate::sync::model::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
+use crate::sync::model::{Identity, Kind, LocalEntry, Stamp, Tree};
 use crate::transfer::local_tree::list_drive_mount_points;
 use crate::transfer::partial_files::{is_partial_name, remove_abandoned_files};
 use crate::transfer::secrets::Secrets;

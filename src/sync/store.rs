@@ -10,10 +10,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use meshdrive_client::open_local_database;
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{
-    ContentHash, Identity, Node, RecentChanges, Record, RemoteEntry, ReplacedVersion, Tree, Update,
-};
 use meshdrive_core::interface::Etag;
 use meshdrive_platform::{create_private_directory, try_lock_file};
 use parking_lot::Mutex;
@@ -24,6 +20,10 @@ use tempfile::TempDir;
 
 use super::roots::Roots;
 use crate::locations::get_user_directory;
+use crate::sync::model::keys::Key;
+use crate::sync::model::{
+    ContentHash, Identity, Node, RecentChanges, Record, RemoteEntry, ReplacedVersion, Tree, Update,
+};
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, record TEXT NOT NULL);
@@ -49,7 +49,7 @@ pub enum Answer {
     Restore,
 }
 
-/// What an action is about to do with a content. See [`meshdrive_client::sync::PartContents`].
+/// What an action is about to do with a content. See [`crate::sync::model::PartContents`].
 #[derive(Clone, Copy)]
 pub enum IntentKind {
     Sent = 0,

@@ -1,5 +1,5 @@
 //! What the front ends share: the [`wire`] formats and the client of a peer's HTTP API, the rules for base versions,
-//! operations on whole [`trees`], and the decisions of [`sync`].
+//! and operations on whole [`trees`].
 //!
 //! [`HttpDrive`] implements the same traits as the peer itself:
 //!
@@ -35,7 +35,6 @@ mod retry;
 pub mod shapefile;
 pub mod shapefile_restores;
 pub mod sqlite_files;
-pub mod sync;
 pub mod trees;
 mod undone_versions;
 pub mod wire;

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use meshdrive_client::is_outage;
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Action, Kind, Node, Update, add_replaced_version};
 use meshdrive_core::interface::DriveError;
 use meshdrive_platform::is_sharing_violation;
 use tokio::task::JoinSet;
@@ -19,6 +17,8 @@ use crate::sync::delays::RetryPolicy;
 use crate::sync::executor::{Effects, Interruption, recover_database};
 use crate::sync::lease_holders::is_copy_of_marked_file;
 use crate::sync::local_entries::{is_missing, read_accessed_ns};
+use crate::sync::model::keys::Key;
+use crate::sync::model::{Action, Kind, Node, Update, add_replaced_version};
 use crate::sync::remote::wait_for_recovery;
 use crate::sync::scanner::Depth;
 

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::sync::keys::{Key, iterate_ancestors, join_key};
-use meshdrive_client::sync::{Kind, Record, RemoteEntry, Update, VersionUsage};
 use meshdrive_client::{is_version_undone, retry_write};
 use meshdrive_core::interface::{
     Consistency, DirectoryEntry, Drive, DriveError, Etag, FileId, ReadOptions, WriteOptions,
@@ -21,6 +19,8 @@ use crate::sync::ancestors::{Ancestor, have_same_directory};
 use crate::sync::delays::STEP_DELAY;
 use crate::sync::executor::{Executor, Interruption};
 use crate::sync::local_entries::{read_accessed_ns, read_stamp};
+use crate::sync::model::keys::{Key, iterate_ancestors, join_key};
+use crate::sync::model::{Kind, Record, RemoteEntry, Update, VersionUsage};
 use crate::sync::remote::RemoteEvent;
 use crate::sync::watcher::Watcher;
 use crate::terminal::print_diagnostic;

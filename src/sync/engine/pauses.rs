@@ -5,11 +5,11 @@ use std::fs;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Identity, MassChangeGuard, Node, Plan, Update, is_renumbered_root, renumber_records};
 use meshdrive_core::interface::DriveError;
 
 use super::Engine;
+use crate::sync::model::keys::Key;
+use crate::sync::model::{Identity, MassChangeGuard, Node, Plan, Update, is_renumbered_root, renumber_records};
 use crate::sync::store::{Answer, RootState};
 use crate::terminal::{format_count, print_diagnostic, quote_argument};
 

@@ -4,9 +4,6 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow};
 use meshdrive_client::is_outage;
-use meshdrive_client::sync::keys::{Key, split_key};
-use meshdrive_client::sync::names::{IgnoredKind, list_unit_keys};
-use meshdrive_client::sync::{Kind, Node};
 use meshdrive_core::interface::{DriveError, MAX_SYNC_FILE_COUNT, SyncFile, SyncFileState, SyncStatus};
 use meshdrive_platform::unescape_name;
 
@@ -14,6 +11,9 @@ use super::Engine;
 use crate::failure::Failures;
 use crate::sync::executor::Interruption;
 use crate::sync::ignored_files::IgnoredFile;
+use crate::sync::model::keys::{Key, split_key};
+use crate::sync::model::names::{IgnoredKind, list_unit_keys};
+use crate::sync::model::{Kind, Node};
 use crate::sync::report::format_counts;
 use crate::terminal::print_diagnostic;
 

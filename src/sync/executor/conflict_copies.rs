@@ -11,8 +11,6 @@ use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use meshdrive_client::compression::GZIP_MAGIC;
 use meshdrive_client::shapefile::PART_COUNT;
-use meshdrive_client::sync::names::is_git_state;
-use meshdrive_client::sync::{Kind, Record, ReplacedVersion, VersionUsage, add_replaced_version};
 use meshdrive_client::{ConflictCopy, Verdict};
 use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo};
 use tokio::io::AsyncWriteExt;
@@ -24,6 +22,8 @@ use super::reversion::{Reversion, RowFormat, measure_reversion};
 use super::units::convert_hash;
 use crate::sync::Part;
 use crate::sync::local_entries::is_database;
+use crate::sync::model::names::is_git_state;
+use crate::sync::model::{Kind, Record, ReplacedVersion, VersionUsage, add_replaced_version};
 
 /// A larger content can exceed the limits of [`Verdict`], so its lines are compared too.
 const MAX_VERDICT_BYTES: u64 = 512 << 10;

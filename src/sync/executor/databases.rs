@@ -4,11 +4,11 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use meshdrive_client::sync::Stamp;
 use meshdrive_platform::get_path_status;
 use rusqlite::Connection;
 
 use crate::sync::local_entries::{list_sidecar_paths, read_prefix};
+use crate::sync::model::Stamp;
 
 const WRITE_FORMAT_OFFSET: usize = 18;
 const ROLLBACK_FORMAT: u8 = 1;

@@ -2,7 +2,6 @@
 //! files share them.
 
 use anyhow::Result;
-use meshdrive_client::sync::{Destination, Kind, Record, Update};
 use meshdrive_core::interface::{
     Consistency, Drive, FileId, MoveTracing, PageRequest, ReadOptions, VersionInfo, format_history_cursor,
 };
@@ -10,6 +9,7 @@ use meshdrive_core::interface::{
 use super::{Effects, Executor};
 use crate::session::allow_missing;
 use crate::sync::Part;
+use crate::sync::model::{Destination, Kind, Record, Update};
 
 /// Follows the renames in `later_versions`, the traced history after a version of the file `file_id`.
 fn trace_renames(file_id: FileId, later_versions: &[VersionInfo]) -> Destination {

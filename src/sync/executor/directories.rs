@@ -6,9 +6,6 @@ use std::{fs, slice};
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
 use meshdrive_client::retry_write;
-use meshdrive_client::sync::Kind;
-use meshdrive_client::sync::keys::join_key;
-use meshdrive_client::sync::names::{IgnoredKind, classify_ignored_file};
 use meshdrive_core::interface::{
     Consistency, DirectoryEntry, Drive, DriveError, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -18,6 +15,9 @@ use super::entries::remove_record;
 use super::units::{Sharing, check_local_parts};
 use super::{Effects, Executor, Interruption};
 use crate::sync::Part;
+use crate::sync::model::Kind;
+use crate::sync::model::keys::join_key;
+use crate::sync::model::names::{IgnoredKind, classify_ignored_file};
 use crate::tree::list_tree;
 
 /// Returns whether `entries`, the names in the directory `part` with whether each is a directory, may be deleted with it.

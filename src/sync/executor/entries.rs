@@ -5,8 +5,6 @@ use std::{fs, slice};
 use anyhow::{Context, Result, ensure};
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::{MAIN_PART, PartName};
-use meshdrive_client::sync::keys::Key;
-use meshdrive_client::sync::{Destination, Kind, Record, RemoteEntry, Tree, Update};
 use meshdrive_core::interface::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
 use meshdrive_platform::{escape_name, rename_file, rename_no_replace, sync_directory};
 
@@ -14,6 +12,8 @@ use super::units::{Sharing, check_local_parts};
 use super::{Effects, Executor, Interruption, run_blocking};
 use crate::sync::Part;
 use crate::sync::local_entries::read_stamp;
+use crate::sync::model::keys::Key;
+use crate::sync::model::{Destination, Kind, Record, RemoteEntry, Tree, Update};
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::{IntentKind, LocalMove};
 

@@ -18,10 +18,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::sync::model::{Action, Update};
 use anyhow::{Result, ensure};
 pub use entries::recover_local_move;
 use meshdrive_client::HttpDrive;
-use meshdrive_client::sync::{Action, Update};
 use meshdrive_core::interface::{Consistency, Drive, ReadOptions, VersionInfo, WriteOptions};
 pub use units::recover_database;
 

@@ -3,10 +3,6 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
-use meshdrive_client::sync::{
-    ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, add_replaced_version,
-    resolve_pull,
-};
 use meshdrive_core::interface::{Consistency, FileKind, VersionInfo};
 use meshdrive_platform::{CAN_PRESERVE_ACCESS_TIME, copy_access, get_path_status, is_any_file_open, set_mode};
 use tempfile::TempPath;
@@ -17,6 +13,10 @@ use super::units::{Sharing, check_local_parts, convert_hash, read_local_file};
 use super::{Effects, Executor, run_blocking};
 use crate::sync::Part;
 use crate::sync::local_entries::{is_database, is_executable, set_executable_bits};
+use crate::sync::model::{
+    ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, add_replaced_version,
+    resolve_pull,
+};
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::IntentKind;
 use crate::transfer::batch::acquire_transfer_slot;

@@ -7,8 +7,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{HEADER_BYTES, PART_COUNT, PartHeaders, RECORD_PART_COUNT, find_mismatch};
-use meshdrive_client::sync::keys::{join_key, split_key};
-use meshdrive_client::sync::{ContentHash, Record, ReplacedVersion, Stamp, Update, supersede_versions};
 use meshdrive_client::{ConflictCopy, retry_write};
 use meshdrive_core::interface::{
     Attributes, Consistency, Drive, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode,
@@ -20,6 +18,8 @@ use super::units::{Sharing, check_local_parts, read_local_file};
 use super::{Effects, Executor, run_blocking};
 use crate::sync::Part;
 use crate::sync::local_entries::{compute_age, is_executable, read_accessed_ns, read_prefix, set_executable_bits};
+use crate::sync::model::keys::{join_key, split_key};
+use crate::sync::model::{ContentHash, Record, ReplacedVersion, Stamp, Update, supersede_versions};
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::IntentKind;
 use crate::transfer::batch::acquire_transfer_slot;

@@ -2,12 +2,12 @@
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use meshdrive_client::sync::{Kind, Record};
 use meshdrive_core::interface::{Drive, DriveError, ReadOptions, VersionInfo};
 
 use super::Executor;
 use crate::session::allow_missing;
 use crate::sync::Part;
+use crate::sync::model::{Kind, Record};
 
 impl Executor {
     /// Stores the records of the files that are about to leave their paths, if a colleague's version of any of `parts`

@@ -10,8 +10,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use meshdrive_client::generate_idempotency_key;
-use meshdrive_client::sync::names::strip_sidecar_suffix;
-use meshdrive_client::sync::{Kind, Stamp};
 use meshdrive_platform::{
     OpenBlocker, block_opens, copy_access, create_file, create_symlink, get_path_status, is_open_for_writing,
     remove_file, rename_no_replace, replace_file, sync_directory,
@@ -22,6 +20,8 @@ use super::Interruption;
 use super::units::{Sharing, check_local_parts, check_sidecars};
 use crate::sync::Part;
 use crate::sync::local_entries::{inspect_sidecar, read_accessed_ns, read_stamp, reset_access_time};
+use crate::sync::model::names::strip_sidecar_suffix;
+use crate::sync::model::{Kind, Stamp};
 use crate::transfer::partial_files::PARTIAL_PREFIX;
 
 /// The new state of the part at `index`: a file, or none.

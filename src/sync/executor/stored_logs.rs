@@ -13,13 +13,13 @@ use meshdrive_client::sqlite_files::{
     DATABASE_HEADER_BYTES, Sidecar, SidecarOrigin, find_sidecar_origin, has_active_sidecar_prefix,
     is_mismatched_sidecar,
 };
-use meshdrive_client::sync::names::{create_conflict_name, strip_sidecar_suffix};
 use meshdrive_core::interface::VersionInfo;
 use meshdrive_platform::{escape_name, rename_no_replace, sync_directory};
 
 use super::{Effects, Executor};
 use crate::sync::Part;
 use crate::sync::local_entries::{SIDECAR_PREFIX_BYTES, read_prefix};
+use crate::sync::model::names::{create_conflict_name, strip_sidecar_suffix};
 use crate::sync::report::{Change, Notice};
 
 impl Executor {

@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use meshdrive_client::sync::{ContentHash, Kind, Stamp};
 use meshdrive_platform::{is_any_file_open, is_open_for_writing};
 use rusqlite::{Connection, OpenFlags};
 
 use super::{Effects, Interruption};
 use crate::sync::Part;
 use crate::sync::local_entries::{inspect_path, inspect_sidecar, list_sidecar_paths};
+use crate::sync::model::{ContentHash, Kind, Stamp};
 use crate::transfer::local_content::LocalContent;
 
 /// Which programs may have the files of a unit open during an action.

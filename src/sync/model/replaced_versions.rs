@@ -1,6 +1,6 @@
 //! Keeps the list of the older versions that a local program may still have in memory.
 
-use crate::sync::{Record, ReplacedVersion, VersionUsage};
+use crate::sync::model::{Record, ReplacedVersion, VersionUsage};
 
 /// A list keeps the first replaced version, and the latest others.
 const MAX_REPLACED_VERSION_COUNT: usize = 4;

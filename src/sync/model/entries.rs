@@ -71,7 +71,6 @@ pub struct LocalEntry {
 
 /// One version of a path on the drive. The fields are those of [`VersionInfo`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs)]
 pub struct RemoteEntry {
     pub name: String,
     pub kind: Kind,
@@ -302,7 +301,7 @@ impl Node {
     }
 
     /// Returns whether the drive's entry is known to be the recorded directory, although its attributes may differ.
-    pub(crate) fn has_recorded_directory_id(&self) -> bool {
+    pub fn has_recorded_directory_id(&self) -> bool {
         let recorded_id = self.record.as_ref().and_then(|record| record.remote.directory_id.as_ref());
         recorded_id.is_some() && recorded_id == self.remote.as_ref().and_then(|remote| remote.directory_id.as_ref())
     }
@@ -322,7 +321,7 @@ impl Node {
     }
 
     /// Returns whether the local and the remote name differ from the recorded one, if all three exist.
-    pub(crate) fn compare_spellings(&self) -> Option<[bool; 2]> {
+    pub fn compare_spellings(&self) -> Option<[bool; 2]> {
         let recorded_name = &self.record.as_ref()?.remote.name;
         Some([&self.local.as_ref()?.name, &self.remote.as_ref()?.name].map(|name| name != recorded_name))
     }

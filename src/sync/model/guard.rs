@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use crate::sync::keys::Key;
-use crate::sync::{Action, Node, Plan, Tree, Update};
+use crate::sync::model::keys::Key;
+use crate::sync::model::{Action, Node, Plan, Tree, Update};
 
 /// Changes that were started this recently count together with the outstanding ones.
 const WINDOW: Duration = Duration::from_secs(60);

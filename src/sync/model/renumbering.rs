@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::sync::keys::{Key, iterate_ancestors};
-use crate::sync::{Identity, Kind, Node, Record, Stamp, Tree, Update};
+use crate::sync::model::keys::{Key, iterate_ancestors};
+use crate::sync::model::{Identity, Kind, Node, Record, Stamp, Tree, Update};
 
 /// The number of a recorded entry that has not been found again.
 const UNKNOWN_NUMBER: u64 = u64::MAX;

@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshdrive_client::sync::keys::{Key, get_descendant_range, join_key, split_key};
-use meshdrive_client::sync::names::create_conflict_name;
-use meshdrive_client::sync::*;
 use meshdrive_core::codec::hash_value;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{Etag, FileId};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
+
+use crate::sync::model::keys::{Key, get_descendant_range, join_key, split_key};
+use crate::sync::model::names::create_conflict_name;
+use crate::sync::model::*;
 
 const LOCAL: usize = 0;
 const REMOTE: usize = 1;

@@ -5,9 +5,9 @@ use std::ops::Bound;
 
 use meshdrive_core::interface::{Etag, FileId, VersionInfo};
 
-use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
-use crate::sync::names::is_conflict_key;
-use crate::sync::{Identity, Kind, LocalEntry, Node, Record, RemoteEntry};
+use crate::sync::model::keys::{Key, get_descendant_range, iterate_ancestors, join_key, split_key};
+use crate::sync::model::names::is_conflict_key;
+use crate::sync::model::{Identity, Kind, LocalEntry, Node, Record, RemoteEntry};
 
 /// Above this number, the marks are dropped when no listing needs them.
 const MAX_IDLE_MARK_COUNT: usize = 10_000;

@@ -1,10 +1,11 @@
 //! The names with a special meaning in a synchronized directory.
 
-use crate::insert_label;
-use crate::lock_files::LockName;
-use crate::shapefile::{PART_COUNT, PartName};
-use crate::sqlite_files::Sidecar;
-use crate::sync::keys::{Key, split_key};
+use meshdrive_client::insert_label;
+use meshdrive_client::lock_files::LockName;
+use meshdrive_client::shapefile::{PART_COUNT, PartName};
+use meshdrive_client::sqlite_files::Sidecar;
+
+use crate::sync::model::keys::{Key, split_key};
 
 /// The prefixes and suffixes of editors' backups and of unfinished downloads.
 const TEMPORARY_PATTERNS: [(&str, &str); 6] =

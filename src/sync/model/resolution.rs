@@ -1,6 +1,6 @@
 //! Decides by content what a new version on the drive means for the local files of a unit.
 
-use crate::sync::ContentHash;
+use crate::sync::model::ContentHash;
 
 /// The contents of one file of a unit. `None` means that there is no file.
 #[derive(Clone, Debug, Default)]

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::has_only_record;
-use crate::sync::keys::{Key, iterate_ancestors, split_key};
-use crate::sync::names::{list_unit_keys, parse_shapefile_part};
-use crate::sync::{Action, Destination, Identity, Kind, Node, Record, RemoteEntry, Stamp, Tree};
+use crate::sync::model::keys::{Key, iterate_ancestors, split_key};
+use crate::sync::model::names::{list_unit_keys, parse_shapefile_part};
+use crate::sync::model::{Action, Destination, Identity, Kind, Node, Record, RemoteEntry, Stamp, Tree};
 
 /// Another local entry at the old path may be unrelated to the renamed one, and must not replace it.
 fn has_recorded_identity(node: &Node) -> bool {
@@ -31,7 +31,7 @@ fn is_shapefile_moved(tree: &Tree, key: &str) -> bool {
 }
 
 /// Removes the parts of shapefiles that exist unchanged at another local path from `deleted_keys`.
-pub(crate) fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
+pub fn remove_moved_parts(tree: &Tree, deleted_keys: &mut Vec<Key>) {
     if !deleted_keys.iter().any(|key| parse_shapefile_part(key).is_some()) {
         return;
     }
@@ -91,7 +91,7 @@ fn may_be_destination(record: &Record, remote: &RemoteEntry) -> bool {
 }
 
 /// Returns the actions that repeat each side's renames among `nodes` on the other side.
-pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTreeSet<Key>) -> Vec<Action> {
+pub fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTreeSet<Key>) -> Vec<Action> {
     let select_nodes = |expected: [bool; 3]| {
         let has_shape = move |node: &Node| {
             node.get_kinds().map(|kind| kind.is_some()) == expected
@@ -175,7 +175,7 @@ pub(crate) fn detect_moves(tree: &Tree, nodes: &[(&Key, &Node)], busy_keys: &BTr
 
 /// Returns the actions for the recorded entries among `nodes` that have a new name on both sides. A kill between a rename
 /// and its record leaves that state, and so do two users' renames of one entry.
-pub(crate) fn detect_unrecorded_moves(tree: &Tree, nodes: &[(&Key, &Node)]) -> Vec<Action> {
+pub fn detect_unrecorded_moves(tree: &Tree, nodes: &[(&Key, &Node)]) -> Vec<Action> {
     let sources = nodes.iter().filter(|(_, node)| node.local.is_none() && !node.has_recorded_file_id());
     let records = Vec::from_iter(sources.filter_map(|(key, node)| Some((*key, node.record.as_ref()?))));
     if records.is_empty() {

@@ -6,16 +6,16 @@ use std::collections::{BTreeSet, HashSet};
 
 pub use self::moves::postpone_moved_deletions;
 use self::moves::{detect_moves, detect_unrecorded_moves, remove_moved_parts};
-use crate::sync::keys::{Key, get_descendant_range, iterate_ancestors, split_key};
-use crate::sync::names::{list_unit_keys, parse_shapefile_part};
-use crate::sync::{Kind, Node, Tree};
+use crate::sync::model::keys::{Key, get_descendant_range, iterate_ancestors, split_key};
+use crate::sync::model::names::{list_unit_keys, parse_shapefile_part};
+use crate::sync::model::{Kind, Node, Tree};
 
 /// One step toward agreement. The keys of a unit begin with its main file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Saves the local state of a unit on its base versions, in one transaction.
     Push(Vec<Key>),
-    /// Fetches the drive's state of a unit, and acts as [`crate::sync::resolve_pull`] decides.
+    /// Fetches the drive's state of a unit, and acts as [`crate::sync::model::resolve_pull`] decides.
     Pull(Vec<Key>),
     /// Lets SQLite apply or roll back the sidecars of a database.
     RecoverDatabase(Vec<Key>),

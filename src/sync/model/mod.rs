@@ -4,6 +4,8 @@
 //! [`plan_actions`] turns their differences into [`Action`]s. The caller performs those, and reports each result as
 //! [`Update`]s. Observations may be outdated, so every action checks its preconditions when it runs.
 
+#[cfg(test)]
+mod convergence_tests;
 mod entries;
 mod guard;
 pub mod keys;
