@@ -1,6 +1,7 @@
 //! `sync`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,13 +15,16 @@ use meshdrive_platform::ShutdownSignals;
 use crate::arguments::parse_drive_path;
 use crate::failure::SilentExit;
 use crate::session::Session;
-use crate::sync::engine::{Engine, SyncOptions};
+use crate::sync::engine::{Engine, PeerConnection, SyncOptions};
+use crate::sync::peer::HttpPeer;
 use crate::sync::registry::open_registered_store;
+use crate::sync::report::Notice;
 use crate::sync::root_arguments::{create_roots, parse_exclusion};
 use crate::sync::roots::Roots;
 use crate::sync::store::{Answer, compute_sync_id, get_state_directory, send_answer};
 use crate::terminal::{initialize_logging, print_diagnostic};
 use crate::transfer::batch::BatchOptions;
+use crate::transfer::secrets::Secrets;
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -63,6 +67,17 @@ impl std::fmt::Display for AlreadyRunning {
 /// Returns the peer's status and its history ID.
 async fn describe_peer(session: &Session) -> DriveResult<(Status, String)> {
     Ok((session.drive.get_status().await?, session.drive.get_history_id().await?))
+}
+
+fn create_connection(Session { drive, timeout, location, .. }: &Session, peer: Status) -> PeerConnection {
+    PeerConnection {
+        drive: Arc::new(drive.clone()),
+        control: Arc::new(HttpPeer::new(drive.clone(), *timeout)),
+        peer_name: peer.peer,
+        member: peer.member,
+        timeout: *timeout,
+        secrets: Secrets::load(location),
+    }
 }
 
 /// At login the peer may start after this process. A wait cancels a confirming `answer`, because the directory is not
@@ -125,9 +140,11 @@ async fn run_engines(session: &Session, roots: &Roots, arguments: SyncArguments)
             print_diagnostic("note: the running process gets this answer");
             return send_answer(&state_directory, answer);
         };
-        let (roots, job_count) = (roots.clone(), batch.select_job_count()?);
-        let options = SyncOptions { history_id, roots, is_single_pass: once, answer: answer.take(), job_count };
-        let mut engine = Engine::new(session, peer, store, options)?;
+        let (roots, job_count, format) = (roots.clone(), batch.select_job_count()?, session.format);
+        let handle_notice = Box::new(move |notice: &Notice| notice.print_notice(format));
+        let options =
+            SyncOptions { history_id, roots, is_single_pass: once, answer: answer.take(), job_count, handle_notice };
+        let mut engine = Engine::new(create_connection(session, peer), store, options)?;
         let signals = signals.insert(ShutdownSignals::install_handlers()?);
         let result = tokio::select! {
             result = engine.run_engine() => result,
@@ -136,7 +153,7 @@ async fn run_engines(session: &Session, roots: &Roots, arguments: SyncArguments)
         };
         result.and(engine.stop_engine().await)?;
         if !engine.is_outdated {
-            return if once { engine.report_pass() } else { Ok(()) };
+            return if once { engine.report_pass(format) } else { Ok(()) };
         }
         print_diagnostic("note: the drive was recovered, so both sides are merged as in a first run");
     }

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{Consistency, Drive, DriveError, DriveResult, Etag, FileId, ReadOptions};
 use meshdrive_core::path::{DrivePath, PathError};
 
@@ -42,7 +41,7 @@ impl Ancestor {
     }
 
     /// Asks a quorum, and fails with [`DriveError::NotFound`] unless the directory is still at its path.
-    pub async fn confirm_location(&self, drive: &HttpDrive, timeout: Duration) -> DriveResult<()> {
+    pub async fn confirm_location(&self, drive: &dyn Drive, timeout: Duration) -> DriveResult<()> {
         let (path, is_confirmed) = match self {
             Self::Subdirectory { path, etag } => {
                 let options = ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() };

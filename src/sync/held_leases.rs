@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use meshdrive_client::{HttpDrive, Lease, find_moved_path};
+use meshdrive_client::{Lease, find_moved_path};
 use meshdrive_core::interface::{DEFAULT_LEASE_TTL, Drive, DriveError, Etag, FileId, LeaseGrant, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::is_open_for_writing;
@@ -36,7 +36,7 @@ struct HeldLease {
 type LeaseBase = (Option<Etag>, Ancestor);
 
 pub struct HeldLeases {
-    drive: HttpDrive,
+    drive: Arc<dyn Drive>,
     roots: Arc<Roots>,
     timeout: Duration,
     /// The files that a program may have opened since the last update.
@@ -48,7 +48,7 @@ pub struct HeldLeases {
 }
 
 impl HeldLeases {
-    pub fn new(drive: HttpDrive, roots: Arc<Roots>, timeout: Duration) -> Self {
+    pub fn new(drive: Arc<dyn Drive>, roots: Arc<Roots>, timeout: Duration) -> Self {
         Self { drive, roots, timeout, candidate_keys: BTreeSet::new(), leases: BTreeMap::new(), tasks: JoinSet::new() }
     }
 
@@ -153,7 +153,7 @@ impl HeldLeases {
 /// Holds the lease of `path` until the sender of `base` is dropped. An edit of an older version will be refused,
 /// so it gets no lease. Returns true, and earlier, if someone has ended the lease by force.
 async fn keep_lease(
-    drive: HttpDrive,
+    drive: Arc<dyn Drive>,
     path: DrivePath,
     base: watch::Receiver<LeaseBase>,
     epoch: Arc<Mutex<Option<u64>>>,
@@ -165,17 +165,17 @@ async fn keep_lease(
         let (base_etag, ancestor) = base.borrow().clone();
         let acquire_lease = async {
             if base_etag.is_none() {
-                ancestor.confirm_location(&drive, timeout).await.ok()?;
+                ancestor.confirm_location(&*drive, timeout).await.ok()?;
             }
             let options = WriteOptions { base_etag, timeout, ..WriteOptions::default() };
-            Lease::acquire_with_options(&drive, &path, DEFAULT_LEASE_TTL, options).await.ok()
+            Lease::acquire_with_options(&*drive, &path, DEFAULT_LEASE_TTL, options).await.ok()
         };
         let lease = acquire_lease.await;
         *epoch.lock() = lease.as_ref().map(|lease| lease.grant.lease_epoch);
         let next_attempt = async {
             match &lease {
                 Some(lease) => {
-                    matches!(lease.renew_until_lost(&drive).await, DriveError::StaleLease(_)) && !lease.is_expired()
+                    matches!(lease.renew_until_lost(&*drive).await, DriveError::StaleLease(_)) && !lease.is_expired()
                 }
                 None => tokio::time::sleep(RETRY_INTERVAL).map(|()| false).await,
             }
@@ -193,7 +193,7 @@ async fn keep_lease(
     };
     if let Some(LeaseGrant { file_id, lease_epoch, .. }) = last_grant {
         // The lease has followed a rename of a directory above the file.
-        let path = find_moved_path(&drive, file_id, &path, timeout).await.unwrap_or(path);
+        let path = find_moved_path(&*drive, file_id, &path, timeout).await.unwrap_or(path);
         drive.release_lease(&path, lease_epoch, timeout).await.ok();
     }
     false

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{Drive, LeaseHolder};
 use meshdrive_platform::{LocalKind, get_path_status, set_read_only};
 use tokio::task::JoinSet;
@@ -21,7 +20,7 @@ use crate::sync::model::{Record, Tree, Update};
 const MAX_CONCURRENT_QUERIES: usize = 32;
 
 pub struct LeaseHolders {
-    drive: HttpDrive,
+    drive: Arc<dyn Drive>,
     roots: Arc<Roots>,
     pub own_peer: String,
     timeout: Duration,
@@ -41,7 +40,7 @@ pub fn is_copy_of_marked_file(tree: &Tree, key: &str, record: &Record) -> bool {
 }
 
 impl LeaseHolders {
-    pub fn new(drive: HttpDrive, roots: Arc<Roots>, own_peer: String, timeout: Duration) -> Self {
+    pub fn new(drive: Arc<dyn Drive>, roots: Arc<Roots>, own_peer: String, timeout: Duration) -> Self {
         let (holders, query_times, queried_keys, queries) = Default::default();
         Self { drive, roots, own_peer, timeout, holders, query_times, queried_keys, queries }
     }

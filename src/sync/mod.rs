@@ -13,14 +13,18 @@ mod ignored_files;
 mod lease_holders;
 mod local_entries;
 mod model;
+pub mod peer;
 pub mod registry;
 mod remote;
 pub mod report;
 pub mod root_arguments;
 pub mod roots;
 mod scanner;
+#[cfg(all(test, target_os = "linux"))]
+mod simulation;
 pub mod store;
 mod watcher;
+
 use std::path::{Path, PathBuf};
 
 use meshdrive_core::interface::{Etag, VersionInfo};

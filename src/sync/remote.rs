@@ -1,15 +1,17 @@
 //! Observes the drive: its event streams and its listings.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{Administration, Drive, DriveError, DriveResult, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{DriveError, DriveResult, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::session::{allow_missing, is_ready_except_for_space};
+use super::executor::Executor;
+use super::peer::PeerControl;
+use crate::session::allow_missing;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const ROOT_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -28,11 +30,16 @@ pub enum RemoteEvent {
 }
 
 /// Sends the changes below `root`, and subscribes again after each interruption.
-pub async fn follow_drive(drive: HttpDrive, history_id: String, root: DrivePath, events: mpsc::Sender<RemoteEvent>) {
+pub async fn follow_drive(
+    executor: Arc<Executor>,
+    history_id: String,
+    root: DrivePath,
+    events: mpsc::Sender<RemoteEvent>,
+) {
     while !events.is_closed() {
         let result = tokio::select! {
-            result = forward_events(&drive, &history_id, &root, &events) => result,
-            () = wait_for_root_change(&drive, &root) => Ok(()),
+            result = forward_events(&executor, &history_id, &root, &events) => result,
+            () = wait_for_root_change(&executor, &root) => Ok(()),
         };
         if let Err(error) = result {
             events.send(RemoteEvent::Interrupted(error)).await.ok();
@@ -42,7 +49,7 @@ pub async fn follow_drive(drive: HttpDrive, history_id: String, root: DrivePath,
 }
 
 async fn forward_events(
-    drive: &HttpDrive,
+    Executor { drive, control, .. }: &Executor,
     history_id: &str,
     root: &DrivePath,
     events: &mpsc::Sender<RemoteEvent>,
@@ -51,7 +58,7 @@ async fn forward_events(
     let versions = drive.subscribe_events(&prefix).await?.map_ok(|info| RemoteEvent::Version(info.into()));
     let lease_changes = drive.subscribe_lease_hints(&prefix).await?.map_ok(|info| RemoteEvent::LeaseChange(info.path));
     // A laptop changes its history only by a restart, which ends the subscriptions.
-    let is_same_history = drive.get_history_id().await? == history_id;
+    let is_same_history = control.get_history_id().await? == history_id;
     let first_event = if is_same_history { RemoteEvent::Subscribed } else { RemoteEvent::Recovered };
     let mut changes = stream::iter([Ok(first_event)]).chain(stream::select(versions, lease_changes));
     while let Some(event) = changes.try_next().await? {
@@ -61,11 +68,11 @@ async fn forward_events(
 }
 
 /// No event reports a move of `root` or of a directory above it, or a recovery that the peer has survived.
-async fn wait_for_root_change(drive: &HttpDrive, root: &DrivePath) {
+async fn wait_for_root_change(Executor { drive, control, .. }: &Executor, root: &DrivePath) {
     let mut first_state = None;
     loop {
         if let Ok(info) = allow_missing(drive.get_info(root, ReadOptions::default()).await)
-            && let Ok(history_id) = drive.get_history_id().await
+            && let Ok(history_id) = control.get_history_id().await
         {
             let state = (info.map(|info| info.etag), history_id);
             if *first_state.get_or_insert_with(|| state.clone()) != state {
@@ -77,9 +84,9 @@ async fn wait_for_root_change(drive: &HttpDrive, root: &DrivePath) {
 }
 
 /// Returns when it is worth trying the drive again after an outage.
-pub async fn wait_for_recovery(drive: &HttpDrive) {
+pub async fn wait_for_recovery(control: Arc<dyn PeerControl>) {
     let wait_until_ready = async {
-        while !drive.get_status().await.is_ok_and(|status| is_ready_except_for_space(&status)) {
+        while !control.is_ready().await {
             sleep(RETRY_INTERVAL).await;
         }
     };

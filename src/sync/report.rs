@@ -2,15 +2,16 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{Administration, Problem, SYNC_REPORT_INTERVAL, SyncFileState, SyncStatus};
+use meshdrive_core::interface::{Problem, SYNC_REPORT_INTERVAL, SyncFileState, SyncStatus};
 use meshdrive_core::path::DrivePath;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Part;
+use super::peer::PeerControl;
 use crate::terminal::{OutputFormat, format_count, format_variant, print_diagnostic, print_line};
 
 /// `status --json` has the others.
@@ -131,11 +132,11 @@ pub fn find_sync_problem(status: &SyncStatus) -> Option<Problem> {
 }
 
 /// Sends each new value of `status` to the peer, and repeats it for a peer that has restarted.
-pub async fn forward_status(drive: HttpDrive, mut status: watch::Receiver<SyncStatus>) {
+pub async fn forward_status(control: Arc<dyn PeerControl>, mut status: watch::Receiver<SyncStatus>) {
     status.changed().await.ok();
     while status.has_changed().is_ok() {
         let report = status.borrow_and_update().clone();
-        drive.report_sync(report).await.ok();
+        control.report_status(report).await;
         timeout(SYNC_REPORT_INTERVAL, status.changed()).await.ok();
     }
 }

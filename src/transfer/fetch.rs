@@ -104,14 +104,14 @@ impl Fetcher {
         file: File,
         mut hash_block: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<()> {
+        let (size, timeout) = (reader.get_info().size, self.timeout);
+        let mut blocks = match size > MAX_SHORT_BYTES {
+            true => stream_across_outages(reader.clone(), offset..size, timeout).await?,
+            false => reader.read_range(offset..size, timeout).await?,
+        };
         let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
         let writer = tokio::task::spawn_blocking(move || write_blocks(receiver, file));
-        let (size, timeout) = (reader.get_info().size, self.timeout);
         let receive_blocks = async move {
-            let mut blocks = match size > MAX_SHORT_BYTES {
-                true => stream_across_outages(reader.clone(), offset..size, timeout).await?,
-                false => reader.read_range(offset..size, timeout).await?,
-            };
             while let Some(block) = blocks.try_next().await? {
                 self.progress.inc(block.len() as u64);
                 hash_block(&block).context(WRITE_FAILURE)?;

@@ -206,7 +206,7 @@ impl Engine {
                 for notice in notices {
                     self.outage = None;
                     self.has_met_conflict |= notice.is_conflict();
-                    notice.print_notice(self.format);
+                    (self.handle_notice)(&notice);
                 }
                 for path in created_paths {
                     self.scanner.refresh_path(&mut self.tree, &path, Depth::AllDirectories);
@@ -281,8 +281,7 @@ impl Engine {
             _ if is_outage(error) || *error == OutcomeUnknown => {
                 self.outage = Some(error.clone());
                 if !self.is_waiting_for_drive() {
-                    let drive = self.executor.drive.clone();
-                    self.jobs.recovery.spawn(async move { wait_for_recovery(&drive).await });
+                    self.jobs.recovery.spawn(wait_for_recovery(self.executor.control.clone()));
                 }
             }
             _ => return (MAX_FAILURE_DELAY, false),

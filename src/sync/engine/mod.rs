@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use meshdrive_core::interface::{Administration, DriveError, FileId, Status, SyncStatus};
+use meshdrive_core::interface::{Drive, DriveError, FileId, SyncStatus};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -25,19 +25,17 @@ use super::executor::{Executor, recover_local_move};
 use super::held_leases::HeldLeases;
 use super::ignored_files::IgnoredFiles;
 use super::lease_holders::LeaseHolders;
+use super::peer::PeerControl;
 use super::remote::follow_drive;
-use super::report::forward_status;
+use super::report::{Notice, forward_status};
 use super::roots::Roots;
 use super::scanner::Scanner;
 use super::store::{Answer, Store, compute_sync_id};
 use super::watcher::Watcher;
-use crate::session::Session;
 use crate::sync::model::keys::Key;
 use crate::sync::model::names::list_unit_keys;
 use crate::sync::model::{Schedule, Tree, Update, plan_actions, postpone_moved_deletions};
-use crate::terminal::OutputFormat;
 use crate::transfer::secrets::Secrets;
-use crate::version_checker::VersionChecker;
 
 /// How often open files and the root are checked. A file that is open for less time needs no lease.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,12 +45,22 @@ const PLAN_PAUSE_FACTOR: u32 = 3;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const EVENT_QUEUE_LENGTH: usize = 1024;
 
+pub struct PeerConnection {
+    pub drive: Arc<dyn Drive>,
+    pub control: Arc<dyn PeerControl>,
+    pub peer_name: String,
+    pub member: String,
+    pub timeout: Duration,
+    pub secrets: Secrets,
+}
+
 pub struct SyncOptions {
     pub history_id: String,
     pub roots: Roots,
     pub is_single_pass: bool,
     pub answer: Option<Answer>,
     pub job_count: usize,
+    pub handle_notice: Box<dyn Fn(&Notice)>,
 }
 
 pub struct Engine {
@@ -62,7 +70,7 @@ pub struct Engine {
     pub is_outdated: bool,
     roots: Arc<Roots>,
     is_single_pass: bool,
-    format: OutputFormat,
+    handle_notice: Box<dyn Fn(&Notice)>,
     executor: Arc<Executor>,
     tree: Tree,
     /// The `file_id` of an entry directly below the root. It identifies the directory that the records describe.
@@ -96,11 +104,10 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// `peer` describes the peer of `session`.
-    pub fn new(session: &Session, peer: Status, store: Store, options: SyncOptions) -> Result<Self> {
-        let SyncOptions { history_id, roots, is_single_pass, answer, job_count } = options;
-        let (roots, secrets) = (Arc::new(roots), Arc::new(Secrets::load(&session.location)));
-        let (drive, timeout, records) = (session.drive.clone(), session.timeout, store.load_records()?);
+    pub fn new(connection: PeerConnection, store: Store, options: SyncOptions) -> Result<Self> {
+        let SyncOptions { history_id, roots, is_single_pass, answer, job_count, handle_notice } = options;
+        let PeerConnection { drive, control, peer_name, member, timeout, secrets } = connection;
+        let (roots, secrets, records) = (Arc::new(roots), Arc::new(secrets), store.load_records()?);
         let excluded_records = records.iter().filter(|(key, record)| roots.is_ignored(key, record.remote.kind));
         let excluded_keys = Vec::from_iter(excluded_records.map(|(key, _)| key.clone()));
         let ignored = IgnoredFiles { revoked_locks: store.load_revoked_locks()?, ..IgnoredFiles::default() };
@@ -116,7 +123,7 @@ impl Engine {
             history_id,
             is_outdated: false,
             is_single_pass,
-            format: session.format,
+            handle_notice,
             tree,
             root_entry_id,
             scanner: Scanner::new(roots.clone(), secrets.clone(), exclusions, ignored),
@@ -130,7 +137,7 @@ impl Engine {
             jobs: Jobs::new(job_count),
             pauses: Pauses::new(store.load_root_state()?, answer),
             held_leases: HeldLeases::new(drive.clone(), roots.clone(), timeout),
-            lease_holders: LeaseHolders::new(drive.clone(), roots.clone(), peer.peer, timeout),
+            lease_holders: LeaseHolders::new(drive.clone(), roots.clone(), peer_name, timeout),
             locked_keys: BTreeSet::new(),
             unsaved_rename_keys: BTreeSet::new(),
             outage: None,
@@ -139,14 +146,7 @@ impl Engine {
             plan_times: [Instant::now(); 2],
             status: watch::Sender::default(),
             has_met_conflict: false,
-            executor: Arc::new(Executor {
-                version_checker: VersionChecker::new(drive.clone(), timeout),
-                drive,
-                store,
-                secrets,
-                member: peer.member,
-                timeout,
-            }),
+            executor: Arc::new(Executor { control, drive, store, secrets, member, timeout }),
             roots,
         })
     }
@@ -158,9 +158,9 @@ impl Engine {
         if self.is_single_pass {
             self.restart_listings();
         } else {
-            tasks.spawn(forward_status(self.executor.drive.clone(), self.status.subscribe()));
+            tasks.spawn(forward_status(self.executor.control.clone(), self.status.subscribe()));
             tasks.spawn(follow_drive(
-                self.executor.drive.clone(),
+                self.executor.clone(),
                 self.history_id.clone(),
                 self.roots.remote.clone(),
                 event_sender,
@@ -207,7 +207,7 @@ impl Engine {
         self.jobs.tasks.shutdown().await;
         self.lease_holders.holders.clear();
         self.lease_holders.update_flags(&mut self.tree, &self.executor.store, &BTreeSet::new())?;
-        let report = self.executor.drive.report_sync(SyncStatus { running: false, ..self.build_status() });
+        let report = self.executor.control.report_status(SyncStatus { running: false, ..self.build_status() });
         tokio::time::timeout(EXIT_TIMEOUT, futures::future::join(report, self.held_leases.release_all())).await.ok();
         self.executor.store.save_records(&mut self.tree)?;
         self.save_recent_changes()

@@ -7,9 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_client::{is_version_undone, retry_write};
-use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, Drive, DriveError, Etag, FileId, ReadOptions, WriteOptions,
-};
+use meshdrive_core::interface::{Consistency, DirectoryEntry, DriveError, Etag, FileId, ReadOptions, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -93,7 +91,7 @@ async fn list_directory(
 ) -> Result<Vec<DirectoryEntry>> {
     let Executor { drive, timeout, .. } = executor;
     let options = ReadOptions { consistency, timeout: *timeout, ..ReadOptions::default() };
-    let list = || list_tree(drive, path.clone(), false, options).map_ok(|entry| entry.entry).try_collect();
+    let list = || list_tree(&**drive, path.clone(), false, options).map_ok(|entry| entry.entry).try_collect();
     match list().await {
         Err(error) if may_create && matches!(error.downcast_ref(), Some(DriveError::NotFound { .. })) => {
             let options = WriteOptions { timeout: *timeout, ..WriteOptions::default() };
@@ -113,7 +111,7 @@ async fn list_root(
 ) -> Result<Vec<DirectoryEntry>> {
     let entries = list_directory(executor, path.clone(), consistency, entry_id.is_none()).await?;
     if !entries.first().zip(entry_id.as_ref()).is_some_and(|(entry, id)| have_same_directory(entry.file_id, *id)) {
-        Ancestor::Root { path, entry_id }.confirm_location(&executor.drive, executor.timeout).await?;
+        Ancestor::Root { path, entry_id }.confirm_location(&*executor.drive, executor.timeout).await?;
     }
     Ok(entries)
 }
@@ -131,7 +129,7 @@ async fn list_undone_versions(
         let (key, etag) = recorded.remove(&entry.file_id).filter(|(_, etag)| entry.etag.as_ref() != Some(etag))?;
         let (path, file_id) = (directory.join(&entry.name).ok()?, entry.file_id);
         Some(async move {
-            let is_undone = is_version_undone(&executor.drive, &path, (file_id, etag), VERSION_CHECK_TIMEOUT).await;
+            let is_undone = is_version_undone(&*executor.drive, &path, (file_id, etag), VERSION_CHECK_TIMEOUT).await;
             is_undone.map(|is_undone| is_undone.then_some(Update::Undone(key, etag)))
         })
     };

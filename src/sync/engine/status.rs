@@ -15,7 +15,7 @@ use crate::sync::model::keys::{Key, split_key};
 use crate::sync::model::names::{IgnoredKind, list_unit_keys};
 use crate::sync::model::{Kind, Node};
 use crate::sync::report::format_counts;
-use crate::terminal::print_diagnostic;
+use crate::terminal::{OutputFormat, print_diagnostic};
 
 const UNAVAILABLE_DETAIL: &str = "the drive cannot provide its newest version now";
 const UNSAVED_RENAME_DETAIL: &str =
@@ -166,7 +166,7 @@ impl Engine {
     }
 
     /// Prints what a single pass has left undone, and fails with the highest exit code of that.
-    pub fn report_pass(mut self) -> Result<()> {
+    pub fn report_pass(mut self, format: OutputFormat) -> Result<()> {
         let status = SyncStatus { running: false, ..self.build_status() };
         self.print_ignored_files();
         let mut errors =
@@ -180,7 +180,7 @@ impl Engine {
             errors.push((key.clone(), DriveError::PathConflict(self.describe_unmounted_directory()).into()));
         }
         errors.extend(std::mem::take(&mut self.delays.failures).into_iter().map(|(key, failure)| (key, failure.error)));
-        let mut failures = Failures::new(self.format);
+        let mut failures = Failures::new(format);
         for (key, error) in errors {
             let path = self.roots.get_local_path(&self.tree, &key);
             if error.is::<Interruption>() {
@@ -197,7 +197,7 @@ impl Engine {
         if self.has_met_conflict {
             failures.report_error(&DriveError::PathConflict("this pass met a conflict".to_owned()).into());
         }
-        self.format.print_result(&status, format_counts(&status))?;
+        format.print_result(&status, format_counts(&status))?;
         failures.into_result()
     }
 }

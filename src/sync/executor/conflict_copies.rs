@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use meshdrive_client::compression::GZIP_MAGIC;
 use meshdrive_client::shapefile::PART_COUNT;
 use meshdrive_client::{ConflictCopy, Verdict};
-use meshdrive_core::interface::{Consistency, Drive, FileReader, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{Consistency, FileReader, ReadOptions, VersionInfo};
 use tokio::io::AsyncWriteExt;
 
 use super::Executor;
@@ -97,7 +97,7 @@ impl Executor {
             };
             versions.extend(version.map(|version| (part.remote_path.clone(), version)));
         }
-        Ok(ConflictCopy::plan_unit(&self.drive, &versions, self.timeout).await?)
+        Ok(ConflictCopy::plan_unit(&*self.drive, &versions, self.timeout).await?)
     }
 
     async fn is_edit_stale(&self, snapshot: &Snapshot<'_>, is_shapefile: bool, has_same_shapes: bool) -> Result<bool> {
@@ -156,7 +156,7 @@ impl Executor {
         };
         let verdict = Verdict::new(base.clone(), possible_etags, unlikely_etags);
         let mut body = content.create_body(&ProgressBar::hidden());
-        if verdict.plan_conflict_copy(&self.drive, &part.remote_path, &mut body, self.timeout).await?.is_some() {
+        if verdict.plan_conflict_copy(&*self.drive, &part.remote_path, &mut body, self.timeout).await?.is_some() {
             return Ok(true);
         }
         Ok(!row_candidates.is_empty()
@@ -219,7 +219,7 @@ impl Executor {
     }
 
     async fn download_version(&self, version: VersionInfo, path: &Path) -> Result<()> {
-        self.copy_to_file(&*self.drive.open_version(version), path).await
+        self.copy_to_file(&*self.control.open_version(version), path).await
     }
 
     async fn copy_to_file(&self, reader: &dyn FileReader, path: &Path) -> Result<()> {

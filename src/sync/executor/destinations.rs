@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use meshdrive_core::interface::{
-    Consistency, Drive, FileId, MoveTracing, PageRequest, ReadOptions, VersionInfo, format_history_cursor,
+    Consistency, FileId, MoveTracing, PageRequest, ReadOptions, VersionInfo, format_history_cursor,
 };
 
 use super::{Effects, Executor};

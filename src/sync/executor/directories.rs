@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use futures::TryStreamExt;
 use meshdrive_client::retry_write;
 use meshdrive_core::interface::{
-    Consistency, DirectoryEntry, Drive, DriveError, FileKind, ReadOptions, VersionInfo, WriteOptions,
+    Consistency, DirectoryEntry, DriveError, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_platform::remove_file;
 
@@ -80,7 +80,7 @@ impl Executor {
     /// Deletes the files in the drive's directory at `part` if all only describe it, and returns whether they did.
     async fn delete_directory_metadata(&self, part: &Part) -> Result<bool> {
         let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
-        let entries: Vec<DirectoryEntry> = list_tree(&self.drive, part.remote_path.clone(), false, options)
+        let entries: Vec<DirectoryEntry> = list_tree(&*self.drive, part.remote_path.clone(), false, options)
             .map_ok(|entry| entry.entry)
             .try_collect()
             .await?;

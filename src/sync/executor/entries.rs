@@ -5,7 +5,7 @@ use std::{fs, slice};
 use anyhow::{Context, Result, ensure};
 use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::{MAIN_PART, PartName};
-use meshdrive_core::interface::{Consistency, Drive, DriveError, MoveRequest, WriteOptions};
+use meshdrive_core::interface::{Consistency, DriveError, MoveRequest, WriteOptions};
 use meshdrive_platform::{escape_name, rename_file, rename_no_replace, sync_directory};
 
 use super::units::{Sharing, check_local_parts};

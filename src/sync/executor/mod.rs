@@ -18,19 +18,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::sync::model::{Action, Update};
 use anyhow::{Result, ensure};
 pub use entries::recover_local_move;
-use meshdrive_client::HttpDrive;
 use meshdrive_core::interface::{Consistency, Drive, ReadOptions, VersionInfo, WriteOptions};
 pub use units::recover_database;
 
 use super::Part;
+use super::peer::PeerControl;
 use super::report::Notice;
 use super::store::Store;
 use crate::session::allow_missing;
+use crate::sync::model::{Action, Update};
 use crate::transfer::secrets::Secrets;
-use crate::version_checker::VersionChecker;
 
 /// Why an action has to be planned again. It is no fault.
 #[derive(Debug)]
@@ -67,12 +66,12 @@ pub struct Effects {
 }
 
 pub struct Executor {
-    pub drive: HttpDrive,
+    pub drive: Arc<dyn Drive>,
+    pub control: Arc<dyn PeerControl>,
     pub store: Store,
     pub secrets: Arc<Secrets>,
     pub member: String,
     pub timeout: Duration,
-    pub version_checker: VersionChecker,
 }
 
 impl Executor {
@@ -111,7 +110,7 @@ impl Executor {
 
     /// Must precede the creation of `part` on the drive, and follow the observation that the drive has deleted it.
     async fn confirm_ancestor(&self, part: &Part) -> Result<()> {
-        Ok(part.ancestor.confirm_location(&self.drive, self.timeout).await?)
+        Ok(part.ancestor.confirm_location(&*self.drive, self.timeout).await?)
     }
 
     /// Returns a label that gives each of `parts` an unused name for a refused edit.

@@ -182,8 +182,7 @@ impl Executor {
         let Some(Record { remote: base, .. }) = &part.node.record else { return Ok(None) };
         let is_superseded = part.node.has_recorded_file_id()
             && part.node.remote.as_ref().is_some_and(|remote| remote.version > base.version);
-        let is_missing =
-            self.version_checker.is_version_missing(&part.remote_path, (base.file_id, base.etag), is_superseded);
+        let is_missing = self.control.is_version_missing(&part.remote_path, (base.file_id, base.etag), is_superseded);
         Ok(is_missing.await?.then(|| Update::Undone(part.key.clone(), base.etag)))
     }
 
@@ -242,7 +241,7 @@ impl Executor {
         let is_replacement = !version.symlink && part.get_local_file().is_some_and(|local| !local.stamp.is_symlink);
         // The owner's permission to read and write is not synchronized.
         let mode = if is_replacement { 0o600 } else { version.mode | 0o600 };
-        let reader = self.drive.open_version(VersionInfo { mode, ..version.clone() });
+        let reader = self.control.open_version(VersionInfo { mode, ..version.clone() });
         let (path, hash, _) = fetcher.fetch_into(&reader, part.get_directory(), &part.local_path).await?;
         if is_replacement {
             copy_access(&part.local_path, &path, compute_replacement_mode(part, version)?)?;

@@ -9,8 +9,7 @@ use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{HEADER_BYTES, PART_COUNT, PartHeaders, RECORD_PART_COUNT, find_mismatch};
 use meshdrive_client::{ConflictCopy, retry_write};
 use meshdrive_core::interface::{
-    Attributes, Consistency, Drive, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode,
-    WriteOptions,
+    Attributes, Consistency, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_platform::{sync_directory, sync_file};
 
@@ -232,7 +231,7 @@ impl Executor {
         }
         for (part, header) in parts.iter().zip(&mut headers) {
             let reader =
-                self.drive.open_version(self.confirm_version(part, Consistency::Local).await?.unwrap_or_default());
+                self.control.open_version(self.confirm_version(part, Consistency::Local).await?.unwrap_or_default());
             let blocks: Vec<_> = reader.read_range(0..HEADER_BYTES, self.timeout).await?.try_collect().await?;
             *header = (blocks.concat(), reader.get_info().size);
         }

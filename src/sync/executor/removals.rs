@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use meshdrive_core::interface::{Drive, DriveError, ReadOptions, VersionInfo};
+use meshdrive_core::interface::{DriveError, ReadOptions, VersionInfo};
 
 use super::Executor;
 use crate::session::allow_missing;

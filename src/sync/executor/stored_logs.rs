@@ -37,14 +37,14 @@ impl Executor {
         if !has_active_sidecar_prefix(&read_prefix(path, SIDECAR_PREFIX_BYTES)?) {
             return Ok(false);
         }
-        let reader = self.drive.open_version(database.clone());
+        let reader = self.control.open_version(database.clone());
         let header: Vec<Bytes> = reader.read_range(0..DATABASE_HEADER_BYTES, self.timeout).await?.try_collect().await?;
         if is_mismatched_sidecar(&header.concat(), |range| read_range(path, range))? {
             return Ok(true);
         }
-        Ok(match find_sidecar_origin(&self.drive, database, (sidecar, version), self.timeout).await? {
+        Ok(match find_sidecar_origin(&*self.drive, database, (sidecar, version), self.timeout).await? {
             SidecarOrigin::SameTransaction => false,
-            SidecarOrigin::Unknown => is_outdated_log(&self.drive, database, version, self.timeout).await?,
+            SidecarOrigin::Unknown => is_outdated_log(&*self.drive, database, version, self.timeout).await?,
             SidecarOrigin::OtherState => true,
         })
     }

@@ -1,0 +1,73 @@
+//! What `sync` needs of its peer besides the files, so that it runs over HTTP and in the simulator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use meshdrive_client::HttpDrive;
+use meshdrive_core::interface::{Administration, DriveResult, Etag, FileId, FileReader, SyncStatus, VersionInfo};
+use meshdrive_core::path::DrivePath;
+
+use crate::session::is_ready_except_for_space;
+use crate::version_checker::VersionChecker;
+
+#[async_trait]
+pub trait PeerControl: Send + Sync {
+    /// Opens a version that the peer has shown, without a request.
+    fn open_version(&self, info: VersionInfo) -> Arc<dyn FileReader>;
+
+    async fn get_history_id(&self) -> DriveResult<String>;
+
+    /// Returns whether the peer runs and reaches the servers.
+    async fn is_ready(&self) -> bool;
+
+    /// A report that is lost is repeated by the next.
+    async fn report_status(&self, status: SyncStatus);
+
+    /// See [`VersionChecker::is_version_missing`].
+    async fn is_version_missing(
+        &self,
+        path: &DrivePath,
+        version: (FileId, Etag),
+        is_superseded: bool,
+    ) -> DriveResult<bool>;
+}
+
+pub struct HttpPeer {
+    drive: HttpDrive,
+    version_checker: VersionChecker,
+}
+
+impl HttpPeer {
+    pub fn new(drive: HttpDrive, timeout: Duration) -> Self {
+        Self { version_checker: VersionChecker::new(drive.clone(), timeout), drive }
+    }
+}
+
+#[async_trait]
+impl PeerControl for HttpPeer {
+    fn open_version(&self, info: VersionInfo) -> Arc<dyn FileReader> {
+        self.drive.open_version(info)
+    }
+
+    async fn get_history_id(&self) -> DriveResult<String> {
+        self.drive.get_history_id().await
+    }
+
+    async fn is_ready(&self) -> bool {
+        self.drive.get_status().await.is_ok_and(|status| is_ready_except_for_space(&status))
+    }
+
+    async fn report_status(&self, status: SyncStatus) {
+        self.drive.report_sync(status).await.ok();
+    }
+
+    async fn is_version_missing(
+        &self,
+        path: &DrivePath,
+        version: (FileId, Etag),
+        is_superseded: bool,
+    ) -> DriveResult<bool> {
+        self.version_checker.is_version_missing(path, version, is_superseded).await
+    }
+}
