@@ -40,6 +40,7 @@ pub enum Operation {
     Watch,
     WatchPrefix,
     RenameRepeatedly,
+    SaveLargeFileSet,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -266,7 +267,7 @@ const VIEWS: Profile = Profile {
     name: "views",
     min_pace_ms: 150.0,
     body_lengths: &[0, 100],
-    operations: &[RenameRepeatedly, RenameRepeatedly, RenameRepeatedly, List, List, List, List, SaveFileSet],
+    operations: &[RenameRepeatedly, RenameRepeatedly, RenameRepeatedly, List, List, List, List, SaveLargeFileSet],
     timed_faults: &[Isolation, Isolation, Partition, OneWayPartition, OldDisk, EmptyDisk],
     announcement_loss_probability: 0.4,
     ..GATE

@@ -98,7 +98,7 @@ impl Pins {
                 result => result?,
             };
             let entry = &file.version.entry;
-            let own_parts = entry.transaction.iter().flat_map(|transaction| transaction.other_parts.iter().copied());
+            let own_parts = self.metadata_reader.list_other_parts(file_key, entry).into_iter();
             let mut parts = self.metadata_reader.list_unreturned_parts(file_key, entry);
             parts.extend(own_parts.filter(|(part_key, _)| !part_key.is_internal()));
             for (part_key, part_version) in parts {

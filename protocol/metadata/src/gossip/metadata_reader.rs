@@ -110,6 +110,7 @@ impl MetadataReader {
             }
             std::future::ready(())
         }));
+        metadata_reader.watch_undone_heads();
         EventPublisher::start(metadata_reader.clone(), changes);
         metadata_reader
     }
@@ -163,12 +164,14 @@ impl MetadataReader {
     }
 
     async fn read_entry(&self, file_key: FileKey, mut read: Read) -> EntryResult {
-        // An acknowledged transaction raises the read watermarks of parts whose heads may not have arrived.
-        read.policy.min_version = self.visibility_filter.get_min_version(file_key, read);
-        let environment = &self.context.environment;
+        let (environment, mut is_first_attempt) = (&self.context.environment, true);
         loop {
             let change = self.signals.get_signal(file_key).listen();
             let coverage = self.refresh_file(file_key, read).await?;
+            if std::mem::take(&mut is_first_attempt) {
+                self.visibility_filter.fetch_acknowledged_head(file_key, read).await;
+                read.policy.min_version = self.visibility_filter.get_min_version(file_key, read);
+            }
             if let ControlFlow::Break(result) = self.attempt_read(file_key, coverage, read).await {
                 return result;
             }

@@ -23,6 +23,7 @@ mod proposals;
 mod server;
 mod source;
 mod topology;
+mod undo;
 mod view;
 mod visibility_filter;
 

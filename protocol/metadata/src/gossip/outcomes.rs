@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshdrive_consensus::paxos::ReadOutcome;
-use meshdrive_core::environment::Table;
+use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::ids::TransactionId;
 
 use crate::gossip::context::Context;
@@ -18,6 +18,10 @@ impl Context {
 
     pub fn store_outcome(&self, id: TransactionId, is_committed: bool) {
         self.environment.database.put_value(OUTCOMES, id.0, &is_committed);
+    }
+
+    pub fn forget_outcome(&self, id: TransactionId, batch: &mut WriteBatch) {
+        batch.delete(OUTCOMES, id.0);
     }
 
     /// After the acceptors were restored from backups, another server's row may be all that remains of a deciding record.

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Table, WriteBatch};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, Version};
+use meshdrive_core::record::LogId;
 
 use crate::gossip::context::Context;
 use crate::gossip::messages::{ClosureReply, Dependency, PartRange};
@@ -18,7 +20,7 @@ const PAST_PARTS: Table = Table(49);
 /// Maps a file key and a version that is lost, or that is no part, to the next version that may be a part.
 const PART_LINKS: Table = Table(77);
 /// Maps [`MEMBER_TAG`], a file key and a version to the range whose summary names that version, and [`SUMMARY_TAG`] and
-/// such a range to its dependencies.
+/// such a range to its dependencies. Each key also has an epoch, since versions repeat in the next one.
 const SUMMARIES: Table = Table(73);
 const MEMBER_TAG: u8 = 0;
 const SUMMARY_TAG: u8 = 1;
@@ -29,14 +31,6 @@ fn encode_key(file_key: FileKey, version: Version) -> Vec<u8> {
     [&file_key.to_bytes()[..], &version.to_be_bytes()].concat()
 }
 
-fn encode_member_key(file_key: FileKey, version: Version) -> Vec<u8> {
-    [&[MEMBER_TAG][..], &encode_key(file_key, version)].concat()
-}
-
-fn encode_summary_key(range: PartRange) -> Vec<u8> {
-    [&[SUMMARY_TAG][..], &encode_key(range.file_key, range.last_version), &range.after.to_be_bytes()].concat()
-}
-
 /// What is stored of one superseded version.
 pub(crate) enum PartLink {
     Part(Box<Entry>),
@@ -45,6 +39,31 @@ pub(crate) enum PartLink {
 }
 
 impl Context {
+    pub fn get_epoch(&self, file_key: FileKey) -> EpochId {
+        let roster = self.roster.get_roster();
+        roster.epochs.get_newest_id(roster.get_directory_shard(file_key.directory))
+    }
+
+    fn encode_tagged_key(&self, tag: u8, file_key: FileKey, version: Version) -> Vec<u8> {
+        [&[tag][..], &self.get_epoch(file_key).0.to_be_bytes(), &encode_key(file_key, version)].concat()
+    }
+
+    fn encode_summary_key(&self, range: PartRange) -> Vec<u8> {
+        [self.encode_tagged_key(SUMMARY_TAG, range.file_key, range.last_version), range.after.to_be_bytes().into()]
+            .concat()
+    }
+
+    /// Deletes the stored parts and links of `file_key`, and returns those parts.
+    pub fn forget_past_parts(&self, file_key: FileKey, batch: &mut WriteBatch) -> Vec<Entry> {
+        let (database, prefix) = (&self.environment.database, Vec::from(file_key.to_bytes()));
+        database
+            .iterate_prefix::<Version>(PART_LINKS, prefix.clone())
+            .for_each(|(key, _)| batch.delete(PART_LINKS, key));
+        let (keys, parts): (Vec<_>, _) = database.iterate_prefix::<Entry>(PAST_PARTS, prefix).unzip();
+        keys.into_iter().for_each(|key| batch.delete(PAST_PARTS, key));
+        parts
+    }
+
     pub fn store_past_part(&self, file_key: FileKey, entry: &Entry) {
         if entry.transaction.is_some() {
             self.environment.database.put_value(PAST_PARTS, encode_key(file_key, entry.version), entry);
@@ -74,13 +93,17 @@ impl Context {
         match reply {
             ClosureReply::Unknown => {}
             ClosureReply::Parts(parts) => {
-                parts.iter().for_each(|(file_key, part)| self.store_past_part(*file_key, part))
+                // Only a stored head can be undone, and takes the parts before it along.
+                let has_head = |(file_key, part): &&(FileKey, Entry)| {
+                    self.heads.get_head(LogId::File(*file_key)).is_some_and(|head| head.get_version() >= part.version)
+                };
+                parts.iter().filter(has_head).for_each(|(file_key, part)| self.store_past_part(*file_key, part));
             }
             ClosureReply::Summary(dependencies) => {
                 let mut batch = WriteBatch::default();
-                batch.put(SUMMARIES, encode_summary_key(range), dependencies);
+                batch.put(SUMMARIES, self.encode_summary_key(range), dependencies);
                 for Dependency { file_key, version, .. } in dependencies {
-                    batch.put(SUMMARIES, encode_member_key(*file_key, *version), &range);
+                    batch.put(SUMMARIES, self.encode_tagged_key(MEMBER_TAG, *file_key, *version), &range);
                 }
                 self.environment.database.write(batch);
             }
@@ -90,7 +113,8 @@ impl Context {
     /// Returns a range whose summary includes `version` of `file_key`, and so all that this version depends on.
     pub fn find_summarized_range(&self, file_key: FileKey, version: Version) -> Option<PartRange> {
         let database = &self.environment.database;
-        let [first, last] = [version, Version::MAX].map(|version| encode_member_key(file_key, version));
+        let [first, last] =
+            [version, Version::MAX].map(|version| self.encode_tagged_key(MEMBER_TAG, file_key, version));
         let (_, value) = database.scan(SUMMARIES, Bound::Included(&first), Bound::Included(&last), 1).pop()?;
         Some(database.decode_value(&value))
             .filter(|range: &PartRange| range.file_key != file_key || range.after < version)
@@ -101,7 +125,7 @@ impl Context {
     }
 
     pub fn read_summary(&self, range: PartRange) -> Vec<Dependency> {
-        self.environment.database.get_value(SUMMARIES, &encode_summary_key(range)).unwrap_or_default()
+        self.environment.database.get_value(SUMMARIES, &self.encode_summary_key(range)).unwrap_or_default()
     }
 
     /// Stores the newest parts of `range` from the acceptors' history. After a failure they stay missing.

@@ -24,6 +24,9 @@ use crate::namespace::{FileVersion, Namespace, PendingWrite};
 
 /// The shortest mean delay before an aborted transaction runs again.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// In a larger transaction each secondary names only the primary, so that the records grow linearly. Up to this size,
+/// a reader finds all parts from any one in a single lookup.
+const MAX_FULLY_LINKED_PARTS: usize = 6;
 /// Up to this many intents are committed at once, beside their content.
 const MAX_UNPACED_INTENT_COUNT: usize = 12;
 /// How long each batch of a larger transaction's intents should take.
@@ -170,7 +173,8 @@ impl Namespace {
         let (mut parts, saved_ns) = (Vec::new(), Some(self.environment.runtime.get_wall_time_ns()));
         for ((write, base), new_version) in writes.iter().zip(states).zip(new_versions) {
             let others = states.iter().filter(|other| other.file_key != base.file_key && !other.file_key.is_internal());
-            let other_parts = others.map(|other| (other.file_key, other.get_version() + 1)).collect();
+            let link_count = if parts.is_empty() || states.len() <= MAX_FULLY_LINKED_PARTS { states.len() } else { 1 };
+            let other_parts = others.take(link_count).map(|other| (other.file_key, other.get_version() + 1)).collect();
             parts.push(Part {
                 write,
                 base,
@@ -204,7 +208,7 @@ impl Namespace {
 
     /// Commits the intents of `parts`.
     ///
-    /// Each names all other parts, so those of a large file set would queue on a slow uplink for longer than a commit
+    /// Those of a large file set would queue on a slow uplink for longer than a commit
     /// may take. They follow the content, in batches whose length adapts to the link.
     async fn commit_intents(&self, mut parts: &[Part<'_>], primary: &LogState) -> Result<Vec<Committed>, AttemptError> {
         let (mut intents, mut batch_length) = (Vec::new(), parts.len() as f64);

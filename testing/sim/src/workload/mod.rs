@@ -92,6 +92,7 @@ impl Client {
             Operation::Pin => return self.change_pin().await,
             Operation::Watch => return self.watch_events().await,
             Operation::WatchPrefix => return self.watch_prefix().await,
+            Operation::SaveLargeFileSet => return self.save_large_file_set().await,
             Operation::RenameRepeatedly => return self.rename_repeatedly().await,
         };
         let _ = self.submit_write(write).await;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::ids::{DirectoryId, FileKey};
 use meshdrive_core::path::{DrivePath, derive_file_key};
@@ -70,6 +70,13 @@ impl Client {
             1 => _ = (directory_move.await, self.submit_write(write).await),
             _ => _ = (self.submit_write(write).await, directory_move.await),
         }
+    }
+
+    /// Saves so many files together that the secondaries name only their primary.
+    pub(super) async fn save_large_file_set(&self) {
+        let paths = self.cluster.world.generate_sample(&[&RENAMED_FILES[..], &["t/6", "u/2"]].concat(), 7);
+        let targets = join_all(paths.iter().map(|path| self.read_target(path))).await;
+        _ = self.submit_write(Write::FileSet(targets)).await;
     }
 
     /// Moves one file through several names, and sometimes changes it in between.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::environment::{MonotonicTime, Table};
+use meshdrive_core::environment::{MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, Version};
 use meshdrive_core::interface::Consistency;
 use meshdrive_core::path::MAX_PATH_BYTES;
@@ -47,6 +47,11 @@ struct Publication {
     version: Version,
     boot_id: BootId,
     added_watcher_count: u64,
+}
+
+/// Makes the versions of `file_key` become events again.
+pub(crate) fn forget_publication(file_key: FileKey, batch: &mut WriteBatch) {
+    batch.delete(PUBLICATIONS, file_key.to_bytes());
 }
 
 /// The unpublished versions of one file.

@@ -171,7 +171,7 @@ impl PublishedView {
         let minimums = BTreeMap::from_iter(file_keys.iter().zip(&rows).filter_map(find_minimum));
         if !minimums.is_empty() {
             if !read.is_offline() || context.has_live_server() {
-                self.fetch_heads(&minimums, step).await.into_iter().for_each(|lost| self.drop_minimum(lost));
+                self.fetch_heads(&minimums, step).await.into_iter().for_each(|(lost_key, _)| self.clear_log(lost_key));
             }
             heads = file_keys.iter().map(read_head).collect();
             rows = file_keys.iter().map(|&file_key| self.read_row(file_key)).collect();
@@ -231,20 +231,9 @@ impl PublishedView {
         }
     }
 
-    /// Drops the minimum of `file_key` if that is the lost `version`.
-    fn drop_minimum(&self, (file_key, version): (FileKey, Version)) {
-        let (_guard, mut batch) = (self.snapshots.lock(), Default::default());
-        let is_lost = |log: &LogView| log.minimum.is_some_and(|minimum| minimum.version == version);
-        let Some(log) = self.read_row(file_key).filter(is_lost) else { return };
-        let head = self.context.heads.get_head(LogId::File(file_key));
-        let head = head.as_deref().map(|head| &**head);
-        self.write_log(
-            file_key,
-            LogView { minimum: None, basis: Some(Basis::Unknown), ..log },
-            (head, head),
-            &mut batch,
-        );
-        self.context.environment.database.write(batch);
+    /// Fetches the head with `version` of `file_key`, which is known to have taken effect. Returns whether it is lost.
+    pub async fn fetch_head(&self, file_key: FileKey, version: Version, read: Read) -> bool {
+        !self.fetch_heads(&[(file_key, version)].into(), read.limit_wait(&self.context.environment)).await.is_empty()
     }
 
     /// Returns the held logs of `directory` after `after` and up to `end`, except those that are deleted and not stored.

@@ -15,6 +15,7 @@ use event_listener::Event;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Table, WriteBatch};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{BootId, FileKey, Version};
 use meshdrive_core::record::{LogId, Record};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ const MAX_EAGER_STEPS: usize = 1024;
 struct Minimum {
     version: Version,
     is_tombstone: bool,
+    /// In a later epoch the version may be undone. Every server then has what remains of it.
+    epoch: EpochId,
 }
 
 /// What the published entry of a held log proves. It is the [`Coverage`] of the log when it became held.
@@ -59,6 +62,8 @@ struct LogView {
 }
 
 impl LogView {
+    const UNKNOWN: Self = Self { entry: None, minimum: None, basis: Some(Basis::Unknown) };
+
     fn get_version(&self) -> Version {
         self.entry.as_ref().map(|entry| entry.version).or(self.minimum.map(|minimum| minimum.version)).unwrap_or(0)
     }
@@ -100,7 +105,24 @@ impl PublishedView {
     }
 
     fn read_row(&self, file_key: FileKey) -> Option<LogView> {
-        self.context.environment.database.get_value(HELD_LOGS, &file_key.to_bytes())
+        let log: LogView = self.context.environment.database.get_value(HELD_LOGS, &file_key.to_bytes())?;
+        let is_outdated = log.minimum.is_some_and(|minimum| minimum.epoch != self.context.get_epoch(file_key));
+        Some(if is_outdated { LogView::UNKNOWN } else { log })
+    }
+
+    /// Returns the published entry of `file_key` if that log is held.
+    pub fn get_held_entry(&self, file_key: FileKey) -> Option<Entry> {
+        self.read_row(file_key)?.entry
+    }
+
+    /// Ends the snapshots of the directory of `file_key`, and keeps of that log only what its head proves by itself.
+    pub fn clear_log(&self, file_key: FileKey) {
+        let (mut snapshots, mut batch) = (self.snapshots.lock(), WriteBatch::default());
+        snapshots.end_snapshots(file_key.directory);
+        let head = self.context.heads.get_head(LogId::File(file_key));
+        let head = head.as_deref().map(|head| &**head);
+        self.write_log(file_key, LogView::UNKNOWN, (head, head), &mut batch);
+        self.context.environment.database.write(batch);
     }
 
     /// `head` must have been read before this call, so that it is published if the log has no row.
@@ -208,7 +230,13 @@ impl PublishedView {
             match closure.entries.get(&file_key) {
                 Some(entry) => log.raise_entry(entry),
                 None if head.is_some() => return None,
-                None => log.minimum = Some(Minimum { version, is_tombstone: closure.is_tombstone(file_key) }),
+                None => {
+                    log.minimum = Some(Minimum {
+                        version,
+                        is_tombstone: closure.is_tombstone(file_key),
+                        epoch: self.context.get_epoch(file_key),
+                    })
+                }
             }
             if self.write_log(file_key, log, (head, head), &mut batch) {
                 held_keys.push(file_key);

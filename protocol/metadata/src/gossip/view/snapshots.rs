@@ -101,6 +101,12 @@ impl Snapshots {
         self.directories.get(&directory).filter(|changes| (changes.oldest_id..=changes.newest_id).contains(&id))
     }
 
+    pub fn end_snapshots(&mut self, directory: DirectoryId) {
+        if let Some(changes) = self.directories.get_mut(&directory) {
+            (changes.oldest_id, changes.is_unchanged) = (changes.newest_id + 1, false);
+        }
+    }
+
     fn drop_expired(&mut self, now: MonotonicTime) {
         self.directories.retain(|_, directory| directory.reader_count > 0 || directory.expiry_time > now);
         let idle = self.directories.iter().filter(|(_, directory)| directory.reader_count == 0);

@@ -66,6 +66,7 @@ impl VisibilityFilter {
             && let Some(part) = self.read_part(file_key, part_version).filter(|part| part.kind == EntryKind::File)
             && let [(source, version)] = Vec::from_iter(iterate_other_parts(&part))[..]
             && let Some(tombstone) = self.read_part(source, version).filter(is_move_source)
+            && iterate_other_parts(&tombstone).count() == 1
         {
             names.push((source, version));
             (file_key, part_version) = (source, tombstone.previous_part_version);

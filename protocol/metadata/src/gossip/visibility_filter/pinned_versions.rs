@@ -4,7 +4,7 @@
 //! servers would have no readable version. So the pinned one stays a last resort until a client gets newer content.
 
 use meshdrive_core::entry::{Entry, EntryKind};
-use meshdrive_core::environment::Table;
+use meshdrive_core::environment::{Table, WriteBatch};
 use meshdrive_core::ids::{FileKey, Version};
 use serde::{Deserialize, Serialize};
 
@@ -141,9 +141,16 @@ impl VisibilityFilter {
 
     pub fn record_unpinned(&self, file_key: FileKey) {
         let _guard = self.pinned_lock.lock();
-        self.context.environment.database.delete_value(PINNED_VERSIONS, file_key.to_bytes());
+        let mut batch = WriteBatch::default();
+        self.forget_pinned_version(file_key, &mut batch);
+        self.context.environment.database.write(batch);
+    }
+
+    pub(super) fn forget_pinned_version(&self, file_key: FileKey, batch: &mut WriteBatch) {
+        batch.delete(PINNED_VERSIONS, file_key.to_bytes());
+        batch.delete(DELIVERED_PART_VERSIONS, file_key.to_bytes());
         for mark in [MoveMark::Departure, MoveMark::Shown] {
-            self.context.environment.database.delete_value(PINNED_VERSIONS, build_mark_key(file_key, mark));
+            batch.delete(PINNED_VERSIONS, build_mark_key(file_key, mark));
         }
     }
 
@@ -169,6 +176,11 @@ impl MetadataReader {
     /// Returns the pinned version of `file_key`, if a read with `policy` may get it in place of a newer one.
     pub fn find_permitted_pinned_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Option<Entry> {
         self.visibility_filter.find_permitted_pinned_entry(file_key, Read::begin(&self.context.environment, policy))
+    }
+
+    /// Returns the versions that the transaction of `entry` adds to other logs, as far as this peer stores its primary.
+    pub fn list_other_parts(&self, file_key: FileKey, entry: &Entry) -> Vec<(FileKey, Version)> {
+        self.visibility_filter.list_other_parts(file_key, entry)
     }
 
     /// Returns the entry at the read watermark of `file_key`, if it is known.

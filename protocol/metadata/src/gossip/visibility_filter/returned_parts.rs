@@ -10,6 +10,7 @@ use meshdrive_core::record::LogId;
 use super::VisibilityFilter;
 use super::watermarks::ReadWatermark;
 use crate::gossip::messages::Coverage;
+use crate::gossip::policy::Read;
 use crate::gossip::view::{get_highest_version, iterate_other_parts};
 
 /// Maps a file key to the version up to which all of its transactions have raised the read watermarks of their parts.
@@ -95,12 +96,29 @@ impl VisibilityFilter {
         let is_published = self.view.includes(file_key, &entry);
         let parts = match is_published {
             true => self.list_unreturned_versions([(file_key, &entry)]),
-            // A recovery may have lost a part, which then never arrives.
-            false if self.context.roster.get_roster().predates_lossy_recovery(&entry) => BTreeMap::new(),
             false => iterate_other_parts(&entry).collect(),
         };
         self.raise_watermarks((file_key, &entry), self.is_version_confirmed(file_key, version), &parts);
         (!is_published).then_some(entry)
+    }
+
+    /// Fetches the version at the read watermark of `file_key` if a reply has named it, and no head has. It drops a read
+    /// watermark whose version is lost.
+    pub async fn fetch_acknowledged_head(&self, file_key: FileKey, read: Read) {
+        let ReadWatermark { version, entry, .. } = self.watermarks.get_watermark(file_key);
+        let is_missing = version > 0 && entry.is_none() && self.view.intents.read_entry(file_key, version).is_none();
+        if is_missing && !read.is_offline() && self.view.fetch_head(file_key, version, read).await {
+            let mut batch = WriteBatch::default();
+            self.watermarks.forget_watermark(file_key, &mut batch);
+            self.context.environment.database.write(batch);
+        }
+    }
+
+    /// Deletes all that says which versions of `file_key` this peer has returned or pinned.
+    pub fn forget_log(&self, file_key: FileKey, batch: &mut WriteBatch) {
+        self.watermarks.forget_watermark(file_key, batch);
+        self.forget_pinned_version(file_key, batch);
+        batch.delete(RETURNED_PART_VERSIONS, file_key.to_bytes());
     }
 
     /// Returns whether `version` is provably at least everything that this peer showed before its start.

@@ -74,6 +74,10 @@ impl ReadWatermarks {
         }
     }
 
+    pub fn forget_watermark(&self, file_key: FileKey, batch: &mut WriteBatch) {
+        batch.delete(WATERMARKS, file_key.to_bytes());
+    }
+
     /// Makes the next [`Self::sync_watermarks`] cover what has been written so far.
     pub fn require_sync(&self) {
         self.write_count.fetch_add(1, Ordering::SeqCst);
