@@ -24,6 +24,7 @@ mod serve;
 mod setup;
 mod status;
 mod sync;
+mod undone;
 mod web;
 
 use std::io::{self, Write};
@@ -156,6 +157,8 @@ pub enum ClientCommand {
     Site(administration::SiteCommand),
     /// Show or change the drive's retention period and repair delay
     Settings(administration::SettingsArguments),
+    /// List what a restore from backups has undone and is not repeated yet
+    Undone(undone::UndoneArguments),
     /// List joins, removals and other administrative changes
     Audit,
     /// Make earlier versions of a file unreadable for good (admins only)
@@ -228,6 +231,7 @@ async fn run_client_command(command: ClientCommand, session: &Session) -> Result
         ClientCommand::Ticket(command) => administration::run_ticket_command(session, command).await,
         ClientCommand::Site(command) => administration::run_site_command(session, command).await,
         ClientCommand::Settings(arguments) => administration::show_or_change_settings(session, arguments).await,
+        ClientCommand::Undone(arguments) => undone::list_or_dismiss(session, arguments).await,
         ClientCommand::Audit => administration::list_audit_events(session).await,
         ClientCommand::Purge(arguments) => purge::purge_versions(session, arguments).await,
         ClientCommand::Member(command) => membership::run_member_command(session, command).await,

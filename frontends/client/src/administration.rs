@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
     KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RemovalRequest, Role, SettingsChange,
-    SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
+    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -99,6 +99,19 @@ impl Administration for HttpDrive {
         timeout: Duration,
     ) -> DriveResult<DirectoryPage> {
         Call::for_path(self, Method::GET, "replicas", path).with_page(page).with_timeout(timeout).receive_json().await
+    }
+
+    async fn list_undone(&self) -> DriveResult<UndoneList> {
+        Call::new(self, Method::GET, "/v1/undone").receive_json().await
+    }
+
+    async fn dismiss_undone_saves(&self) -> DriveResult<()> {
+        Call::new(self, Method::DELETE, "/v1/undone/saves").receive_json::<EmptyReply>().await.map(drop)
+    }
+
+    async fn dismiss_undone_changes(&self, timeout: Duration) -> DriveResult<()> {
+        let call = Call::new(self, Method::DELETE, "/v1/undone/changes").with_timeout(timeout);
+        call.receive_json::<EmptyReply>().await.map(drop)
     }
 
     async fn get_settings(&self) -> DriveResult<DriveSettings> {

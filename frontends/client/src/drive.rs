@@ -12,7 +12,7 @@ use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Attributes, Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileKind,
     FileReader, FileSetPart, HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions,
-    VersionInfo, WriteMode, WriteOptions,
+    VersionInfo, VersionRef, VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use reqwest::Method;
@@ -23,7 +23,7 @@ use crate::reader::HttpFileReader;
 use crate::request_body::{encode_edit, encode_file_set};
 use crate::wire::{
     ERROR_EVENT, EmptyReply, EventQuery, FileLocation, LeaseQuery, LeaseState, PatchQuery, PinList, ProblemDetails,
-    VersionList, VersionQuery,
+    VersionList, VersionQuery, VersionStatusReply,
 };
 
 #[async_trait]
@@ -145,6 +145,11 @@ impl Drive for HttpDrive {
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
         let call = Call::new(self, Method::GET, &format!("/v1/locations/{file_id}"));
         Ok(call.with_timeout(timeout).receive_json::<FileLocation>().await?.directory)
+    }
+
+    async fn get_version_status(&self, version: VersionRef, timeout: Duration) -> DriveResult<VersionStatus> {
+        let call = Call::new(self, Method::GET, "/v1/version-status").with_query(&version);
+        Ok(call.with_timeout(timeout).receive_json::<VersionStatusReply>().await?.status)
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
     KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, PurgeReport, RecoveryRequest, RemovalRequest, Role,
-    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, WriteOptions,
+    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -95,6 +95,19 @@ impl Administration for Node {
         timeout: Duration,
     ) -> DriveResult<DirectoryPage> {
         self.explain_result(self.list_by_replicas(path, page, timeout).await, REQUEST_OUTCOME)
+    }
+
+    async fn list_undone(&self) -> DriveResult<UndoneList> {
+        Ok(UndoneList { saves: self.resaver.list_saves().await, changes: self.membership.list_undone_changes() })
+    }
+
+    async fn dismiss_undone_saves(&self) -> DriveResult<()> {
+        self.resaver.dismiss_saves();
+        Ok(self.environment.database.sync().await?)
+    }
+
+    async fn dismiss_undone_changes(&self, timeout: Duration) -> DriveResult<()> {
+        self.explain_result(self.membership.dismiss_undone_changes(timeout).await, REQUEST_OUTCOME)
     }
 
     async fn get_settings(&self) -> DriveResult<DriveSettings> {

@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode,
-    WriteOptions,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, VersionRef,
+    VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -97,6 +97,10 @@ impl Drive for Node {
 
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
         self.explain_result(self.services.locate_file(file_id, timeout).await, READ_OUTCOME)
+    }
+
+    async fn get_version_status(&self, version: VersionRef, timeout: Duration) -> DriveResult<VersionStatus> {
+        self.explain_result(self.services.get_version_status(version, timeout).await, READ_OUTCOME)
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {

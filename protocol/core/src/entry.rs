@@ -12,6 +12,7 @@ use crate::content::Content;
 use crate::encryption::{DecryptionError, SecretKey};
 use crate::ids::{DirectoryId, DriveId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, TransactionId, Version};
 use crate::interface::BaseKind;
+use crate::lineage::Lineage;
 
 /// What a path is in one version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +183,9 @@ pub struct Manifest {
     /// Present if this file is a conflict copy.
     #[serde(skip)]
     pub conflict: Option<Box<Conflict>>,
+    /// The history epoch, and the versions of other epochs that this one descends from.
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 /// An optional field of a [`Manifest`]. The list of those that are present is sealed after the other fields.
@@ -193,6 +197,7 @@ enum OptionalField {
     Base(BaseKind),
     ReplacedAuthor(PeerId),
     Conflict(Box<Conflict>),
+    Lineage(Lineage),
 }
 
 /// A [`Manifest`] encrypted under one version of the drive key, and bound to its file key and version.
@@ -226,6 +231,7 @@ impl Manifest {
             self.base.map(OptionalField::Base),
             self.replaced_author.map(OptionalField::ReplacedAuthor),
             self.conflict.clone().map(OptionalField::Conflict),
+            (self.lineage != Lineage::default()).then(|| OptionalField::Lineage(self.lineage.clone())),
         ];
         let mut bytes = encode(&Vec::from_iter(fields.into_iter().flatten()));
         bytes.extend((bytes.len() == size_of::<RequestFingerprint>()).then_some(0));
@@ -244,6 +250,7 @@ impl Manifest {
                 OptionalField::Base(base) => self.base = Some(base),
                 OptionalField::ReplacedAuthor(author) => self.replaced_author = Some(author),
                 OptionalField::Conflict(conflict) => self.conflict = Some(conflict),
+                OptionalField::Lineage(lineage) => self.lineage = lineage,
             }
         }
         Ok(self)

@@ -20,6 +20,7 @@ pub mod epoch;
 pub mod hedging;
 pub mod ids;
 pub mod interface;
+pub mod lineage;
 pub mod liveness;
 pub mod path;
 pub mod record;

@@ -7,6 +7,7 @@ mod operations;
 mod pins;
 mod purging;
 mod reading;
+mod resaving;
 mod saving;
 mod task;
 
@@ -26,6 +27,8 @@ use meshdrive_roster::RosterStore;
 use meshdrive_store::ChunkStore;
 
 pub use self::pins::Pins;
+use self::resaving::ResaverServices;
+pub use self::resaving::{Resaver, UNDONE_SAVES};
 pub use self::saving::FileSaver;
 use self::saving::Uploader;
 
@@ -44,7 +47,8 @@ pub struct Services {
     pub membership: Arc<Membership>,
     pub namespace: Arc<Namespace>,
     pub pins: Arc<Pins>,
-    pub saver: FileSaver,
+    pub saver: Arc<FileSaver>,
+    pub resaver: Arc<Resaver>,
 }
 
 impl Services {
@@ -100,14 +104,28 @@ impl Services {
             store.clone(),
         );
         let namespace = namespace.with_retainer(pins.clone());
-        let saver = FileSaver::start(
+        let saver = Arc::new(FileSaver::start(
             consensus.clone(),
             environment.clone(),
             liveness.clone(),
             namespace.clone(),
             roster.clone(),
             uploader,
-        );
+        ));
+        let resaver = Resaver::start(ResaverServices {
+            environment: &environment,
+            roster: &roster,
+            heads: &heads,
+            store: &store,
+            block_service: &block_service,
+            metadata_reader: &metadata_reader,
+            namespace: &namespace,
+            repair: &repair,
+            membership: &membership,
+            liveness: liveness.clone(),
+            pins: &pins,
+            saver: &saver,
+        });
         Self {
             environment,
             store,
@@ -122,6 +140,7 @@ impl Services {
             namespace,
             pins,
             saver,
+            resaver,
         }
     }
 }

@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt};
 use meshdrive_core::ids::FileKey;
 use meshdrive_core::interface::{
     Body, DirectoryPage, Drive, DriveError, DriveResult, DriveSpace, DriveStream, FileId, FileReader, FileSetPart,
-    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode,
-    WriteOptions,
+    HistoryPage, LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, VersionRef,
+    VersionStatus, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::namespace::BaseRule;
@@ -135,6 +135,10 @@ impl Drive for Services {
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath> {
         let result = self.namespace.locate_file(file_id, timeout).await;
         self.finish_reply(result.inspect(|directory| _ = self.pins.record_observation(directory))).await
+    }
+
+    async fn get_version_status(&self, version: VersionRef, timeout: Duration) -> DriveResult<VersionStatus> {
+        self.resaver.get_version_status(version, timeout).await
     }
 
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant> {

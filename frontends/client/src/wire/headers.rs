@@ -132,7 +132,7 @@ impl WriteHeaders {
             base,
             conflict,
         } = self;
-        let attributes = Attributes { modified_ns, mode, symlink, base, conflict };
+        let attributes = Attributes { modified_ns, mode, symlink, base, conflict, original: None };
         let releases_lease = releases_lease.unwrap_or(false);
         WriteOptions {
             base_etag,
@@ -152,7 +152,7 @@ impl From<WriteOptions> for WriteHeaders {
     fn from(options: WriteOptions) -> Self {
         let WriteOptions { base_etag, lease_epoch, releases_lease, parent_id, idempotency_key, attributes, .. } =
             options;
-        let Attributes { modified_ns, mode, symlink, base, conflict } = attributes;
+        let Attributes { modified_ns, mode, symlink, base, conflict, .. } = attributes;
         let releases_lease = releases_lease.then_some(true);
         Self {
             base_etag,

@@ -4,8 +4,10 @@ mod headers;
 mod messages;
 mod path;
 mod problem;
+mod version_status;
 
 pub use headers::*;
 pub use messages::*;
 pub use path::*;
 pub use problem::*;
+pub use version_status::*;

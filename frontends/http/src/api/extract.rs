@@ -9,7 +9,7 @@ use axum::http::{Method, StatusCode, header};
 use futures::StreamExt;
 use meshdrive_client::wire::{PageQuery, ReadQuery, TimeoutQuery, WriteHeaders, decode_path, parse_header};
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, PageRequest, ReadOptions, WriteOptions,
+    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, PageRequest, ReadOptions, VersionRef, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use serde::de::DeserializeOwned;
@@ -108,6 +108,12 @@ impl FromHead for WriteOptions {
         }
         let options = WriteHeaders::decode(&head.headers)?.into_options(Duration::from_head(head)?);
         Ok(Self { must_create: condition.is_some(), ..options })
+    }
+}
+
+impl FromHead for VersionRef {
+    fn from_head(head: &Parts) -> DriveResult<Self> {
+        parse_query(head)
     }
 }
 

@@ -4,7 +4,7 @@ use axum::extract::Query;
 use axum::http::{Method, Uri};
 
 /// Any method is permitted at and below these paths.
-const FILE_ROUTES: [&str; 16] = [
+const FILE_ROUTES: [&str; 17] = [
     "/dav",
     "/web",
     "/v1/changes",
@@ -21,9 +21,10 @@ const FILE_ROUTES: [&str; 16] = [
     "/v1/moves",
     "/v1/restores",
     "/v1/trees",
+    "/v1/version-status",
 ];
 /// Only `GET` and `HEAD` are permitted. The page, the command line and a monitor need them.
-const STATUS_ROUTES: [&str; 10] = [
+const STATUS_ROUTES: [&str; 11] = [
     "/metrics",
     "/v1/drive",
     "/v1/members",
@@ -34,6 +35,7 @@ const STATUS_ROUTES: [&str; 10] = [
     "/v1/space",
     "/v1/status",
     "/v1/syncs",
+    "/v1/undone",
 ];
 
 /// Returns whether the holder of the files token may send `method` to `uri`.

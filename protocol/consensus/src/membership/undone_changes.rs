@@ -28,6 +28,8 @@ use crate::membership::service::{BACKGROUND_TIMEOUT, Membership};
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(10));
 /// The pauses between the polls of an admin's laptop, after its start and after each change of the roster.
 const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(300));
+/// More than a server keeps.
+const MAX_POLLED_COUNT: usize = 1024;
 /// A branch can have several key rotations of 1 MB, and the slowest uplink.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -40,8 +42,8 @@ struct BranchComparison(Vec<BranchId>);
 struct BranchDifference {
     /// The branches that the server lacks.
     unknown_ids: Vec<BranchId>,
-    /// One branch that the sender lacks, if it is an admin's peer.
-    records: Option<Vec<Arc<CertifiedRecord>>>,
+    /// One branch that the sender lacks.
+    branch: Option<(BranchId, Vec<Arc<CertifiedRecord>>)>,
 }
 
 impl Request for BranchComparison {
@@ -60,11 +62,13 @@ impl Request for BranchReport {
 
 impl Membership {
     pub(crate) fn serve_undone_branches(self: &Arc<Self>) {
-        self.environment.serve(self, async |this: Arc<Self>, sender, BranchComparison(mut ids)| {
-            let is_admin = meshdrive_roster::check_admin(&this.roster.get_roster(), sender).is_ok();
-            let own_id = this.roster.list_undone_branches().into_iter().find(|id| is_admin && !ids.contains(id));
+        self.environment.serve(self, async |this: Arc<Self>, _, BranchComparison(mut ids)| {
+            let own_id = this.roster.list_undone_branches().into_iter().find(|id| !ids.contains(id));
             ids.retain(|&id| this.roster.get_undone_branch(id).is_none());
-            BranchDifference { unknown_ids: ids, records: own_id.and_then(|id| this.roster.get_undone_branch(id)) }
+            BranchDifference {
+                unknown_ids: ids,
+                branch: own_id.and_then(|id| Some((id, this.roster.get_undone_branch(id)?))),
+            }
         });
         self.environment
             .serve(self, async |this: Arc<Self>, _, BranchReport(records)| this.add_reported_branch(records));
@@ -72,7 +76,9 @@ impl Membership {
 
     fn add_reported_branch(&self, records: Vec<Arc<CertifiedRecord>>) -> bool {
         let result = self.roster.add_undone_branch(records);
-        self.undone_branch_requests.notify_one();
+        if result.is_ok() {
+            self.undone_branch_requests.notify_one();
+        }
         result.inspect_err(|error| tracing::debug!(%error, "refused an undone roster branch")).is_ok()
     }
 
@@ -86,7 +92,7 @@ impl Membership {
             // A restore begins an epoch, so a drive without one has nothing undone.
             let is_polling = is_admin && is_laptop && roster.epochs != Default::default();
             if is_polling {
-                self.poll_branches(&roster).await;
+                _ = self.poll_branches(&roster).await;
             }
             futures::join!(self.report_branches(&roster, &mut informed_servers), async {
                 if is_admin {
@@ -110,14 +116,33 @@ impl Membership {
         }
     }
 
-    async fn poll_branches(&self, roster: &Roster) {
+    /// Takes the branches that the nearest live server has and this peer lacks.
+    async fn poll_branches(&self, roster: &Roster) -> DriveResult<()> {
         let servers = roster.iterate_servers().filter(|server| self.liveness.is_live(server.id));
-        let Some(server) = servers.min_by_key(|server| self.roster.estimate_round_trip_time(server.id)) else { return };
-        let request = BranchComparison(self.roster.list_undone_branches());
-        let reply = self.environment.call_while_live(&*self.liveness, server.id, &request, TRANSFER_TIMEOUT).await;
-        if let Ok(BranchDifference { records: Some(records), .. }) = reply {
-            _ = self.roster.add_undone_branch(records);
+        let server = servers.min_by_key(|server| self.roster.estimate_round_trip_time(server.id));
+        let server = server.ok_or_else(|| DriveError::Unavailable("no server is reachable".to_owned()))?.id;
+        let mut ids = self.roster.list_undone_branches();
+        while server != self.environment.peer_id && ids.len() < MAX_POLLED_COUNT {
+            let request = BranchComparison(ids.clone());
+            let reply = self.environment.call_while_live(&*self.liveness, server, &request, TRANSFER_TIMEOUT).await;
+            let reply = reply.map_err(|error| DriveError::Unavailable(error.to_string()))?;
+            let Some((id, records)) = reply.branch else { break };
+            ids.push(id);
+            self.add_reported_branch(records);
         }
+        Ok(())
+    }
+
+    /// Learns of the undone changes that a server knows of, and of those that have been repeated.
+    pub async fn refresh_undone_changes(&self, timeout: Duration) -> DriveResult<()> {
+        // The first read lets this peer verify the branches. The second has each change that the server has ceased to report.
+        let read_roster = async || {
+            let latest = self.consensus.reader.read_latest(LogId::Roster, timeout).await;
+            latest.map(drop).map_err(|error| DriveError::Unavailable(error.to_string()))
+        };
+        read_roster().await?;
+        self.poll_branches(&self.roster.get_roster()).await?;
+        read_roster().await
     }
 
     /// Gives each live server the branches that `informed_servers` does not list for its current start.

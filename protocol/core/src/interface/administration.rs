@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::interface::{
     AuditPage, DirectoryPage, DriveError, DriveResult, DriveSettings, PageRequest, PurgeReport, SettingsChange,
-    SiteConnectivity, SyncStatus, TicketInfo, WriteOptions,
+    SiteConnectivity, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use crate::path::DrivePath;
 pub use crate::roster::{LinkClass, PeerKind, Role};
@@ -48,6 +48,12 @@ pub trait Administration: Send + Sync {
     /// One that is not keeps its version if this peer has it in its cache.
     async fn list_replicas(&self, path: &DrivePath, page: PageRequest, timeout: Duration)
     -> DriveResult<DirectoryPage>;
+    /// Returns what this peer knows a restore to have undone, and is not repeated yet.
+    async fn list_undone(&self) -> DriveResult<UndoneList>;
+    /// Forgets the undone saves that this peer has failed to save again. It needs no role.
+    async fn dismiss_undone_saves(&self) -> DriveResult<()>;
+    /// Declares that the undone changes which this peer knows of need no repetition.
+    async fn dismiss_undone_changes(&self, timeout: Duration) -> DriveResult<()>;
     /// Returns the drive's settings.
     async fn get_settings(&self) -> DriveResult<DriveSettings>;
     /// Changes the settings of the drive, a site or a peer.

@@ -11,7 +11,8 @@ use futures::stream::BoxStream;
 use crate::ids::FileKey;
 use crate::interface::{
     Body, Consistency, DirectoryPage, DriveError, DriveResult, DriveSpace, FileId, FileSetPart, HistoryPage,
-    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, WriteMode, WriteOptions,
+    LeaseGrant, LeaseHolder, MoveRequest, PageRequest, PinStatus, ReadOptions, VersionInfo, VersionRef, VersionStatus,
+    WriteMode, WriteOptions,
 };
 use crate::path::DrivePath;
 
@@ -105,6 +106,11 @@ pub trait Drive: Send + Sync {
 
     /// Asks a quorum for the path that the directory of `file_id` has now. That file need not have a version.
     async fn locate_file(&self, file_id: FileId, timeout: Duration) -> DriveResult<DrivePath>;
+
+    /// Returns whether the drive has `version`, which a restore from backups or a recovery may have undone.
+    ///
+    /// It asks a quorum unless this peer has that version or a descendant.
+    async fn get_version_status(&self, version: VersionRef, timeout: Duration) -> DriveResult<VersionStatus>;
 
     /// Acquires the write lease of `path` for `ttl`, also where no file exists yet.
     async fn acquire_lease(&self, path: &DrivePath, ttl: Duration, options: WriteOptions) -> DriveResult<LeaseGrant>;

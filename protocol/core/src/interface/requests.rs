@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use crate::conflicts::Conflict;
 use crate::ids::{DirectoryId, FileKey};
 use crate::interface::{DriveStream, Etag, FileId};
+use crate::lineage::Lineage;
 use crate::path::DrivePath;
 
 /// The longest wait without progress, unless a call names its own.
@@ -135,6 +136,9 @@ pub struct Attributes {
     /// Marks the file as a conflict copy. Default: the mark of the base version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conflict: Option<Box<Conflict>>,
+    /// Describes the undone version that the write saves again. Only a peer's own process can set it.
+    #[serde(skip)]
+    pub original: Option<Box<Lineage>>,
 }
 
 /// The preconditions and metadata of a write.

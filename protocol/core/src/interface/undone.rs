@@ -1,18 +1,25 @@
 //! What a restore from backups or a recovery has undone.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use crate::interface::{Etag, FileId};
+use crate::interface::{Etag, FileId, VersionInfo};
 use crate::path::DrivePath;
 
 /// Names one version of one file, on any branch of the drive's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct VersionRef {
     /// The file.
     pub file_id: FileId,
     /// The version, with the history epoch in which it was saved.
     pub etag: Etag,
+}
+
+impl From<&VersionInfo> for VersionRef {
+    fn from(info: &VersionInfo) -> Self {
+        Self { file_id: info.file_id, etag: info.etag }
+    }
 }
 
 /// Whether the drive has a version.

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
+use crate::epoch::EpochId;
 use crate::ids::{DirectoryId, FileKey, NameHash, Version};
 use crate::interface::DriveError;
+use crate::lineage::Ancestor;
 
 /// Identifies one version of a file. Its text is opaque to programs, and includes the quotes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,6 +19,7 @@ use crate::interface::DriveError;
 pub struct Etag {
     version: Version,
     salt: [u8; 8],
+    epoch: EpochId,
 }
 
 impl Etag {
@@ -27,7 +30,17 @@ impl Etag {
 
     /// Returns the etag of `version`, whose manifest's salt begins with `salt`.
     pub const fn new(version: Version, salt: [u8; 8]) -> Self {
-        Self { version, salt }
+        Self { version, salt, epoch: EpochId::INITIAL }
+    }
+
+    /// Returns this etag for a version that was saved in the history epoch `epoch`.
+    pub const fn with_epoch(self, epoch: EpochId) -> Self {
+        Self { epoch, ..self }
+    }
+
+    /// Returns the history epoch in which the version was saved. Within one, a file's higher version descends from a lower.
+    pub fn get_epoch(self) -> EpochId {
+        self.epoch
     }
 
     /// Returns the version number, or 0 for [`Self::NONE`] and [`Self::UNMATCHED`].
@@ -41,7 +54,8 @@ impl From<&str> for Etag {
     fn from(text: &str) -> Self {
         let parse_fields = || {
             let (version, salt) = text.strip_prefix('"')?.strip_suffix('"')?.split_once('-')?;
-            Some(Self::new(version.parse().ok()?, FromHex::from_hex(salt).ok()?))
+            let (salt, epoch) = salt.split_once('-').unwrap_or((salt, "0"));
+            Some(Self::new(version.parse().ok()?, FromHex::from_hex(salt).ok()?).with_epoch(epoch.parse().ok()?))
         };
         if text.is_empty() { Self::NONE } else { parse_fields().unwrap_or(Self::UNMATCHED) }
     }
@@ -57,8 +71,21 @@ impl fmt::Display for Etag {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::NONE => Ok(()),
-            Self { version, salt } => write!(formatter, "\"{version}-{}\"", hex::encode(salt)),
+            Self { version, salt, epoch: EpochId::INITIAL } => write!(formatter, "\"{version}-{}\"", hex::encode(salt)),
+            Self { version, salt, epoch } => write!(formatter, "\"{version}-{}-{epoch}\"", hex::encode(salt)),
         }
+    }
+}
+
+impl From<Etag> for Ancestor {
+    fn from(Etag { version, salt, epoch }: Etag) -> Self {
+        Self { epoch, version, salt }
+    }
+}
+
+impl From<Ancestor> for Etag {
+    fn from(Ancestor { epoch, version, salt }: Ancestor) -> Self {
+        Self { version, salt, epoch }
     }
 }
 
@@ -140,7 +167,7 @@ mod tests {
 
     #[test]
     fn identifiers_are_stored_as_their_text() {
-        for text in ["", "\"7-0123456789abcdef\""] {
+        for text in ["", "\"7-0123456789abcdef\"", "\"7-0123456789abcdef-00000000000000ff\""] {
             assert_eq!(encode(&Etag::from(text)), encode(&text));
         }
         for text in [String::new(), "0f".repeat(32)] {

@@ -65,7 +65,7 @@ pub struct Pins {
     block_service: Arc<BlockService>,
     store: Arc<ChunkStore>,
     space: PinSpace,
-    trees: Arc<PinnedTrees>,
+    pub(crate) trees: Arc<PinnedTrees>,
     previous_trees: PreviousTrees,
     /// The store's count of lost pinned objects when the last finished verification began.
     verified_lost_count: AtomicU64,

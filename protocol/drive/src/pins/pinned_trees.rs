@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::pins::previous_trees::iterate_previous_roots;
+use crate::resaving::{iterate_undone_roots, list_stored_objects};
 
 /// Maps a pin's path hash and a file key to a [`PinnedFile`].
 const PINNED_FILES: Table = Table(101);
@@ -28,7 +29,7 @@ const SWEEP_PAUSE_FACTOR: u32 = 100;
 const MAX_SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct PinnedFile {
+pub(crate) struct PinnedFile {
     pub file_key: FileKey,
     pub version: Version,
     pub size: u64,
@@ -36,9 +37,9 @@ pub(super) struct PinnedFile {
 }
 
 /// The new objects of one tree. Sweeps spare them while it exists, between their retention and the row that names the tree.
-pub(super) type SweepGuard = Arc<[ObjectId]>;
+pub(crate) type SweepGuard = Arc<[ObjectId]>;
 
-pub(super) struct PinnedTrees {
+pub(crate) struct PinnedTrees {
     database: Arc<dyn Database>,
     store: Arc<ChunkStore>,
     /// The guards that have existed since the last sweep began.
@@ -88,14 +89,20 @@ impl PinnedTrees {
         root: Option<TreeRoot>,
         known_root: Option<TreeRoot>,
     ) -> Result<SweepGuard, ContentError> {
-        let guard = SweepGuard::from(self.list_objects(root, known_root).await?);
-        self.recent_guards.lock().push(guard.clone());
-        self.request_sweep();
-        let missing = self.store.retain(Retention::Pin, &guard).await?;
+        let (guard, missing) = self.retain_objects(self.list_objects(root, known_root).await?).await?;
         match missing.first() {
             Some(id) => Err(ContentError::Unavailable(format!("object {id} is no longer on this peer"))),
             None => Ok(guard),
         }
+    }
+
+    /// Syncs `ids` and exempts them from eviction. Also returns those that are missing.
+    pub async fn retain_objects(&self, ids: Vec<ObjectId>) -> Result<(SweepGuard, Vec<ObjectId>), ContentError> {
+        let guard = SweepGuard::from(ids);
+        self.recent_guards.lock().push(guard.clone());
+        self.request_sweep();
+        let missing = self.store.retain(Retention::Pin, &guard).await?;
+        Ok((guard, missing))
     }
 
     /// Returns whether every object of `root` that is not below `known_root` is stored on this peer.
@@ -194,7 +201,7 @@ impl PinnedTrees {
         }
     }
 
-    /// Returns the objects that no pinned file names to the cache.
+    /// Returns the objects that no pinned file or undone save names to the cache.
     async fn sweep_objects(&self) -> Result<(), ContentError> {
         self.recent_guards.lock().retain(|guard| Arc::strong_count(guard) > 1);
         let mut marked = HashSet::new();
@@ -206,6 +213,10 @@ impl PinnedTrees {
         for root in iterate_previous_roots(&self.database) {
             tokio::task::consume_budget().await;
             marked.extend(self.list_objects(Some(root), None).await.unwrap_or_default());
+        }
+        // Likewise, an undone save has its row before the pin takes another version.
+        for root in iterate_undone_roots(&*self.database) {
+            marked.extend(list_stored_objects(&self.store, root).await.0);
         }
         let mut marked_guard_count = 0;
         for mut page in self.store.iterate_retained_pages(Retention::Pin, None) {

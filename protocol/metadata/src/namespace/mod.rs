@@ -30,6 +30,7 @@ mod settlement;
 mod shared_calls;
 mod stored_trees;
 mod transactions;
+mod undone_versions;
 mod versions;
 mod writes;
 

@@ -7,6 +7,7 @@ use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::content::Content;
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::entry::{Entry, EntryKind, Manifest, RequestFingerprint};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{DirectoryId, FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Signature};
 use meshdrive_core::interface::{Attributes, BaseKind, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::{DrivePath, fold_name};
@@ -52,7 +53,8 @@ pub struct FileVersion {
 impl FileVersion {
     /// Returns the etag.
     pub fn get_etag(&self) -> Etag {
-        Etag::new(self.entry.version, std::array::from_fn(|index| self.entry.manifest.salt[index]))
+        let salt = std::array::from_fn(|index| self.entry.manifest.salt[index]);
+        Etag::new(self.entry.version, salt).with_epoch(self.manifest.lineage.epoch)
     }
 
     /// Returns whether this version is a file.
@@ -82,6 +84,8 @@ pub struct LogState {
     pub current: Option<FileVersion>,
     /// The key version of the next entry.
     pub key_version: KeyVersion,
+    /// The history epoch of the next entry.
+    pub history_epoch: EpochId,
     /// The lease epoch of the next entry.
     pub lease_epoch: LeaseEpoch,
     /// The acceptors, if this is this peer's own head and the draft goes to them without a Prepare.
@@ -128,7 +132,13 @@ impl NewVersion {
         Self {
             kind: source.entry.kind,
             directory_id: source.get_directory_id().or(state.get_retained_directory_id()),
-            manifest: Manifest { name: name.to_owned(), base: None, conflict, ..source.manifest.clone() },
+            manifest: Manifest {
+                name: name.to_owned(),
+                base: None,
+                conflict,
+                lineage: Default::default(),
+                ..source.manifest.clone()
+            },
             content: PreparedContent::default(),
             saved_ns: None,
         }
@@ -144,6 +154,7 @@ impl NewVersion {
 
     pub fn with_attributes(mut self, attributes: Attributes) -> Self {
         self.manifest.base = attributes.base;
+        self.manifest.lineage = attributes.original.map(|original| *original).unwrap_or_default();
         self.manifest.conflict =
             attributes.conflict.or(self.manifest.conflict).filter(|_| self.kind == EntryKind::File);
         self.manifest.modified_ns = attributes.modified_ns.unwrap_or(self.manifest.modified_ns);
@@ -198,7 +209,10 @@ impl Namespace {
         request_fingerprint: Option<RequestFingerprint>,
     ) -> DriveResult<FileVersion> {
         let version = state.get_version() + 1;
+        let base = state.current.as_ref().filter(|base| !base.is_damaged);
+        let base = base.map(|base| (base.get_etag(), &base.manifest.lineage));
         let mut manifest = Manifest {
+            lineage: new_version.manifest.lineage.follow(state.file_key, state.history_epoch, base),
             replaced_author: state.get_content_author().filter(|_| new_version.shows_replaced_author(state)),
             size: new_version.content.size,
             content_key: new_version.content.content_key.clone(),
@@ -252,6 +266,7 @@ impl Namespace {
             head_slot: context.head.as_ref().map_or(0, |head| head.slot),
             current: current.map(|version| self.resolve_holders(version)),
             key_version: context.roster.key_version,
+            history_epoch: context.roster.epochs.get_newest_id(context.roster.get_directory_shard(file_key.directory)),
             lease_epoch: context.lease_epoch,
             fast_voters: context.fast_voters.clone(),
         })

@@ -13,6 +13,7 @@ mod settings;
 mod syncs;
 mod tree_requests;
 mod trees;
+mod undone;
 mod writes;
 
 use axum::Router;
@@ -43,6 +44,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(reads::get_info, writes::set_attributes),
         routes!(reads::list_history),
         routes!(reads::locate_file),
+        routes!(undone::get_version_status),
         routes!(writes::edit_file),
         routes!(writes::restore_file),
         routes!(writes::write_file_set),
@@ -75,6 +77,9 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(settings::purge_version),
         routes!(administration::list_replicas),
         routes!(administration::recover_drive),
+        routes!(undone::list_undone),
+        routes!(undone::dismiss_saves),
+        routes!(undone::dismiss_changes),
         routes!(administration::create_invitation),
     ]
 }

@@ -172,6 +172,7 @@ pub async fn write_file_set(
             symlink: part.attributes.symlink.or(defaults.symlink),
             base: part.attributes.base.or(defaults.base),
             conflict: part.attributes.conflict.or(defaults.conflict.clone()),
+            original: None,
         };
         FileSetPart { attributes, ..part }
     });

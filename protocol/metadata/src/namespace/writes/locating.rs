@@ -212,6 +212,23 @@ impl Namespace {
         Ok((write.get_file_key() == path.location.file_key).then_some(write))
     }
 
+    /// Waits until an admin has repeated or dismissed the removals that this peer knows a restore to have undone.
+    async fn wait_for_undone_removals(&self, timeout: Duration) -> DriveResult<()> {
+        let deadline = self.environment.get_time().saturating_add(timeout);
+        loop {
+            let version = self.roster.get_roster().version;
+            if !self.roster.has_undone_removal() {
+                return Ok(());
+            }
+            let (timeout, change) =
+                (self.environment.get_remaining_time(deadline), self.roster.wait_for_version(version + 1));
+            self.environment.run_with_timeout(timeout, change).await.map_err(|_| {
+                let detail = "a restore has undone a removal, which an admin must repeat first; see `meshdrive status`";
+                DriveError::Unavailable(detail.to_owned())
+            })?;
+        }
+    }
+
     /// Refuses a reader before it uploads anything. The acceptors enforce the role.
     pub(crate) async fn check_writer_role(&self, timeout: Duration) -> DriveResult<()> {
         let roster = self.roster.get_roster();
@@ -222,7 +239,7 @@ impl Namespace {
         let roster = self.roster.get_roster();
         let is_enrolled = roster.get_peer(self.environment.peer_id).is_some();
         match roster.get_role_at(self.environment.peer_id, roster.version) {
-            Some(Role::Writer | Role::Admin) => Ok(()),
+            Some(Role::Writer | Role::Admin) => self.wait_for_undone_removals(timeout).await,
             Some(Role::Reader) => Err(DriveError::Forbidden("this peer's member has the reader role".to_owned())),
             None if is_enrolled => Err(DriveError::Forbidden("this peer was removed from the drive".to_owned())),
             None => Err(DriveError::CatchingUp("this peer has not fetched its own enrolment yet".to_owned())),

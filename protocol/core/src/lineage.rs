@@ -1,0 +1,140 @@
+//! Proves that one version of a file descends from another, without the versions between them.
+//!
+//! Within one history epoch a log is linear, so a version descends from every lower one of its epoch. For the other
+//! epochs it names its last ancestor in each: a version vector whose keys are epochs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::epoch::EpochId;
+use crate::ids::{FileKey, Version};
+use crate::interface::Etag;
+
+/// The epochs that a lineage names besides its own. Each costs about 20 bytes in the manifest.
+const MAX_ANCESTOR_COUNT: usize = 6;
+
+/// An [`Etag`], in a shorter encoding than its text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ancestor {
+    pub epoch: EpochId,
+    pub version: Version,
+    pub salt: [u8; 8],
+}
+
+impl Ancestor {
+    fn is_or_follows(self, other: Self) -> bool {
+        self == other || self.epoch == other.epoch && self.version > other.version
+    }
+}
+
+/// The place of one version among the branches of its file's history. The default is that of the initial epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The epoch in which the version was proposed.
+    pub epoch: EpochId,
+    /// The last ancestor in each of the most recent other epochs.
+    ancestors: Vec<Ancestor>,
+    /// The undone version that this one saves again.
+    original: Option<Box<(FileKey, Ancestor)>>,
+}
+
+impl Lineage {
+    /// Returns the input of [`Self::follow`] for a save of the undone version `etag` of `file_key`, which has this lineage.
+    pub fn describe_original(&self, file_key: FileKey, etag: Etag) -> Self {
+        let ancestors = [etag.into()].into_iter().chain(self.ancestors.iter().copied()).collect();
+        Self { epoch: self.epoch, ancestors, original: Some(Box::new((file_key, etag.into()))) }
+    }
+
+    /// Returns the lineage of a version of `file_key` that is proposed in `epoch` after `base`.
+    ///
+    /// If `self` is from [`Self::describe_original`] for the same log, the result also descends from that version.
+    pub fn follow(&self, file_key: FileKey, epoch: EpochId, base: Option<(Etag, &Self)>) -> Self {
+        let is_same_log = self.original.as_ref().is_some_and(|original| original.0 == file_key);
+        let inherited =
+            base.into_iter().flat_map(|(etag, base)| [etag.into()].into_iter().chain(base.ancestors.clone()));
+        let mut ancestors = Vec::<Ancestor>::new();
+        for ancestor in self.ancestors.iter().copied().filter(|_| is_same_log).chain(inherited) {
+            match ancestors.iter_mut().find(|other| other.epoch == ancestor.epoch) {
+                Some(other) if other.version < ancestor.version => *other = ancestor,
+                None if ancestor.epoch != epoch => ancestors.push(ancestor),
+                _ => {}
+            }
+        }
+        ancestors.truncate(MAX_ANCESTOR_COUNT);
+        Self { epoch, ancestors, original: self.original.clone() }
+    }
+
+    /// Returns whether the version `etag`, which has this lineage, is proven to be `other` or to descend from it.
+    pub fn includes(&self, etag: Etag, other: Etag) -> bool {
+        self.ancestors.iter().copied().chain([etag.into()]).any(|ancestor| ancestor.is_or_follows(other.into()))
+    }
+
+    /// Returns the log and the etag of the undone version that this one saves again.
+    pub fn get_original(&self) -> Option<(FileKey, Etag)> {
+        self.original.as_ref().map(|original| (original.0, original.1.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: FileKey = crate::interface::FileId::NONE.0;
+
+    type TestVersion = (Etag, Lineage);
+
+    fn save_after(base: Option<&TestVersion>, epoch: u64, original: Option<&TestVersion>) -> TestVersion {
+        let input = original.map(|(etag, lineage)| lineage.describe_original(FILE, *etag)).unwrap_or_default();
+        let lineage = input.follow(FILE, EpochId(epoch), base.map(|(etag, lineage)| (*etag, lineage)));
+        let version = base.map_or(0, |(etag, _)| etag.get_version()) + 1;
+        (Etag::new(version, [epoch as u8; 8]).with_epoch(lineage.epoch), lineage)
+    }
+
+    fn includes((etag, lineage): &TestVersion, (other, _): &TestVersion) -> bool {
+        lineage.includes(*etag, *other)
+    }
+
+    #[test]
+    fn version_includes_exactly_its_ancestors() {
+        // Each version continues the one at its index, in its epoch.
+        let tree = [(0, 0), (1, 0), (2, 1), (3, 1), (1, 2), (5, 2), (3, 3), (6, 4), (8, 4), (4, 5)];
+        let (mut versions, mut parents) = (vec![save_after(None, 0, None)], vec![None]);
+        for (parent, epoch) in tree {
+            versions.push(save_after(Some(&versions[parent]), epoch, None));
+            parents.push(Some(parent));
+        }
+        for (index, version) in versions.iter().enumerate() {
+            let expected = Vec::from_iter(std::iter::successors(Some(index), |&child| parents[child]));
+            let included = (0..versions.len()).rev().filter(|&other| includes(version, &versions[other]));
+            assert_eq!(Vec::from_iter(included), expected);
+        }
+    }
+
+    #[test]
+    fn new_save_of_an_undone_version_descends_from_both_branches() {
+        let restored = save_after(None, 0, None);
+        let first_undone = save_after(Some(&restored), 1, None);
+        let last_undone = save_after(Some(&first_undone), 1, None);
+        let first_again = save_after(Some(&restored), 2, Some(&first_undone));
+        assert!(includes(&first_again, &first_undone) && !includes(&first_again, &last_undone));
+        let edit = save_after(Some(&save_after(Some(&first_again), 3, Some(&last_undone))), 3, None);
+        assert!([restored, first_undone, last_undone, first_again].iter().all(|version| includes(&edit, version)));
+        assert_eq!(edit.1.get_original(), None);
+    }
+
+    #[test]
+    fn copy_in_another_log_has_no_ancestors_of_its_original() {
+        let (etag, lineage) = save_after(Some(&save_after(None, 1, None)), 1, None);
+        let copy = lineage.describe_original(FILE, etag).follow(FileKey::from_bytes([1; 32]), EpochId(2), None);
+        assert_eq!((copy.get_original(), copy.ancestors), (Some((FILE, etag)), Vec::new()));
+    }
+
+    #[test]
+    fn lineage_forgets_the_oldest_epochs() {
+        let versions = std::iter::successors(Some((0, save_after(None, 0, None))), |(epoch, base)| {
+            Some((epoch + 1, save_after(Some(base), epoch + 1, None)))
+        });
+        let versions = Vec::from_iter(versions.map(|(_, version)| version).take(MAX_ANCESTOR_COUNT + 2));
+        let newest = &versions[MAX_ANCESTOR_COUNT + 1];
+        assert!(!includes(newest, &versions[0]) && includes(newest, &versions[1]));
+    }
+}

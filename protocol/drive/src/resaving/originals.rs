@@ -1,0 +1,92 @@
+//! Opens undone versions, and finds the paths that they belong at.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::ids::{DirectoryId, FileKey};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult};
+use meshdrive_core::path::{DrivePath, MAX_PATH_BYTES};
+use meshdrive_core::roster::{PeerKind, Roster};
+use meshdrive_metadata::gossip::{ReadPolicy, Visibility};
+use meshdrive_metadata::namespace::FileVersion;
+
+use super::Resaver;
+use super::undone_saves::iterate_rows;
+
+/// Takes the files whose directory has no name or cannot be created.
+pub(super) const LOST_AND_FOUND: &str = "lost+found";
+
+/// An undone version with its decrypted manifest.
+pub(super) struct Original {
+    pub version: FileVersion,
+    /// The name of the member who saved it.
+    pub member: String,
+}
+
+/// The parent and the name of each undone directory.
+pub(super) type UndoneDirectories = BTreeMap<DirectoryId, (DirectoryId, String)>;
+
+impl Resaver {
+    /// Decrypts the manifest of `entry`. Key versions and peer IDs repeat across roster branches, so each is tried.
+    pub(super) fn open_original(&self, file_key: FileKey, entry: &Entry) -> DriveResult<Original> {
+        let (key_version, current_roster) = (entry.manifest.key_version, self.roster.get_roster());
+        let open = |key: Option<SecretKey>, roster: &Arc<Roster>| {
+            let manifest = entry.manifest.open(&key?, (file_key, entry.version)).ok()?;
+            DrivePath::ROOT.join(&manifest.name).ok()?;
+            Some((manifest, roster.get_member(roster.get_peer(entry.author)?).name.clone()))
+        };
+        let mut branches = self.discarded_branches.lock();
+        let load_branch = |index| self.roster.load_discarded_branch(index).ok();
+        let branches = branches
+            .get_or_insert_with(|| (0..self.roster.count_discarded_branches()).filter_map(load_branch).collect());
+        let (manifest, member) = open(self.roster.get_drive_key(key_version), &current_roster)
+            .or_else(|| {
+                branches.iter_mut().rev().find_map(|branch| open(branch.get_drive_key(key_version), &branch.roster))
+            })
+            .ok_or_else(|| {
+                DriveError::Forbidden(format!("no key of this peer opens version {} of file {file_key}", entry.version))
+            })?;
+        let mut entry = entry.clone();
+        let is_server = |peer| current_roster.get_peer(peer).is_some_and(|peer| peer.kind == PeerKind::Server);
+        entry.content.iter_mut().for_each(|content| content.holders.retain(|holder| is_server(holder.peer)));
+        Ok(Original { version: FileVersion { file_key, entry, manifest, is_damaged: false }, member })
+    }
+
+    pub(super) fn list_undone_directories(&self) -> UndoneDirectories {
+        let mut directories = UndoneDirectories::new();
+        for save in iterate_rows(&*self.environment.database, &[]) {
+            for entry in save.iterate_entries().filter(|entry| entry.kind == EntryKind::Directory) {
+                if let Some((id, original)) = entry.directory_id.zip(self.open_original(save.file_key, entry).ok()) {
+                    directories.entry(id).or_insert((save.file_key.directory, original.version.manifest.name));
+                }
+            }
+        }
+        directories
+    }
+
+    /// Returns the present path of `directory`. If its creation is undone too, it continues the path of its parent.
+    ///
+    /// Returns `None` if this peer knows no name of a directory on that path.
+    pub(super) async fn find_directory_path(
+        &self,
+        mut directory: DirectoryId,
+        undone_directories: &UndoneDirectories,
+        consistency: Consistency,
+        timeout: Duration,
+    ) -> DriveResult<Option<DrivePath>> {
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(consistency, timeout) };
+        let mut names = Vec::<&str>::new();
+        while names.len() < MAX_PATH_BYTES {
+            if let Some(path) = self.namespace.find_directory_path(directory, policy).await? {
+                return Ok(names.iter().rev().try_fold(path, |path, name| path.join(name)).ok());
+            }
+            let Some((parent, name)) = undone_directories.get(&directory) else { break };
+            directory = *parent;
+            names.push(name);
+        }
+        Ok(None)
+    }
+}

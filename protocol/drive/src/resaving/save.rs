@@ -1,0 +1,272 @@
+//! Saves one unit of undone files again: in their places if that replaces only their ancestors, and otherwise as conflict
+//! copies.
+//!
+//! Any number of peers may do so at once. Each save names its base, and a name that has had a version is never used for
+//! a copy, so they all make the same choice and only one succeeds.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use meshdrive_core::conflicts::{Conflict, MAX_COPY_NUMBER, format_copy_name};
+use meshdrive_core::entry::{Entry, EntryKind};
+use meshdrive_core::environment::Priority;
+use meshdrive_core::ids::FileKey;
+use meshdrive_core::interface::{
+    Attributes, Body, Consistency, DriveError, DriveResult, FileSetPart, MAX_FILE_SET_PARTS, PartChange, VersionStatus,
+    WriteMode, WriteOptions,
+};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_metadata::namespace::FileVersion;
+use meshdrive_roster::Revocation;
+
+use super::originals::{LOST_AND_FOUND, Original, UndoneDirectories};
+use super::undone_saves::{UndoneSave, iterate_rows};
+use super::{Resaver, STEP_TIMEOUT};
+use crate::reading::{OpenContent, stream_plaintext};
+
+/// One file of a unit.
+struct Part {
+    original: Original,
+    /// All of it is on this peer. An empty file has none.
+    content: Option<OpenContent>,
+    is_undone: bool,
+}
+
+/// Where one part is saved.
+struct Target<'a> {
+    part: &'a Part,
+    path: DrivePath,
+    base: Option<FileVersion>,
+    conflict: Option<Box<Conflict>>,
+}
+
+fn build_missing_content_error() -> DriveError {
+    DriveError::NotFound { detail: "neither this peer nor a server has its content".to_owned(), version: None }
+}
+
+/// Returns whether `original` is proven to descend from `current`, or from the undone version that `current` saves again.
+fn is_ancestor(current: &FileVersion, original: &FileVersion) -> bool {
+    current.entry.kind != EntryKind::Directory
+        && [current.get_reference()].into_iter().chain(current.get_original()).any(|other| original.includes(other))
+}
+
+fn has_same_tree(first: &Entry, second: &Entry) -> bool {
+    first.content.as_ref().zip(second.content.as_ref()).is_some_and(|(first, second)| first.root == second.root)
+}
+
+impl Resaver {
+    /// Saves the newest version of each of `saves` whose content can be read, and removes the entries that are done.
+    ///
+    /// It fails unless all are. Without `may_fetch`, it saves only the newest versions, and only from this peer's store.
+    pub(super) async fn save_unit(
+        &self,
+        saves: &mut [UndoneSave],
+        directories: &UndoneDirectories,
+        may_fetch: bool,
+    ) -> DriveResult<()> {
+        let mut parts = Vec::new();
+        for save in saves.iter_mut() {
+            parts.extend(self.select_part(save, may_fetch).await?);
+        }
+        if parts.iter().any(|part| part.is_undone) {
+            let is_whole = self.is_whole_unit(&parts)?;
+            let paths = try_join_all(parts.iter().map(|part| self.find_parent(part, directories))).await?;
+            match self.save_parts(&parts, &paths, is_whole).await {
+                // A file has taken the name of a directory, or the path is too long.
+                Err(DriveError::PathConflict(_) | DriveError::InvalidRequest(_)) => {
+                    self.save_parts(&parts, &vec![LOST_AND_FOUND.parse()?; parts.len()], false).await?
+                }
+                result => result?,
+            }
+        }
+        for Part { original: Original { version, .. }, is_undone, .. } in &parts {
+            if *is_undone {
+                // An earlier restore has undone the original of a version that was itself saved again.
+                for undone in version.get_original().into_iter().chain([version.get_reference()]) {
+                    self.namespace.commit_marker(undone, STEP_TIMEOUT).await?;
+                }
+            }
+            let saves = saves.iter_mut().filter(|save| save.file_key == version.file_key);
+            saves.for_each(|save| save.entries.retain(|entry| entry.version > version.entry.version));
+        }
+        saves.iter().all(|save| !save.is_file()).then_some(()).ok_or_else(build_missing_content_error)
+    }
+
+    /// Returns the newest version of `save` that can be read, unless the drive has a later one that cannot.
+    ///
+    /// It removes the entries from the newest one that needs no save.
+    async fn select_part(&self, save: &mut UndoneSave, may_fetch: bool) -> DriveResult<Option<Part>> {
+        for (index, entry) in save.entries.clone().iter().enumerate() {
+            if entry.kind != EntryKind::File || self.is_purged(save.file_key, entry) {
+                save.entries.truncate(index);
+                break;
+            }
+            let original = self.open_original(save.file_key, entry)?;
+            let status = self.namespace.read_status(original.version.get_reference(), STEP_TIMEOUT).await?;
+            let is_undone = status == VersionStatus::Undone && !self.is_moved_file(entry).await?;
+            if !is_undone && entry.transaction.is_none() {
+                save.entries.truncate(index);
+                break;
+            }
+            // A part that needs no save may still belong into the conflict copy of its unit.
+            let content = OpenContent::open(&self.block_service, &original.version, Priority::Bulk, STEP_TIMEOUT);
+            let is_readable = match &content {
+                Some(content) if self.is_stored(entry).await || may_fetch && is_undone => {
+                    content.fetch_range(0..content.tree.size, drop).await.is_ok()
+                }
+                content => content.is_none(),
+            };
+            if is_readable {
+                return Ok(Some(Part { original, content, is_undone }));
+            } else if !is_undone {
+                save.entries.truncate(index);
+                break;
+            } else if !may_fetch {
+                return Err(build_missing_content_error());
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_purged(&self, file_key: FileKey, entry: &Entry) -> bool {
+        let Some(root) = entry.content.as_ref().map(|content| content.root) else { return false };
+        self.roster.get_roster().is_purged(file_key, root, entry.version)
+            || self.roster.list_undone_changes().iter().any(|change| {
+                matches!(change.revocation, Revocation::Purge(purged_key, purged_root, version)
+                    if (purged_key, purged_root) == (file_key, root) && version >= entry.version)
+            })
+    }
+
+    /// Returns whether `entry` is the destination of an undone move, whose source has the content again.
+    async fn is_moved_file(&self, entry: &Entry) -> DriveResult<bool> {
+        let Some(&[(source, _)]) = entry.transaction.as_ref().map(|transaction| &transaction.other_parts[..]) else {
+            return Ok(false);
+        };
+        let current = self.namespace.read_newest_version(source, STEP_TIMEOUT).await?;
+        Ok(current.is_some_and(|current| has_same_tree(&current.entry, entry)))
+    }
+
+    /// Returns whether every other part of the transactions of `parts` is among them, is a deletion, or is not undone.
+    fn is_whole_unit(&self, parts: &[Part]) -> DriveResult<bool> {
+        let entries = parts.iter().map(|part| &part.original.version.entry);
+        let mut is_whole = parts.len() <= MAX_FILE_SET_PARTS;
+        for transaction in entries.filter_map(|entry| entry.transaction.as_ref()) {
+            for &(file_key, version) in &transaction.other_parts {
+                self.check_verified(file_key.directory)?;
+                let is_part =
+                    |entry: &Entry| entry.transaction.as_ref().is_some_and(|other| other.id == transaction.id);
+                let is_deletion = |entry: &Entry| entry.version >= version && entry.kind != EntryKind::File;
+                let is_included = |part: &Part| {
+                    part.original.version.file_key == file_key && part.original.version.entry.version >= version
+                };
+                is_whole &= parts.iter().any(is_included)
+                    || self.heads.get_head(LogId::File(file_key)).is_some_and(|head| head.entry.iter().any(is_part))
+                    || iterate_rows(&*self.environment.database, &file_key.to_bytes())
+                        .any(|save| save.iterate_entries().any(is_deletion));
+            }
+        }
+        Ok(is_whole)
+    }
+
+    async fn find_parent(&self, part: &Part, directories: &UndoneDirectories) -> DriveResult<DrivePath> {
+        let directory = part.original.version.file_key.directory;
+        match self.find_directory_path(directory, directories, Consistency::Latest, STEP_TIMEOUT).await? {
+            Some(path) => Ok(path),
+            None if self.are_all_verified() && *directories == self.list_undone_directories() => {
+                Ok(LOST_AND_FOUND.parse()?)
+            }
+            None => Err(DriveError::CatchingUp("this peer has not checked the file's directory yet".to_owned())),
+        }
+    }
+
+    /// Saves each of `parts` in the directory at the same index of `parents`.
+    async fn save_parts(&self, parts: &[Part], parents: &[DrivePath], is_whole: bool) -> DriveResult<()> {
+        let read_targets = |format_name: &dyn Fn(&str) -> String| {
+            let paths = parts
+                .iter()
+                .zip(parents)
+                .map(|(part, parent)| (part, parent.join(&format_name(&part.original.version.manifest.name))));
+            try_join_all(Vec::from_iter(paths).into_iter().map(async |(part, path)| {
+                let path = path?;
+                let base = self.namespace.read_newest_at_path(&path, STEP_TIMEOUT).await?;
+                DriveResult::Ok(Target { part, path, base, conflict: None })
+            }))
+        };
+        let files = read_targets(&str::to_owned).await?;
+        let is_done = |Target { part: Part { original: Original { version, .. }, .. }, base, .. }: &Target| {
+            base.as_ref().is_some_and(|base| {
+                base.includes(version.get_reference()) || base.get_original() == Some(version.get_reference())
+            })
+        };
+        let is_replaceable = |target: &Target| {
+            let Part { original, is_undone, .. } = target.part;
+            is_done(target)
+                || *is_undone && target.base.as_ref().is_none_or(|base| is_ancestor(base, &original.version))
+        };
+        if files.iter().all(is_done) || is_whole && files.iter().all(is_replaceable) {
+            return self.write_targets(files.into_iter().filter(|target| !is_done(target)).collect()).await;
+        }
+        // All copies get one label, so that they remain a unit.
+        let newest = parts.iter().map(|part| &part.original).max_by_key(|original| {
+            (original.version.manifest.saved_ns, original.version.entry.version, original.version.file_key)
+        });
+        let Some(Original { version, member }) = newest else { return Ok(()) };
+        for copy_number in 1..=MAX_COPY_NUMBER {
+            let format_name = |name: &str| format_copy_name(name, version.entry.version, member, copy_number);
+            let mut copies = read_targets(&format_name).await?;
+            if copies.iter().all(|copy| copy.base.is_none() || is_done(copy)) {
+                for (copy, file) in copies.iter_mut().zip(&files) {
+                    copy.conflict = Some(self.describe_conflict(&file.part.original, file.base.as_ref()));
+                }
+                return self.write_targets(copies.into_iter().filter(|copy| copy.base.is_none()).collect()).await;
+            }
+        }
+        Err(DriveError::PathConflict(format!("the first {MAX_COPY_NUMBER} names for a conflict copy are taken")))
+    }
+
+    fn describe_conflict(&self, original: &Original, current: Option<&FileVersion>) -> Box<Conflict> {
+        let roster = self.roster.get_roster();
+        let other_peer = current.and_then(|current| roster.get_peer(current.entry.author));
+        Box::new(Conflict {
+            original_name: original.version.manifest.name.clone(),
+            member: original.member.clone(),
+            other_member: other_peer.map(|peer| roster.get_member(peer).name.clone()),
+        })
+    }
+
+    /// Encrypts the content again, so that it is under the current key and has new holders.
+    async fn write_targets(&self, targets: Vec<Target<'_>>) -> DriveResult<()> {
+        let build_part = |Target { part, path, base, conflict }: Target| {
+            let FileVersion { file_key, manifest, .. } = &part.original.version;
+            let attributes = Attributes {
+                modified_ns: Some(manifest.modified_ns),
+                mode: Some(manifest.mode),
+                symlink: Some(manifest.is_symlink),
+                conflict: conflict.or(manifest.conflict.clone()),
+                original: Some(Box::new(
+                    manifest.lineage.describe_original(*file_key, part.original.version.get_etag()),
+                )),
+                ..Attributes::default()
+            };
+            let body = part.content.as_ref().map_or(Bytes::new().into(), |OpenContent { tree, download }| Body {
+                stream: stream_plaintext(tree.clone(), 0..tree.size, download.clone()),
+                length: Some(tree.size),
+            });
+            let base_etag = base.map(|base| base.get_etag());
+            FileSetPart { path, base_etag, lease_epoch: None, attributes, change: PartChange::Replace, body }
+        };
+        let mut parts = Vec::from_iter(targets.into_iter().map(build_part));
+        let options = WriteOptions { timeout: STEP_TIMEOUT, ..WriteOptions::default() };
+        while parts.len() > 1 {
+            let set = Vec::from_iter(parts.drain(..parts.len().min(MAX_FILE_SET_PARTS)).map(Ok));
+            self.saver.save_file_set(stream::iter(set).boxed(), options.clone()).await?;
+        }
+        if let Some(FileSetPart { path, base_etag, attributes, body, .. }) = parts.pop() {
+            self.saver
+                .save_file(&path, WriteMode::Replace, body, WriteOptions { base_etag, attributes, ..options })
+                .await?;
+        }
+        Ok(())
+    }
+}
