@@ -10,7 +10,6 @@ use meshdrive_testbed::{Consistency, Fleet, Peer, retry_until_ok};
 use crate::support::{BINARY, TIMEOUT, create_spec, run_meshdrive, wait_for_problem};
 
 const SERVER_COUNT: usize = 5;
-const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Restarts all `servers` together, with `change_disk` applied to each in between.
 pub async fn restart_servers(servers: &[Peer], change_disk: impl Fn(&Peer) -> Result<()>) -> Result<()> {
@@ -21,7 +20,7 @@ pub async fn restart_servers(servers: &[Peer], change_disk: impl Fn(&Peer) -> Re
 }
 
 #[tokio::test]
-async fn laptop_with_undone_saves_disconnects_until_its_state_is_replaced() -> Result<()> {
+async fn laptop_with_undone_saves_follows_the_restored_servers() -> Result<()> {
     let fleet = Fleet::launch(BINARY, create_spec(SERVER_COUNT, 2)).await?;
     let (servers, laptops) = fleet.peers.split_at(SERVER_COUNT);
     let base = laptops[0].client.create("plan", "before the backup").with_timeout(TIMEOUT).await?;
@@ -37,21 +36,14 @@ async fn laptop_with_undone_saves_disconnects_until_its_state_is_replaced() -> R
     laptops[0].resume()?;
     laptops[1].start()?;
     for laptop in laptops {
-        wait_for_problem(laptop, "history_diverged").await?;
-        laptop.restart()?;
-        wait_for_problem(laptop, "history_diverged").await?;
-        assert!(!laptop.client.get_status().await?.ready);
-        let read_file = |consistency| laptop.client.read("plan").with_consistency(consistency);
-        assert!(read_file(Consistency::Latest).with_timeout(REFUSAL_TIMEOUT).await.is_err());
-        assert_eq!(read_file(Consistency::Offline).await?.bytes, "undone");
-
-        laptop.terminate()?;
-        laptop.wipe_disk()?;
-        fs::remove_file(laptop.data_directory.join("roster"))?;
-        fs::copy(servers[0].data_directory.join("roster"), laptop.data_directory.join("roster"))?;
-        laptop.start()?;
+        let read_file = |consistency| laptop.client.read("plan").with_consistency(consistency).with_timeout(TIMEOUT);
+        // A laptop restarts itself if its roster has undone records too.
+        assert_eq!(retry_until_ok(TIMEOUT, || read_file(Consistency::Latest).into_future()).await?.bytes, "new");
         laptop.wait_until_ready().await?;
-        assert_eq!(read_file(Consistency::Latest).with_timeout(TIMEOUT).await?.bytes, "new");
+        assert_eq!(read_file(Consistency::Local).await?.bytes, "new");
+        laptop.restart()?;
+        laptop.wait_until_ready().await?;
+        assert_eq!(read_file(Consistency::Offline).await?.bytes, "new");
     }
     Ok(())
 }

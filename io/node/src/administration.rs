@@ -6,8 +6,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use meshdrive_core::interface::{
     Administration, AuditPage, ChangeOptions, DirectoryPage, DriveResult, DriveSettings, Invitation, InvitationRequest,
-    KeyRotation, MemberInfo, PageRequest, PeerInfo, PeerKind, PurgeReport, RecoveryRequest, RemovalRequest, Role,
-    SettingsChange, SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
+    KeyRotation, MemberInfo, PageRequest, PeerInfo, PurgeReport, RecoveryRequest, RemovalRequest, Role, SettingsChange,
+    SiteConnectivity, Status, SyncStatus, TicketInfo, UndoneList, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -25,16 +25,9 @@ impl Administration for Node {
     }
 
     async fn get_history_id(&self) -> DriveResult<String> {
-        // A laptop shows undone versions until the restart at which it discards its records.
         let roster = self.roster.get_roster();
-        let recovery_version = match self.directory.config.kind {
-            PeerKind::Laptop => self.directory.genesis.get_last_recovery_version(),
-            PeerKind::Server => roster.lossy_recovery_versions.last().copied(),
-        };
-        let suffix = recovery_version.map(|version| format!("-{version}")).unwrap_or_default();
-        // The versions that a client has seen through other peers say nothing about those of a diverged laptop.
-        let is_diverged = self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged());
-        Ok(format!("{}{suffix}{}", roster.drive_id, if is_diverged { "-diverged" } else { "" }))
+        let suffix = roster.lossy_recovery_versions.last().map(|version| format!("-{version}")).unwrap_or_default();
+        Ok(format!("{}{suffix}", roster.drive_id))
     }
 
     async fn render_metrics(&self) -> DriveResult<String> {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use meshdrive_consensus::membership::DivergenceDetector;
 use meshdrive_core::ids::PeerId;
 use meshdrive_core::interface::{DriveError, DriveResult, DriveStream, FileReader, NOT_SAVED, VersionInfo};
 use meshdrive_core::liveness::Liveness;
@@ -15,7 +14,6 @@ use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::RosterStore;
 
 use crate::Node;
-use crate::divergence::DIVERGENCE_CAUSE;
 
 /// A read may be a step of a client's write, so only the client can name the outcome.
 pub(crate) const READ_OUTCOME: Option<&str> = None;
@@ -32,7 +30,6 @@ pub(crate) struct ErrorExplainer {
     peer_id: PeerId,
     roster: Arc<RosterStore>,
     liveness: Arc<dyn Liveness>,
-    divergence_detector: Option<Arc<DivergenceDetector>>,
 }
 
 impl ErrorExplainer {
@@ -46,9 +43,7 @@ impl ErrorExplainer {
         let is_offline = is_laptop && !roster.iterate_servers().any(|server| self.liveness.is_live(server.id));
         let shortage = describe_shortage(cause).map_or(String::new(), |shortage| format!(": {shortage}"));
         let timeout_cause = format!("too few servers answered in time{shortage}. Try again, or see `meshdrive status`");
-        let explanation = if self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged()) {
-            DIVERGENCE_CAUSE
-        } else if is_offline {
+        let explanation = if is_offline {
             "you are offline. Reconnect, and try again"
         } else if !is_protocol_cause(cause) {
             cause.as_str()
@@ -87,12 +82,7 @@ fn is_protocol_cause(cause: &str) -> bool {
 impl Node {
     fn build_explainer(&self) -> ErrorExplainer {
         let (peer_id, roster) = (self.environment.peer_id, self.roster.clone());
-        ErrorExplainer {
-            peer_id,
-            roster,
-            liveness: self.liveness.clone(),
-            divergence_detector: self.divergence_detector.clone(),
-        }
+        ErrorExplainer { peer_id, roster, liveness: self.liveness.clone() }
     }
 
     pub(crate) fn explain_result<T>(&self, result: DriveResult<T>, outcome: Option<&str>) -> DriveResult<T> {

@@ -5,7 +5,6 @@
 
 mod administration;
 mod connectivity;
-mod divergence;
 mod drive;
 mod explanations;
 mod limits;
@@ -23,7 +22,6 @@ mod usage;
 
 use std::sync::Arc;
 
-use meshdrive_consensus::membership::DivergenceDetector;
 use meshdrive_core::environment::{Database, Environment};
 use meshdrive_core::ids::BootId;
 use meshdrive_core::roster::PeerKind;
@@ -51,7 +49,6 @@ pub struct Node {
     limit_reloader: LimitReloader,
     usage: Arc<Usage>,
     sync_reports: syncs::SyncReports,
-    divergence_detector: Option<Arc<DivergenceDetector>>,
 }
 
 impl std::ops::Deref for Node {
@@ -83,7 +80,6 @@ impl Node {
         network::follow_roster(network.clone(), roster.clone(), limit_reloader.watch_relays());
         environment.spawn(directory.refresh_roster_file(roster.clone()));
         let services = Services::start(environment.clone(), roster.clone(), store, |block_service| block_service);
-        let divergence_detector = Some(divergence::start_detector(&directory, &services, network.clone()));
         network::admit_guests(&network, &roster, &services.membership);
         let (membership, identity) = (services.membership.clone(), directory.identity.clone());
         environment.spawn(network::correct_sites(network.clone(), roster.clone(), membership.clone()));
@@ -108,7 +104,6 @@ impl Node {
             limit_reloader,
             usage,
             sync_reports: Default::default(),
-            divergence_detector,
         });
         storage::start_maintenance(&node);
         Ok(node)

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use meshdrive_core::roster::PeerKind;
 use meshdrive_roster::{Genesis, RosterError};
 
 use crate::Node;
@@ -13,8 +12,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 impl Node {
     /// Returns when this peer must restart, and its roster file has the log to start from.
     ///
-    /// After a recovery, a laptop may have records that no survivor has, which its next start discards. A peer also
-    /// restarts when it is moved to another site.
+    /// That is when it leaves a branch of the roster log that a restore or a recovery has undone, and when it is moved to
+    /// another site.
     pub async fn wait_until_restart_is_needed(&self) {
         loop {
             let genesis = tokio::select! {
@@ -30,12 +29,9 @@ impl Node {
     }
 
     async fn export_changed_log(&self) -> Result<Genesis, RosterError> {
-        let recovery_count = self.directory.genesis.get_roster().lossy_recovery_versions.len();
-        let (mut roster, is_laptop) = (self.roster.get_roster(), self.directory.config.kind == PeerKind::Laptop);
+        let mut roster = self.roster.get_roster();
         let first_site = roster.get_peer(self.directory.peer_id).map(|peer| peer.site);
-        while roster.get_peer(self.directory.peer_id).map(|peer| peer.site) == first_site
-            && !(is_laptop && roster.lossy_recovery_versions.len() > recovery_count)
-        {
+        while roster.get_peer(self.directory.peer_id).map(|peer| peer.site) == first_site {
             roster = self.roster.wait_for_version(roster.version + 1).await;
         }
         self.roster.export_genesis(roster.version)

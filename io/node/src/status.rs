@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::OptionFuture;
-use meshdrive_consensus::membership::create_problem;
+use meshdrive_consensus::membership::{create_problem, format_peer_names};
 use meshdrive_core::content::REPLICA_COUNT;
 use meshdrive_core::ids::{PeerId, SiteId};
 use meshdrive_core::interface::{Problem, SiteStatus, Status};
@@ -75,7 +75,6 @@ impl Node {
         // These wait for other servers, so they precede the local checks.
         let ((replica_problems, full_peers), totals, ()) =
             tokio::join!(self.repair.survey_problems(), totals, self.membership.poll_restarted_acceptors());
-        let divergence = self.check_divergence().await;
         let roster = self.roster.get_roster();
         let own_peer = roster.get_peer(self.directory.peer_id);
         let (mut ready, mut problems) = self.check_readiness(&roster);
@@ -85,6 +84,7 @@ impl Node {
             ready = false;
         }
         problems.extend(self.check_recovery());
+        problems.extend(self.check_roster_branch(&roster));
         problems.extend(self.membership.list_problems());
         problems.extend(self.check_servers(&roster));
         problems.extend(self.check_peer_versions(&roster));
@@ -96,8 +96,6 @@ impl Node {
         if self.membership.is_removed() {
             // Every other problem is a consequence of the removal.
             problems = self.membership.list_problems();
-        } else if let Some(problem) = divergence {
-            problems = vec![problem];
         }
         let usage = self.store.get_usage();
         Status {
@@ -122,7 +120,6 @@ impl Node {
         let mut ready = problems.is_empty()
             && roster.get_peer(self.directory.peer_id).is_some()
             && !self.membership.is_removed()
-            && !self.divergence_detector.as_ref().is_some_and(|detector| detector.is_diverged())
             && self.membership.list_shards_without_quorum().is_empty();
         let waiting_count = self.membership.list_waiting_shards().len();
         if problems.is_empty() && waiting_count > 0 {
@@ -144,11 +141,23 @@ impl Node {
             .list_unsynced_shards()
             .into_iter()
             .chain(self.consensus.recovery.list_catching_up_shards())
+            .chain(self.heads.list_unverified_shards())
             .collect();
         let detail = format!("this peer is still catching up on {} shards", shards.len());
         // A new drive syncs no shard until more servers join, which `too_few_servers` reports.
         let has_enough_servers = self.roster.get_roster().iterate_servers().count() >= REPLICA_COUNT;
         (has_enough_servers && !shards.is_empty()).then(|| create_problem("catching_up", detail, CATCH_UP_REMEDY))
+    }
+
+    fn check_roster_branch(&self, roster: &Roster) -> Option<Problem> {
+        let servers = Some(self.roster.list_forked_acceptors()).filter(|servers| !servers.is_empty())?;
+        let detail = format!(
+            "{} and this peer have different histories of the membership, as after a restore from backups",
+            format_peer_names(roster, servers)
+        );
+        let remedy = "Start all servers. If this lasts, choose one history: stop each peer that has the other, move its \
+                      state/ away, replace its `roster` with that of a server with the chosen one, and start it.";
+        Some(create_problem("roster_conflict", detail, remedy))
     }
 
     fn check_overload(&self) -> Option<Problem> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::hash_value;
 use crate::content::Content;
+use crate::epoch::EpochId;
 use crate::ids::{Ballot, BootId, DriveId, PeerId, RecordHash, Signature};
 use crate::record::{Record, SignedRecord, compute_writer_digest};
 use crate::roster::Roster;
@@ -34,14 +35,18 @@ pub struct SignedVote {
     pub signature: Signature,
 }
 
-/// Returns the digest that an acceptor signs as its vote.
+/// Returns the digest that an acceptor signs as its vote in `epoch`.
+///
+/// The branches of the roster log may give one generation to different epochs, so the ballot does not imply `epoch`.
 pub fn compute_vote_digest(
     drive_id: DriveId,
+    epoch: EpochId,
     record_hash: RecordHash,
     ballot: Ballot,
     incarnations: &[Incarnation],
 ) -> [u8; 32] {
-    hash_value("vote", &(drive_id, record_hash, ballot, incarnations))
+    let vote = (drive_id, record_hash, ballot, incarnations);
+    if epoch == EpochId::INITIAL { hash_value("vote", &vote) } else { hash_value("vote in epoch", &(epoch, vote)) }
 }
 
 /// A record with a quorum's votes at one ballot.
@@ -101,6 +106,11 @@ impl SignedRecord {
 }
 
 impl CertifiedRecord {
+    /// Returns the epoch of the certificate, provided that it is valid under `roster`.
+    pub fn get_epoch(&self, roster: &Roster) -> EpochId {
+        roster.get_vote_epoch(self.log, self.ballot.generation)
+    }
+
     /// Gives each voter among the holders of `content` the boot ID under which it voted, if this record adds `content`.
     ///
     /// That is the one that the ballot's generation names, unless the voter has restarted and must confirm anyway.
@@ -130,7 +140,7 @@ impl CertifiedRecord {
         let acceptor_set = roster
             .get_acceptor_set(roster.get_log_shard(self.log), self.ballot.generation)
             .ok_or(VerificationError::RosterTooOld)?;
-        let mut voter_indexes = BTreeSet::new();
+        let (epoch, mut voter_indexes) = (self.get_epoch(roster), BTreeSet::new());
         for vote in &self.votes {
             let index = acceptor_set.find_index(vote.acceptor).ok_or(VerificationError::NoQuorum)?;
             let is_superseded =
@@ -138,7 +148,7 @@ impl CertifiedRecord {
             if is_superseded || !voter_indexes.insert(index) {
                 return Err(VerificationError::NoQuorum);
             }
-            let digest = compute_vote_digest(roster.drive_id, record_hash, self.ballot, &vote.incarnations);
+            let digest = compute_vote_digest(roster.drive_id, epoch, record_hash, self.ballot, &vote.incarnations);
             verify_signature(roster, verifier, vote.acceptor, &digest, &vote.signature)?;
         }
         (voter_indexes.len() >= acceptor_set.get_certificate_size(self.log, self.ballot))

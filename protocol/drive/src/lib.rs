@@ -61,6 +61,8 @@ impl Services {
         wrap_availability: impl FnOnce(Arc<BlockService>) -> Arc<dyn Availability>,
     ) -> Self {
         let heads = HeadStore::start(environment.clone(), roster.clone());
+        // The services below add their undo hooks.
+        let _deferral = heads.defer_epoch_changes();
         let liveness = ServerLiveness::start(environment.clone(), roster.clone());
         let block_service = BlockService::start(environment.clone(), roster.clone(), store.clone(), liveness.clone());
         let (holder, servers) = (Arc::new(VoteHolder(block_service.clone())), liveness.clone());

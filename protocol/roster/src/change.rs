@@ -1,17 +1,20 @@
 //! The changes that roster records hold, and their effect on the roster.
 
 pub(crate) mod abridgement;
+pub(crate) mod epochs;
 pub(crate) mod recovery;
 
 use bytes::Bytes;
 use meshdrive_core::codec::{decode, encode};
 use meshdrive_core::content::TreeRoot;
+use meshdrive_core::epoch::EpochPlan;
 use meshdrive_core::ids::{FileKey, Generation, MemberId, PeerId, PublicKey, ShardId, SiteId, Version};
 use meshdrive_core::record::{Record, RecordKind};
 use meshdrive_core::roster::{AcceptorSet, LinkClass, PeerKind, Role, Roster, Shard};
 use serde::{Deserialize, Serialize};
 
 use self::abridgement::decode_abridged_change;
+use self::epochs::apply_epoch_plan;
 use self::recovery::Recovery;
 use crate::error::RosterError;
 use crate::keys::{Grant, Rotation};
@@ -72,6 +75,8 @@ pub enum RosterChange {
     },
     /// Ends the retention period of a superseded version, and of the earlier ones with the same tree. Admins only.
     Purge(FileKey, TreeRoot, Version),
+    /// Begins a history epoch in shards that have no ready quorum. Roster acceptors and admins only.
+    BeginEpoch(EpochPlan),
 }
 
 /// A new peer with its grant of the newest drive key.
@@ -148,6 +153,7 @@ impl RosterChange {
                 }
             }
             Self::Recover(recovery) => recovery.apply_to(roster),
+            Self::BeginEpoch(plan) => apply_epoch_plan(roster, plan),
             Self::ChangeTickets { .. } => {}
             &Self::ChangeDrive { retention_seconds, repair_delay_seconds } => {
                 (roster.retention_seconds, roster.repair_delay_seconds) = (retention_seconds, repair_delay_seconds);

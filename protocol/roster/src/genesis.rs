@@ -67,11 +67,6 @@ impl Genesis {
         Roster::clone(&self.state.roster)
     }
 
-    /// Returns the roster version of the newest recovery in this log that may have undone records.
-    pub fn get_last_recovery_version(&self) -> Option<RosterVersion> {
-        self.state.roster.lossy_recovery_versions.last().copied()
-    }
-
     /// Returns the slot of the last record.
     pub fn get_version(&self) -> RosterVersion {
         self.state.roster.version

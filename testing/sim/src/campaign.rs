@@ -6,10 +6,10 @@ use std::num::NonZero;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use meshdrive_sim::{Rule, Statistics, Violation, run_schedule};
+use meshdrive_sim::{Rule, Statistics, Violation, is_restore_schedule, run_schedule};
 use parking_lot::Mutex;
 
-/// One seed in this many runs twice, to verify determinism.
+/// Two seeds in this many run twice, to verify determinism. One of them restores servers.
 const DETERMINISM_INTERVAL: u64 = 64;
 /// Begins the line that reports a failed schedule.
 pub const FAILURE_PREFIX: &str = "FAILED seed ";
@@ -35,6 +35,9 @@ pub struct CampaignOptions {
     /// Begins no schedule after this many have failed.
     #[arg(long, default_value_t = 1)]
     pub max_failures: u64,
+    /// Skips the seeds that do not restore most servers from backups.
+    #[arg(long)]
+    pub only_restores: bool,
 }
 
 #[derive(Default)]
@@ -66,7 +69,9 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
     };
     std::thread::scope(|scope| {
         for _ in 0..thread_count.get() {
-            scope.spawn(|| std::iter::from_fn(take_seed).for_each(|seed| run_seed(seed, &totals)));
+            let seeds =
+                std::iter::from_fn(take_seed).filter(|&seed| !options.only_restores || is_restore_schedule(seed));
+            scope.spawn(|| seeds.for_each(|seed| run_seed(seed, &totals)));
         }
     });
     let Totals { schedule_count, failure_counts, statistics } = totals.into_inner();
@@ -83,7 +88,7 @@ pub fn run_campaign(options: &CampaignOptions) -> anyhow::Result<bool> {
 fn run_seed(seed: u64, totals: &Mutex<Totals>) {
     CURRENT_SEED.set(Some(seed));
     let mut report = run_schedule(seed);
-    if seed.is_multiple_of(DETERMINISM_INTERVAL) && run_schedule(seed) != report {
+    if (seed + 1) % DETERMINISM_INTERVAL <= 1 && run_schedule(seed) != report {
         report.violation.get_or_insert(Violation::new(Rule::Determinism, "a second run of the seed differs"));
     }
     let mut totals = totals.lock();

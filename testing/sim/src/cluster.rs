@@ -1,7 +1,7 @@
 //! Assembles the shipped services on each simulated peer.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use meshdrive_core::encryption::SecretKey;
@@ -11,7 +11,7 @@ use meshdrive_core::roster::Roster;
 use meshdrive_core::signing::{Identity, Signer};
 use meshdrive_roster::testing::derive_grant_seed;
 use meshdrive_roster::{Genesis, RosterStore};
-use meshdrive_simenv::{FakeSigner, World};
+use meshdrive_simenv::{DiskImage, FakeSigner, World};
 use meshdrive_store::{ChunkStore, ChunkStoreOptions};
 use parking_lot::Mutex;
 
@@ -19,9 +19,10 @@ use crate::Services;
 use crate::availability::{AvailabilityLog, ObservedAvailability};
 use crate::checker::Checker;
 use crate::observer::observe_transport;
-use crate::packs::SimulatedPacks;
+use crate::packs::{PackImage, SimulatedPacks};
 use crate::plan::Plan;
 use crate::random::Distributions;
+use crate::restores::HistoryChecker;
 
 /// A store reclaims space this often, and the holders are checked this often, in paces.
 const MAINTENANCE_INTERVAL: f64 = 2.0;
@@ -59,11 +60,39 @@ pub struct Cluster {
     /// The peers that clients call.
     pub client_peers: Vec<PeerId>,
     pub checker: Arc<Checker>,
+    /// Replaces the model of `checker` in a schedule that restores most servers.
+    history: Option<Arc<HistoryChecker>>,
     state: Mutex<State>,
+    this: Weak<Self>,
+}
+
+/// A copy of a peer's data directory.
+#[derive(Clone)]
+pub struct Backup {
+    database: DiskImage,
+    packs: PackImage,
+    roster_file: Arc<Genesis>,
 }
 
 impl Cluster {
     pub fn start(world: World, plan: Plan) -> Arc<Self> {
+        let checker = Checker::new(world.clone(), plan.topology.list_peers());
+        Self::start_with_checkers(world, plan, checker, None)
+    }
+
+    /// Starts a drive whose slots may be decided again, as after [`Self::restore_backup`] of most servers.
+    pub fn start_for_restores(world: World, plan: Plan) -> (Arc<Self>, Arc<HistoryChecker>) {
+        let checker = Checker::new(world.clone(), plan.topology.list_peers());
+        let history = HistoryChecker::new(checker.clone());
+        (Self::start_with_checkers(world, plan, checker, Some(history.clone())), history)
+    }
+
+    fn start_with_checkers(
+        world: World,
+        plan: Plan,
+        checker: Arc<Checker>,
+        history: Option<Arc<HistoryChecker>>,
+    ) -> Arc<Self> {
         tracing::info!(?plan);
         let (peers, genesis) = (plan.topology.list_peers(), plan.topology.get_genesis());
         for (index, &first) in peers.iter().enumerate() {
@@ -77,7 +106,8 @@ impl Cluster {
         let state = Mutex::new(State { provisioned_peers, running_peers, newest_roster: genesis.get_roster().into() });
         let mut client_peers = world.generate_sample(&peers, world.generate_range(2..=5));
         client_peers.extend((plan.topology.laptop_count > 0).then_some(PeerId(plan.topology.server_count)));
-        let cluster = Arc::new(Self { checker: Checker::new(world.clone(), peers), world, plan, client_peers, state });
+        let cluster =
+            Arc::new_cyclic(|this| Self { checker, world, plan, client_peers, history, state, this: this.clone() });
         (0..plan.topology.get_joining_peer().0)
             .for_each(|index| cluster.provision_peer(PeerId(index), genesis.clone()));
         cluster
@@ -109,6 +139,14 @@ impl Cluster {
             .expect("every crash leaves a valid roster");
         self.checker.lock_model().add_boot(peer, environment.boot_id);
         let (store, availability) = (self.open_store(&environment), Arc::<AvailabilityLog>::default());
+        environment.spawn(Self::follow_roster_branch(self.this.clone(), peer, roster.clone()));
+        if let Some(history) = &self.history {
+            let services = meshdrive_drive::Services::start(environment, roster, store, |block_service| block_service);
+            let services = Arc::new(Services { services, availability });
+            history.watch_peer(&services);
+            self.state.lock().running_peers.insert(peer, services);
+            return;
+        }
         let environment = observe_transport(&environment, &roster, &self.checker);
         let services = meshdrive_drive::Services::start(environment, roster, store, |block_service| {
             Arc::new(ObservedAvailability::new(
@@ -124,6 +162,38 @@ impl Cluster {
         let services = Arc::new(Services { services, availability });
         services.environment.spawn(self.checker.clone().watch_rosters(services.clone()));
         self.state.lock().running_peers.insert(peer, services);
+    }
+
+    /// Restarts `peer` with the drive's roster log once its own turns out to be a fork, as `meshdrive serve` does.
+    async fn follow_roster_branch(this: Weak<Self>, peer: PeerId, roster: Arc<RosterStore>) {
+        let genesis = Arc::new(roster.wait_for_replacement_log().await);
+        let Some(cluster) = this.upgrade() else { return };
+        tracing::info!(%peer, version = genesis.get_version(), "changes its roster branch");
+        cluster.checker.add_count("changes of the roster branch", 1);
+        cluster.state.lock().provisioned_peers.insert(peer, genesis);
+        cluster.world.clone().schedule_action(Duration::ZERO, move |world| {
+            if world.is_running(peer) {
+                cluster.stop_peer(peer, World::stop_peer);
+                cluster.start_peer(peer);
+            }
+        });
+    }
+
+    pub fn create_backup(&self, peer: PeerId) -> Backup {
+        Backup {
+            database: self.world.snapshot_disk(peer),
+            packs: self.get_packs(peer).create_snapshot(),
+            roster_file: self.state.lock().provisioned_peers[&peer].clone(),
+        }
+    }
+
+    /// Stops `peer` and gives it the `state/` of `backup`, or an empty one. With `has_roster_file`, it also gets that.
+    pub fn restore_backup(&self, peer: PeerId, backup: Option<Backup>, has_roster_file: bool) {
+        let roster_file = backup.as_ref().filter(|_| has_roster_file).map(|backup| backup.roster_file.clone());
+        let (database, packs) = backup.map(|backup| (backup.database, backup.packs)).unwrap_or_default();
+        self.stop_peer(peer, |world, peer| world.restore_disk(peer, database));
+        self.get_packs(peer).restore_snapshot(packs);
+        self.state.lock().provisioned_peers.extend(roster_file.map(|genesis| (peer, genesis)));
     }
 
     /// Opens the chunk store of `environment`.

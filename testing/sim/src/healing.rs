@@ -104,7 +104,7 @@ pub async fn verify_save_after_crashes(client: &Client, victims: &[PeerId]) -> C
     wait_until(cluster, save_file).await
 }
 
-async fn wait_until(cluster: &Cluster, condition: impl AsyncFn() -> Result<(), String>) -> CheckResult {
+pub async fn wait_until(cluster: &Cluster, condition: impl AsyncFn() -> Result<(), String>) -> CheckResult {
     wait_with_timeout(cluster, STEP_TIMEOUT, condition).await
 }
 

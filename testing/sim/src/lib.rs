@@ -15,6 +15,7 @@ mod packs;
 mod plan;
 mod profile;
 mod random;
+mod restores;
 #[cfg(test)]
 mod scenarios;
 mod workload;
@@ -22,14 +23,19 @@ mod workload;
 use std::sync::Arc;
 
 pub use checker::{Rule, Statistics, Violation};
+use futures::FutureExt;
 use futures::future::{join, select};
 use meshdrive_simenv::Simulation;
 
 use crate::availability::AvailabilityLog;
+use crate::checker::{CheckResult, Checker};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::plan::Plan;
 use crate::workload::Administrator;
+
+/// One seed in this many selects a schedule of `restores`.
+const RESTORE_SCHEDULE_INTERVAL: u64 = 16;
 
 /// The services of one run of one peer.
 struct Services {
@@ -56,10 +62,14 @@ pub struct Report {
     pub trace_hash: u64,
 }
 
-/// Runs the schedule that `seed` selects.
-pub fn run_schedule(seed: u64) -> Report {
-    let simulation = Simulation::new(seed);
-    let cluster = Cluster::start(simulation.get_world(), Plan::generate(&simulation));
+/// Returns whether `seed` selects a schedule that restores most servers from backups.
+pub fn is_restore_schedule(seed: u64) -> bool {
+    seed % RESTORE_SCHEDULE_INTERVAL == RESTORE_SCHEDULE_INTERVAL - 1
+}
+
+/// Returns the checker and the hash of the trace.
+fn run_fault_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
+    let cluster = Cluster::start(simulation.get_world(), Plan::generate(simulation));
     let (checker, faults) = (cluster.checker.clone(), FaultInjector::start(&cluster));
     simulation.spawn(cluster.clone().watch_holders());
     simulation.spawn(workload::watch_cutovers(cluster.clone()));
@@ -67,19 +77,40 @@ pub fn run_schedule(seed: u64) -> Report {
         let changes = Administrator::begin_changes(&cluster);
         let operations = workload::run_clients(&cluster).await;
         faults.stop_faults();
-        let result = healing::verify_recovery(&cluster, join(changes, operations)).await;
-        checker.check(|_| result);
+        healing::verify_recovery(&cluster, join(changes, operations)).await
     };
+    run_until_violation(simulation, &checker, phases);
+    (checker, faults.get_trace_hash())
+}
+
+/// Like [`run_fault_schedule`]. The number of events stands in for the hash.
+fn run_restore_schedule(simulation: &Simulation) -> (Arc<Checker>, u64) {
+    let (cluster, history) = Cluster::start_for_restores(simulation.get_world(), restores::generate_plan(simulation));
+    run_until_violation(simulation, &cluster.checker, restores::run_phases(&cluster, &history));
+    (cluster.checker.clone(), simulation.get_event_count())
+}
+
+fn run_until_violation(simulation: &Simulation, checker: &Checker, phases: impl Future<Output = CheckResult>) {
+    let phases = phases.map(|result| checker.check(|_| result));
     simulation.block_on(select(Box::pin(phases), Box::pin(checker.wait_for_violation())));
+}
+
+/// Runs the schedule that `seed` selects.
+pub fn run_schedule(seed: u64) -> Report {
+    let simulation = Simulation::new(seed);
+    let (checker, trace_hash) = match is_restore_schedule(seed) {
+        true => run_restore_schedule(&simulation),
+        false => run_fault_schedule(&simulation),
+    };
     checker.add_count("messages", simulation.get_message_count());
     checker.add_count("virtual milliseconds", simulation.get_time().as_millis() as u64);
-    let (trace_hash, (mut violation, mut statistics)) = (faults.get_trace_hash(), checker.take_results());
+    let (mut violation, mut statistics) = checker.take_results();
 
     let has_fast_decisions = statistics.contains_key("fast decisions");
     statistics.insert("schedules with fast decisions", has_fast_decisions.into());
 
     let world = simulation.get_world();
-    drop((cluster, checker, faults, simulation));
+    drop((checker, simulation));
     if !world.is_last_reference() {
         violation
             .get_or_insert(Violation::new(Rule::NoLeak, "a reference cycle keeps a stopped peer's services alive"));

@@ -71,10 +71,9 @@ impl Observer {
     }
 
     fn observe_fast_answer(&self, request: &[u8], reply: &[u8]) {
-        let Envelope { shard, generation, roster_version, body: FastAccept { prepare, proposal, .. } } =
+        let Envelope { shard, generation, roster, body: FastAccept { prepare, proposal, .. } } =
             decode_message(request);
-        let (request, ballot) =
-            (Envelope { shard, generation, roster_version, body: prepare }, Ballot::get_fast(generation));
+        let (request, ballot) = (Envelope { shard, generation, roster, body: prepare }, Ballot::get_fast(generation));
         self.check_promise(&request, reply);
         if let Some((responder, LogView { signed_vote: Some(vote), votes, .. })) = self.open_reply(&request, reply)
             && votes[0].ballot == ballot

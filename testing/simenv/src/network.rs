@@ -237,6 +237,11 @@ impl World {
         self.partition_network(&[peer], &peers);
     }
 
+    /// Unblocks every link to and from `peer`.
+    pub fn reconnect_peer(&self, peer: PeerId) {
+        self.lock().network.blocked_links.retain(|&(source, destination)| source != peer && destination != peer);
+    }
+
     /// Unblocks every link.
     pub fn heal_network(&self) {
         self.lock().network.blocked_links.clear();

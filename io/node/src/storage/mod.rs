@@ -10,7 +10,6 @@ use anyhow::ensure;
 use meshdrive_core::environment::{Database, Table};
 use meshdrive_core::interface::Problem;
 use meshdrive_core::roster::PeerKind;
-use meshdrive_roster::RosterStore;
 use meshdrive_store::{ChunkStore, ChunkStoreOptions, OpenError, SqliteDatabase};
 
 pub(crate) use self::maintenance::start_maintenance;
@@ -20,8 +19,6 @@ use crate::provision::DataDirectory;
 const MEBIBYTE: usize = 1 << 20;
 /// Its row with the empty key has the cause of the corruption, from a salvage until the kept objects are verified.
 const RECOVERY: Table = Table(109);
-/// The key in [`RECOVERY`] of the number of the drive's lossy recoveries that preceded this database.
-const RECOVERY_COUNT_KEY: [u8; 1] = [1];
 const DATABASE_FILE: &str = "metadata.sqlite";
 const PINS: Table = Table(100);
 /// What a salvage keeps: the servers' last addresses, the locations of objects, replica references, pins and their
@@ -53,8 +50,7 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
     let [database_path, pack_directory] =
         [DATABASE_FILE, "chunks"].map(|name| directory.get_state_directory().join(name));
     let extra_directories = extra_disks::list_extra_directories(directory)?;
-    let is_new = !database_path.exists();
-    let mut database = match SqliteDatabase::open(&database_path, database_cache_bytes) {
+    let database = match SqliteDatabase::open(&database_path, database_cache_bytes) {
         Err(ref error @ OpenError::Corrupt { ref cause, .. }) => {
             let has_other_server =
                 directory.genesis.get_roster().iterate_servers().any(|server| server.id != directory.peer_id);
@@ -72,25 +68,6 @@ pub(crate) fn open_storage(directory: &DataDirectory) -> anyhow::Result<(Arc<Sql
         result => result?,
     };
     owner::claim_database(directory, &*database)?;
-    let roster = directory.genesis.get_roster();
-    let recovery_count = roster.lossy_recovery_versions.len();
-    let has_undone_log = RosterStore::has_undone_founding_log(&*database, &directory.genesis);
-    if has_undone_log
-        || read_recovery_count(&*database) < recovery_count
-        || RosterStore::is_stored_log_forked(&*database, &directory.genesis)
-    {
-        // The servers that remain have merged their records. Any other peer may have some that the drive has replaced.
-        if has_undone_log || !is_new && !roster.iterate_servers().any(|server| server.id == directory.peer_id) {
-            tracing::warn!(
-                "the drive has another history. Moving this peer's records to state/damaged, and catching up"
-            );
-            drop(database);
-            let rebuild_index = |database| ChunkStore::rebuild_index(&pack_directory, &extra_directories, database);
-            SqliteDatabase::salvage(&database_path, &SALVAGED_TABLES, rebuild_index)?;
-            database = SqliteDatabase::open(&database_path, database_cache_bytes)?;
-        }
-        <dyn Database>::put_value(&*database, RECOVERY, RECOVERY_COUNT_KEY, &recovery_count);
-    }
     let options = ChunkStoreOptions { cache_quota: directory.config.cache_quota, memory_cache_bytes };
     let open_store = match directory.config.kind {
         PeerKind::Server => ChunkStore::open_for_replicas,
@@ -104,10 +81,6 @@ fn back_up_pins(database: &SqliteDatabase) {
     if let Err(error) = database.back_up_table(PINS) {
         tracing::warn!(%error, "cannot write the second copy of the pins");
     }
-}
-
-fn read_recovery_count(database: &(dyn Database + 'static)) -> usize {
-    database.get_value(RECOVERY, &RECOVERY_COUNT_KEY).unwrap_or(0)
 }
 
 fn read_recovery_cause(database: &(dyn Database + 'static)) -> Option<String> {

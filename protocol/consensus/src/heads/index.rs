@@ -5,10 +5,13 @@
 use std::iter::Sum;
 use std::ops::Bound;
 
+use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::{encode, hash_value, truncate_hash};
 use meshdrive_core::environment::{Database, Table, WriteBatch, get_prefix_end};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{ShardId, Slot};
 use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 /// The slots of the stored heads.
@@ -20,7 +23,30 @@ const KEY_PREFIX_LENGTH: usize = 10;
 /// Rows that a scan holds in memory at once.
 const SCAN_PAGE_LENGTH: usize = 1024;
 
-/// Summary of a set of heads. Equal fingerprints mean equal logs at equal slots.
+/// Identifies a head of a known log, since an epoch decides each slot once. The default stands for no head.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct HeadId {
+    pub slot: Slot,
+    /// The epoch of the certificate.
+    pub epoch: EpochId,
+}
+
+impl HeadId {
+    /// Identifies `head`, which is valid under `roster`.
+    pub fn new(head: &CertifiedRecord, roster: &Roster) -> Self {
+        Self { slot: head.slot, epoch: head.get_epoch(roster) }
+    }
+
+    /// A row from before 0.3.0 has only the slot. Only the last byte of an encoded integer is below 128.
+    fn decode(database: &(dyn Database + 'static), value: &[u8]) -> Self {
+        match value.iter().filter(|&&byte| byte < 128).count() {
+            1 => Self { slot: database.decode_value(value), epoch: EpochId::INITIAL },
+            _ => database.decode_value(value),
+        }
+    }
+}
+
+/// Summary of a set of heads. Equal fingerprints mean equal logs with equal heads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// Number of heads in the set.
@@ -34,13 +60,15 @@ impl Fingerprint {
         (self.hash_sum as u64).to_le_bytes()
     }
 
-    /// Accounts for the head of `log` moving from `old_slot` to `new_slot`. Slot 0 stands for no head.
-    pub(crate) fn advance_log(&mut self, log: LogId, old_slot: Slot, new_slot: Slot) {
-        let hash_head = |slot: Slot| match slot {
-            0 => Self::default(),
-            _ => Self { head_count: 1, hash_sum: u128::from_le_bytes(truncate_hash(hash_value("head", &(log, slot)))) },
+    /// Accounts for the head of `log` changing from `old_id` to `new_id`.
+    pub(crate) fn replace_head(&mut self, log: LogId, old_id: HeadId, new_id: HeadId) {
+        let from_hash = |hash| Self { head_count: 1, hash_sum: u128::from_le_bytes(truncate_hash(hash)) };
+        let hash_head = |id| match id {
+            HeadId { slot: 0, .. } => Self::default(),
+            HeadId { slot, epoch: EpochId::INITIAL } => from_hash(hash_value("head", &(log, slot))),
+            _ => from_hash(hash_value("head in epoch", &(log, id))),
         };
-        *self = self.replace_heads(hash_head(old_slot), hash_head(new_slot));
+        *self = self.replace_heads(hash_head(old_id), hash_head(new_id));
     }
 
     /// Returns the fingerprint of this set without the heads of `removed`, and with those of `added`.
@@ -119,43 +147,47 @@ fn encode_key(shard: ShardId, log: LogId) -> Vec<u8> {
 /// A slot for each of a set of logs.
 #[derive(Clone, Copy)]
 pub(crate) struct Index {
-    /// Maps a shard, a position and a log to the slot.
+    /// Maps a shard, a position and a log to its [`HeadId`].
     pub slots: Table,
     /// Maps the first key of a range of depth 1 to its fingerprint.
     pub fingerprints: Table,
 }
 
 impl Index {
-    /// Returns the slot of the head of `log`, or 0.
-    pub fn read_slot(self, database: &(dyn Database + 'static), shard: ShardId, log: LogId) -> Slot {
-        database.get_value(self.slots, &encode_key(shard, log)).unwrap_or(0)
+    /// Returns the ID of the head of `log`.
+    pub fn read_id(self, database: &(dyn Database + 'static), shard: ShardId, log: LogId) -> HeadId {
+        let value = database.get(self.slots, &encode_key(shard, log));
+        value.map(|value| HeadId::decode(database, &value)).unwrap_or_default()
     }
 
-    /// Adds to `batch` the changes that move `log` from `old_slot` to `new_slot`. The caller holds the shard's lock.
-    pub fn update_slot(
+    /// Adds to `batch` the changes that move `log` from `old_id` to `new_id`. The caller holds the shard's lock.
+    pub fn update_head(
         self,
         database: &(dyn Database + 'static),
         shard: ShardId,
         log: LogId,
-        (old_slot, new_slot): (Slot, Slot),
+        (old_id, new_id): (HeadId, HeadId),
         batch: &mut WriteBatch,
     ) {
         let root = LogRange::from_shard(shard);
         let range = root.get_child(root.get_child_index(get_position(log)));
         let mut fingerprint = self.read_fingerprint(database, range);
-        fingerprint.advance_log(log, old_slot, new_slot);
+        fingerprint.replace_head(log, old_id, new_id);
         batch.put(self.fingerprints, range.get_first_key(), &fingerprint);
-        batch.put(self.slots, encode_key(shard, log), &new_slot);
+        match new_id.slot {
+            0 => batch.delete(self.slots, encode_key(shard, log)),
+            _ => batch.put(self.slots, encode_key(shard, log), &new_id),
+        }
     }
 
-    /// Returns the first `limit` logs of `range` that follow `after`, each with the slot of its head.
+    /// Returns the first `limit` logs of `range` that follow `after`, each with the ID of its head.
     pub fn list_slots(
         self,
         database: &(dyn Database + 'static),
         range: LogRange,
         after: Option<LogId>,
         limit: usize,
-    ) -> Vec<(LogId, Slot)> {
+    ) -> Vec<(LogId, HeadId)> {
         let start = match after {
             Some(log) => Bound::Excluded(encode_key(range.shard, log)),
             None => Bound::Included(range.get_first_key()),
@@ -163,16 +195,21 @@ impl Index {
         let end = range.get_end_key();
         let rows = database.scan(self.slots, start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice), limit);
         rows.iter()
-            .map(|(key, slot)| (database.decode_value(&key[KEY_PREFIX_LENGTH..]), database.decode_value(slot)))
+            .map(|(key, id)| (database.decode_value(&key[KEY_PREFIX_LENGTH..]), HeadId::decode(database, id)))
             .collect()
     }
 
-    /// Calls `visit` with each log of `range` and the slot of its head.
-    pub fn scan_slots(self, database: &(dyn Database + 'static), range: LogRange, mut visit: impl FnMut(LogId, Slot)) {
+    /// Calls `visit` with each log of `range` and the ID of its head.
+    pub fn scan_slots(
+        self,
+        database: &(dyn Database + 'static),
+        range: LogRange,
+        mut visit: impl FnMut(LogId, HeadId),
+    ) {
         let mut after = None;
         loop {
             let page = self.list_slots(database, range, after, SCAN_PAGE_LENGTH);
-            page.iter().for_each(|&(log, slot)| visit(log, slot));
+            page.iter().for_each(|&(log, id)| visit(log, id));
             match page.get(SCAN_PAGE_LENGTH - 1) {
                 Some(&(last_log, _)) => after = Some(last_log),
                 None => return,
@@ -186,7 +223,7 @@ impl Index {
             return database.get_value(self.fingerprints, &range.get_first_key()).unwrap_or_default();
         }
         let mut fingerprint = Fingerprint::default();
-        self.scan_slots(database, range, |log, slot| fingerprint.advance_log(log, 0, slot));
+        self.scan_slots(database, range, |log, id| fingerprint.replace_head(log, HeadId::default(), id));
         fingerprint
     }
 
@@ -194,8 +231,8 @@ impl Index {
     pub fn read_child_fingerprints(self, database: &(dyn Database + 'static), range: LogRange) -> Vec<Fingerprint> {
         let mut children = vec![Fingerprint::default(); LogRange::CHILD_COUNT];
         if range.depth > 0 {
-            self.scan_slots(database, range, |log, slot| {
-                children[range.get_child_index(get_position(log))].advance_log(log, 0, slot)
+            self.scan_slots(database, range, |log, id| {
+                children[range.get_child_index(get_position(log))].replace_head(log, HeadId::default(), id)
             });
             return children;
         }

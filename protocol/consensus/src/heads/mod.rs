@@ -1,11 +1,9 @@
 //! The newest certified record that this peer knows of each file log and control log.
 //!
-//! The acceptor and gossip share one [`HeadStore`], because adopting a higher certified head is always safe.
+//! The acceptor and gossip share one [`HeadStore`], because adopting a higher head of the same epoch is always safe.
 //! [`HeadStore::pull_shards`] copies another peer's newer heads at a cost that follows the difference.
 
-mod conflicts;
 mod epochs;
-mod guard;
 mod index;
 mod provenance;
 mod reconciliation;
@@ -14,14 +12,16 @@ mod undone;
 
 use meshdrive_core::certificate::VerificationError;
 use meshdrive_core::environment::TransportError;
-use meshdrive_core::ids::PeerId;
+use meshdrive_core::ids::{PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_roster::RosterError;
 
-pub use self::guard::HeadGuard;
+pub use self::epochs::Voucher;
 pub use self::index::Fingerprint;
 pub(crate) use self::provenance::list_active_acceptors;
+pub(crate) use self::reconciliation::{Pull, PullMode};
 pub use self::store::{ChangeObserver, HeadChange, HeadObserver, HeadStore, HeadWriter, MAX_BATCH_BYTES, WriteHook};
+pub(crate) use self::undone::UnverifiedHead;
 pub use self::undone::{UndoHook, UndoObserver, UndoneHead};
 
 /// Why a head was not stored, or a pull did not finish.
@@ -36,15 +36,12 @@ pub enum HeadError {
     /// The source did not reply.
     #[error(transparent)]
     Transport(#[from] TransportError),
-    /// Only retired acceptors have signed the record, or it conflicts with the head, and no current one has passed it on.
-    #[error("no current acceptor confirms the head of log {0:?}, which is from retired acceptors or another history")]
+    /// Only retired acceptors have signed the record, and no current one has passed it on.
+    #[error("no current acceptor confirms the head of log {0:?}, which is from retired acceptors")]
     UnconfirmedRecord(LogId),
-    /// The [`HeadGuard`] has found a record that the servers lack.
-    #[error("the servers have lost records that this peer has")]
-    Diverged,
-    /// The [`HeadGuard`] has got no verdict in time.
-    #[error("the servers have restarted, and have not confirmed this peer's record of log {0:?} yet")]
-    UncheckedRecord(LogId),
+    /// This peer, the source or the record belongs to another epoch of the shard than the newest.
+    #[error("shard {0} has begun a new epoch, and the heads of earlier ones are not checked against it yet")]
+    OtherEpoch(ShardId),
     /// The log is in none of the file shards.
     #[error("log {0:?} is not in a file shard")]
     UnsupportedLog(LogId),

@@ -1,7 +1,7 @@
 //! Storage and verification of heads.
 
 use std::borrow::Cow;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use event_listener::Event;
@@ -9,14 +9,18 @@ use meshdrive_core::certificate::{CertifiedRecord, VerificationError};
 use meshdrive_core::content::Content;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Environment, Table, WriteBatch};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, PeerId, ShardId, Slot};
 use meshdrive_core::record::{Intent, LogId, Record};
 use meshdrive_roster::RosterStore;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Mutex as AsyncMutex;
 
-use crate::heads::index::{Fingerprint, LogRange, STORED_INDEX};
+use crate::heads::epochs::{StateEpoch, load_state_epochs};
+use crate::heads::index::{Fingerprint, HeadId, LogRange, STORED_INDEX};
 use crate::heads::provenance::is_credible;
-use crate::heads::{HeadError, HeadGuard, UndoHook, UndoObserver};
+use crate::heads::undone::RewindHook;
+use crate::heads::{HeadError, UndoHook, UndoObserver, Voucher};
 
 /// Maps a file key to its head.
 const FILE_HEADS: Table = Table(20);
@@ -26,6 +30,8 @@ const CONTROL_HEADS: Table = Table(23);
 const DIRECTORY_LOGS: Table = Table(24);
 /// Longest wait for the roster version that verifies a record.
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longest wait of a received record for its shard to become current.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A batch of heads ends with the head that reaches this size. It occupies the slowest uplink for under a second.
 pub const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -37,7 +43,7 @@ pub type HeadObserver = Box<dyn Fn(&Arc<CertifiedRecord>) + Send + Sync>;
 pub struct HeadChange<'a> {
     /// The new head.
     pub head: &'a Arc<CertifiedRecord>,
-    /// The head that it replaces, which may be any number of slots older.
+    /// The head that it replaces, which may be any number of slots older. It is `None` if that head was undone.
     pub previous_head: Option<&'a CertifiedRecord>,
     /// Whether [`HeadStore::pull_shards`] fetched the new head.
     pub is_pulled: bool,
@@ -53,7 +59,18 @@ pub type WriteHook = Box<dyn Fn(Option<&CertifiedRecord>, &CertifiedRecord, &mut
 /// Given the previous head and the new head, writes the batch that stores the new head, under a lock of its own.
 pub type HeadWriter = Box<dyn Fn(Option<&CertifiedRecord>, &CertifiedRecord, WriteBatch) + Send + Sync>;
 
-/// The highest certified record known of each file log and control log. Heads only advance.
+/// One change of the stored head of a log.
+pub(super) struct HeadWrite<'a> {
+    pub log: LogId,
+    pub old_head: Option<&'a CertifiedRecord>,
+    /// `old_head`, unless it is known to be no ancestor of `head`.
+    pub previous_head: Option<&'a CertifiedRecord>,
+    pub head: Option<&'a Arc<CertifiedRecord>>,
+    /// The IDs of `old_head` and `head`.
+    pub ids: (HeadId, HeadId),
+}
+
+/// The highest certified record known of each file log and control log. Within an epoch, heads only advance.
 pub struct HeadStore {
     pub(crate) environment: Environment,
     pub(crate) roster: Arc<RosterStore>,
@@ -63,7 +80,11 @@ pub struct HeadStore {
     change_observers: RwLock<Vec<ChangeObserver>>,
     write_hook: RwLock<Option<WriteHook>>,
     writer: RwLock<Option<HeadWriter>>,
-    guard: RwLock<Option<Weak<dyn HeadGuard>>>,
+    /// The epoch of each shard's heads. It changes only under the shard's lock.
+    pub(super) state_epochs: Vec<Mutex<StateEpoch>>,
+    /// Held while services are adding their undo hooks.
+    pub(super) startup_lock: Arc<AsyncMutex<()>>,
+    pub(super) rewind_hook: RwLock<Option<RewindHook>>,
     pub(super) undo_hooks: RwLock<Vec<UndoHook>>,
     pub(super) undo_observers: RwLock<Vec<UndoObserver>>,
     /// Notified when a shard enters an epoch, and when it is verified.
@@ -80,6 +101,7 @@ impl HeadStore {
         let current_roster = roster.get_roster();
         let shard_fingerprints = current_roster.iterate_file_shards().map(load_fingerprint).collect();
         let store = Arc::new(Self {
+            state_epochs: load_state_epochs(&environment, &roster),
             environment,
             roster,
             shard_fingerprints,
@@ -87,13 +109,13 @@ impl HeadStore {
             change_observers: RwLock::default(),
             write_hook: RwLock::default(),
             writer: RwLock::default(),
-            guard: RwLock::default(),
+            startup_lock: Arc::default(),
+            rewind_hook: RwLock::default(),
             undo_hooks: RwLock::default(),
             undo_observers: RwLock::default(),
             epoch_changes: Event::new(),
         });
         store.serve_pulls();
-        store.serve_conflict_reports();
         store
     }
 
@@ -138,7 +160,11 @@ impl HeadStore {
 
     /// Returns the slot of the head of `log`, or 0. It is cheaper than [`HeadStore::get_head`].
     pub fn get_slot(&self, log: LogId) -> Slot {
-        STORED_INDEX.read_slot(&*self.environment.database, self.roster.get_roster().get_log_shard(log), log)
+        self.get_head_id(log).slot
+    }
+
+    pub(crate) fn get_head_id(&self, log: LogId) -> HeadId {
+        STORED_INDEX.read_id(&*self.environment.database, self.roster.get_roster().get_log_shard(log), log)
     }
 
     /// Returns the fingerprint of the heads of `shard`.
@@ -151,126 +177,137 @@ impl HeadStore {
         self.shard_fingerprints.iter().map(|fingerprint| *fingerprint.lock()).sum()
     }
 
-    /// Verifies and stores `record` unless its slot is known, and returns whether it is the new head.
+    /// Verifies and stores `record` unless its slot is known, and returns whether it is the new head. It refuses a
+    /// record that was certified before the newest epoch of its shard.
     ///
     /// A newer roster that the verification needs is fetched from `source`.
     pub async fn add_record(&self, record: Arc<CertifiedRecord>, source: PeerId) -> Result<bool, HeadError> {
-        if !self.verify_new_record(&record, source).await? {
-            return Ok(false);
-        }
-        // The next slot's record names the head's hash, which the guard checks.
-        if let Some(guard) = self.get_guard().filter(|_| record.slot > self.get_slot(record.log) + 1) {
-            guard.prepare_replacement(record.log).await?;
-        }
-        Ok(self.add_verified_record(record))
+        self.add_vouched_record(record, source, None).await
     }
 
-    /// See [`HeadGuard::is_head_trusted`].
-    pub(crate) fn is_head_trusted(&self, log: LogId) -> bool {
-        self.get_guard().is_none_or(|guard| guard.is_head_trusted(log))
+    /// Fetches the roster that `voucher` names from `source`. It fails if that is on another branch.
+    pub async fn accept_voucher(&self, voucher: &Voucher, source: PeerId) -> Result<(), HeadError> {
+        Ok(self.roster.fetch_position(voucher.position, source, ROSTER_TIMEOUT).await.map(drop)?)
     }
 
-    /// See [`HeadGuard::may_have_missed_restart`].
-    pub(crate) fn may_have_missed_restart(&self) -> bool {
-        self.get_guard().is_some_and(|guard| guard.may_have_missed_restart())
-    }
-
-    /// See [`HeadGuard::confirm_head`].
-    pub(crate) async fn confirm_head(&self, log: LogId, timeout: Duration) -> Result<(), HeadError> {
-        let Some(guard) = self.get_guard() else { return Ok(()) };
-        guard.confirm_head(log, timeout).await
-    }
-
-    /// See [`HeadGuard::prepare_sharing`].
-    pub async fn prepare_sharing(&self, heads: &[Arc<CertifiedRecord>]) -> Result<(), HeadError> {
-        let Some(guard) = self.get_guard() else { return Ok(()) };
-        guard.prepare_sharing(heads).await
-    }
-
-    /// Makes each later head subject to `guard`.
-    pub fn set_guard(&self, guard: Weak<dyn HeadGuard>) {
-        *self.guard.write() = Some(guard);
-    }
-
-    pub(super) fn get_guard(&self) -> Option<Arc<dyn HeadGuard>> {
-        self.guard.read().as_ref()?.upgrade()
-    }
-
-    /// Returns `false`, without verifying `record`, if its slot is known.
-    pub(crate) async fn verify_new_record(&self, record: &CertifiedRecord, source: PeerId) -> Result<bool, HeadError> {
-        let mut roster = self.roster.get_roster();
-        if usize::from(roster.get_log_shard(record.log).0) >= self.shard_fingerprints.len() {
+    /// Like [`Self::add_record`], but also takes a record of an earlier epoch if the server `source` has given a
+    /// `voucher` that [`Self::accept_voucher`] has accepted.
+    pub async fn add_vouched_record(
+        &self,
+        record: Arc<CertifiedRecord>,
+        source: PeerId,
+        voucher: Option<&Voucher>,
+    ) -> Result<bool, HeadError> {
+        let shard = self.roster.get_roster().get_log_shard(record.log);
+        if usize::from(shard.0) >= self.shard_fingerprints.len() {
             return Err(HeadError::UnsupportedLog(record.log));
         }
-        if record.slot <= self.get_slot(record.log) {
+        if self.is_current(shard) && record.slot <= self.get_slot(record.log) {
             return Ok(false);
         }
+        self.verify_record(&record, source).await?;
+        if !self.is_current(shard) {
+            _ = self.environment.run_with_timeout(EPOCH_TIMEOUT, self.wait_until_current(shard)).await;
+        }
+        let roster = self.roster.get_roster();
+        let vouched_epoch =
+            voucher.filter(|_| self.predates_epoch(&record)).and_then(|it| it.get_epoch(&roster, shard));
+        let result = self.advance_head(&record, vouched_epoch.unwrap_or_else(|| record.get_epoch(&roster)), false);
+        result.inspect_err(|_| self.roster.compare_logs(source))
+    }
+
+    /// Checks the certificate of `record`, and that `source` may pass it on.
+    pub(super) async fn verify_record(&self, record: &CertifiedRecord, source: PeerId) -> Result<(), HeadError> {
+        let mut roster = self.roster.get_roster();
         loop {
             match record.verify(&roster, &*self.environment.signer) {
-                Ok(_) if self.report_conflict(&roster, record, source) => {
-                    return Err(HeadError::UnconfirmedRecord(record.log));
-                }
-                Ok(_) if is_credible(&roster, record, source, self.environment.peer_id) => return Ok(true),
+                Ok(_) if is_credible(&roster, record, source, self.environment.peer_id) => return Ok(()),
                 Ok(_) => return Err(HeadError::UnconfirmedRecord(record.log)),
                 Err(VerificationError::RosterTooOld) => {
                     // The certificate's generation may be newer than the roster that the record names.
                     let version = record.roster_version.max(roster.version + 1);
                     roster = self.roster.fetch_version(version, source, ROSTER_TIMEOUT).await?;
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => {
+                    self.roster.compare_logs(source);
+                    return Err(error.into());
+                }
             }
         }
     }
 
-    /// Stores `record`, without a sync, unless its slot is known. Returns whether it is the new head.
+    /// Stores `record`, without a sync, unless its slot is known or its epoch is over. Returns whether it is the new head.
     pub fn add_verified_record(&self, record: Arc<CertifiedRecord>) -> bool {
-        self.adopt_head(&record, false)
+        self.advance_head(&record, record.get_epoch(&self.roster.get_roster()), false).unwrap_or(false)
     }
 
-    pub(crate) fn adopt_head(&self, record: &Arc<CertifiedRecord>, is_pulled: bool) -> bool {
-        let is_new = self.write_head(record, is_pulled).is_some();
-        if is_new {
-            let observers = self.observers.read().clone();
-            observers.iter().for_each(|observer| observer(record));
+    /// Like [`Self::add_verified_record`], for a `record` in the history of `epoch`. It fails unless the shard is current
+    /// in `epoch`.
+    pub(crate) fn advance_head(
+        &self,
+        record: &Arc<CertifiedRecord>,
+        epoch: EpochId,
+        is_pulled: bool,
+    ) -> Result<bool, HeadError> {
+        let (log, roster) = (record.log, self.roster.get_roster());
+        let shard = roster.get_log_shard(log);
+        let lock = self.shard_fingerprints.get(usize::from(shard.0)).ok_or(HeadError::UnsupportedLog(log))?;
+        let mut fingerprint = lock.lock();
+        // The roster is read under the lock, so the heads that the next epoch merges cannot change any more.
+        self.is_current_in(shard, epoch).then_some(()).ok_or(HeadError::OtherEpoch(shard))?;
+        let old_id = self.get_head_id(log);
+        if record.slot <= old_id.slot {
+            return Ok(false);
         }
-        is_new
+        let old_head = (old_id.slot > 0).then(|| self.get_head(log)).flatten();
+        let (old_head, ids) = (old_head.as_deref(), (old_id, HeadId::new(record, &roster)));
+        let write = HeadWrite { log, old_head, previous_head: old_head, head: Some(record), ids };
+        self.write_head(&write, &mut fingerprint, WriteBatch::default());
+        self.notify_change(&write, is_pulled);
+        drop(fingerprint);
+        self.notify_observers(record);
+        Ok(true)
     }
 
-    /// Returns `None` if `record` is not a new head.
-    fn write_head(&self, record: &Arc<CertifiedRecord>, is_pulled: bool) -> Option<()> {
-        let database = &*self.environment.database;
-        let (table, key) = locate_head(record.log)?;
-        let shard = self.roster.get_roster().get_log_shard(record.log);
-        let mut fingerprint = self.shard_fingerprints.get(usize::from(shard.0))?.lock();
-        let old_head: Option<CertifiedRecord> = database.get_value(table, &key);
-        let old_slot = old_head.as_ref().map_or(0, |head| head.slot);
-        if record.slot <= old_slot {
-            return None;
-        }
-        let mut batch = WriteBatch::default();
-        self.get_guard().is_none_or(|guard| guard.admit_head(old_head.as_ref(), record, &mut batch)).then_some(())?;
-        STORED_INDEX.update_slot(database, shard, record.log, (old_slot, record.slot), &mut batch);
-        if let Some(file_key) = record.get_file_key() {
+    /// Writes `write` together with `batch`. `fingerprint` is the locked one of the log's shard.
+    pub(super) fn write_head(&self, write: &HeadWrite, fingerprint: &mut Fingerprint, mut batch: WriteBatch) {
+        let HeadWrite { log, old_head, previous_head, head, ids } = *write;
+        let (database, Some((table, key))) = (&*self.environment.database, locate_head(log)) else { return };
+        STORED_INDEX.update_head(database, self.roster.get_roster().get_log_shard(log), log, ids, &mut batch);
+        fingerprint.replace_head(log, ids.0, ids.1);
+        if let LogId::File(file_key) = log {
             let encode_key = |directory: DirectoryId| [&directory.0[..], &key].concat();
-            for directory in old_head.iter().flat_map(|head| iterate_directory_ids(head)) {
+            for directory in old_head.into_iter().flat_map(|head| iterate_directory_ids(head)) {
                 batch.delete(DIRECTORY_LOGS, encode_key(directory));
             }
-            for directory in iterate_directory_ids(record) {
+            for directory in head.into_iter().flat_map(|head| iterate_directory_ids(head)) {
                 batch.put(DIRECTORY_LOGS, encode_key(directory), &file_key);
             }
         }
-        batch.put(table, key, record);
+        let Some(head) = head else {
+            batch.delete(table, key);
+            return database.write(batch);
+        };
+        batch.put(table, key, head);
         if let Some(write_hook) = &*self.write_hook.read() {
-            write_hook(old_head.as_ref(), record, &mut batch);
+            write_hook(previous_head, head, &mut batch);
         }
         match &*self.writer.read() {
-            Some(write_batch) => write_batch(old_head.as_ref(), record, batch),
+            Some(write_batch) => write_batch(previous_head, head, batch),
             None => database.write(batch),
         }
-        fingerprint.advance_log(record.log, old_slot, record.slot);
-        let change = HeadChange { head: record, previous_head: old_head.as_ref(), is_pulled };
-        self.change_observers.read().iter().for_each(|observer| observer(&change));
-        Some(())
+    }
+
+    pub(super) fn notify_change(&self, &HeadWrite { head, previous_head, .. }: &HeadWrite, is_pulled: bool) {
+        if let Some(head) = head {
+            let change = HeadChange { head, previous_head, is_pulled };
+            self.change_observers.read().iter().for_each(|observer| observer(&change));
+        }
+    }
+
+    pub(super) fn notify_observers(&self, head: &Arc<CertifiedRecord>) {
+        let observers = self.observers.read().clone();
+        observers.iter().for_each(|observer| observer(head));
     }
 
     /// Calls `observer` synchronously, outside this store's locks, for each new head.

@@ -98,7 +98,10 @@ fn describe_change(roster: &Roster, change: &RosterChange) -> Option<(&'static s
             ("purge", format!("version {version} of the file with ID {file_key}"))
         }
         RosterChange::EnableFeatures(level) => ("enable_features", format!("level {level}")),
-        RosterChange::BeginGenerations(_) | RosterChange::CompleteGenerations(_) | RosterChange::ReclassifySites(_) => {
+        RosterChange::BeginEpoch(_)
+        | RosterChange::BeginGenerations(_)
+        | RosterChange::CompleteGenerations(_)
+        | RosterChange::ReclassifySites(_) => {
             return None;
         }
     })

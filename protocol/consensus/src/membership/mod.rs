@@ -8,7 +8,6 @@ mod boot_history;
 mod boot_ids;
 mod boot_registry;
 mod cutover;
-mod divergence;
 mod inbound_sites;
 mod invitations;
 mod joining;
@@ -30,7 +29,6 @@ mod undone_changes;
 mod wall_clock;
 
 pub use self::boot_history::{BootHistories, Instability};
-pub use self::divergence::DivergenceDetector;
 pub use self::joining::{EnrolRequest, RecordsRequest};
 pub use self::reporting::{create_problem, format_list, format_peer_names};
 pub use self::service::{Membership, ReplicaReporter};

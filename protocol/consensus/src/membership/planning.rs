@@ -101,7 +101,7 @@ impl HealthTracker {
             (server, health)
         };
         let servers = roster.iterate_servers().map(|server| server.id).map(classify_server).collect();
-        let health = ServerHealth { servers, stable_servers, renewable_servers };
+        let health = ServerHealth { servers, stable_servers, renewable_servers, surveyed_shards: BTreeSet::new() };
         let mut acceptors: BTreeSet<PeerId> = BTreeSet::new();
         acceptors.extend(roster.iterate_shards().flat_map(|(_, shard)| &shard.get_acceptor_set().acceptors));
         acceptors.retain(|&acceptor| !is_lost(acceptor));
@@ -121,6 +121,8 @@ pub(crate) struct ServerHealth {
     stable_servers: BTreeSet<PeerId>,
     /// Those whose boot IDs the [`RenewalLimiter`] allows to be named.
     renewable_servers: BTreeSet<PeerId>,
+    /// The shards that may be about to begin an epoch, which would replace a renewal.
+    pub surveyed_shards: BTreeSet<ShardId>,
 }
 
 impl ServerHealth {
@@ -148,7 +150,7 @@ impl ServerHealth {
             match self.plan_shard(roster, id, shard) {
                 Some(set) => plan.push((!self.is_degraded(roster, shard), id, set)),
                 // The roster log has no fast commits.
-                None if id == ShardId::ROSTER => {}
+                None if id == ShardId::ROSTER || self.surveyed_shards.contains(&id) => {}
                 None => renewals.extend(self.plan_renewal(roster, shard.get_acceptor_set()).map(|set| (id, set))),
             }
         }

@@ -75,7 +75,10 @@ impl Membership {
 
     fn observe_servers(&self, tracker: &mut HealthTracker, roster: &Roster) -> Option<ServerHealth> {
         let get_boot_id = |server| self.liveness.get_boot_id(server);
-        tracker.observe_servers(roster, self.environment.get_time(), get_boot_id, |server| self.roster.is_lost(server))
+        let is_lost = |server| self.roster.is_lost(server);
+        let mut health = tracker.observe_servers(roster, self.environment.get_time(), get_boot_id, is_lost)?;
+        health.surveyed_shards = self.consensus.recovery.list_surveyed_shards();
+        Some(health)
     }
 
     fn count_preceding_acceptors(&self, roster: &Roster, health: &ServerHealth) -> u32 {

@@ -80,7 +80,6 @@ impl Membership {
         membership.serve_recovery();
         membership.serve_tickets();
         membership.serve_undone_branches();
-        membership.serve_record_lookups();
         membership.serve_catch_up_state();
         membership.environment.spawn(membership.clone().time_rotations());
         membership.environment.spawn(membership.clone().register_boot_continuously());

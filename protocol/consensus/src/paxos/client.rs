@@ -13,7 +13,7 @@ use meshdrive_roster::RosterStore;
 
 use self::batcher::RequestBatcher;
 use crate::paxos::ballots::BallotClock;
-use crate::paxos::messages::{AcceptorRequest, Envelope, Rejection, Response};
+use crate::paxos::messages::{AcceptorRequest, Envelope, Outcome, Rejection, Response};
 use crate::paxos::queueing::QueueingDelay;
 use crate::paxos::quorum::{Answer, Group, MAX_ROUND_DURATION, Round};
 
@@ -54,6 +54,7 @@ impl AcceptorClient {
             fast_quorum_delay,
             shard,
             generation,
+            epoch: roster.epochs.find_id(shard, generation),
             acceptors: set.acceptors.clone(),
             quorum_size,
             network_round_trip,
@@ -71,8 +72,8 @@ impl AcceptorClient {
     }
 
     pub fn build_envelope<R>(&self, group: &Group, body: R) -> Envelope<R> {
-        let roster_version = self.roster.get_roster().version;
-        Envelope { shard: group.shard, generation: group.generation, roster_version, body }
+        let roster = self.roster.get_roster().get_position();
+        Envelope { shard: group.shard, generation: group.generation, roster, body }
     }
 
     pub async fn call_acceptor<R: AcceptorRequest>(
@@ -97,19 +98,34 @@ impl AcceptorClient {
         self.open_response(group, acceptor, response).await
     }
 
+    /// Like [`Self::call_in_batch`], for a request about `shard` that any `server` answers.
+    pub async fn call_server<R: AcceptorRequest>(
+        &self,
+        batcher: &Arc<RequestBatcher<R>>,
+        shard: ShardId,
+        server: PeerId,
+        body: R,
+    ) -> Result<R::Value, Rejection> {
+        let envelope = Envelope { shard, generation: 0, roster: self.roster.get_roster().get_position(), body };
+        Ok(self.read_outcome(server, batcher.submit_item(server, envelope).await?).await?.1)
+    }
+
     /// Fetches the acceptor's roster first, so whoever has a quorum also has the quorum's newest roster.
+    async fn read_outcome<T>(&self, acceptor: PeerId, response: Response<T>) -> Outcome<T> {
+        self.roster.fetch_position(response.roster, acceptor, STEP_TIMEOUT).await.map_err(Rejection::from_transient)?;
+        if let Err(Rejection::Preempted { highest_counter }) = response.result {
+            self.ballot_clock.observe_counter(highest_counter);
+        }
+        response.result
+    }
+
     async fn open_response<T>(
         &self,
         group: &Group,
         acceptor: PeerId,
         response: Response<T>,
     ) -> Result<Answer<T>, Rejection> {
-        let roster = self.roster.fetch_version(response.roster_version, acceptor, STEP_TIMEOUT).await;
-        roster.map_err(Rejection::from_transient)?;
-        if let Err(Rejection::Preempted { highest_counter }) = response.result {
-            self.ballot_clock.observe_counter(highest_counter);
-        }
-        let (incarnations, value) = response.result?;
+        let (incarnations, value) = self.read_outcome(acceptor, response).await?;
         let index = group.acceptors.iter().position(|&peer| peer == acceptor);
         let index = index.filter(|_| incarnations.len() == group.acceptors.len());
         let index = index.ok_or_else(|| Rejection::from_transient("its incarnation vector is malformed"))?;

@@ -53,9 +53,11 @@ impl Consensus {
         let events = EventSender::new();
         let roster_lease = Arc::new(RosterLease::new(reader.environment.clone()));
         let acceptor = Acceptor::start(reader.clone(), holder, events.clone());
-        let proposer =
-            Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), Box::new(is_suspect)));
-        let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone());
+        let is_suspect = Arc::new(is_suspect);
+        let shared_predicate = is_suspect.clone();
+        let predicate = Box::new(move |server| shared_predicate(server));
+        let proposer = Arc::new(Proposer::new(reader.clone(), roster_lease.clone(), events.clone(), predicate));
+        let recovery = Recovery::start(reader.clone(), acceptor, proposer.clone(), is_suspect);
         Arc::new(Self { reader, proposer, recovery, roster_lease, events })
     }
 

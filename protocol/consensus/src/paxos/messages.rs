@@ -1,5 +1,7 @@
 //! The wire format of the protocol.
 
+pub mod epochs;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,11 +9,12 @@ use std::time::Duration;
 use meshdrive_core::certificate::{CertifiedRecord, Incarnation, IncarnationVector, SignedVote};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request, StorageError};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{
-    Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, RosterVersion, ShardId, Signature, Slot,
-    TransactionId, Version,
+    Ballot, FileKey, Generation, KeyVersion, LeaseEpoch, RequestId, ShardId, Signature, Slot, TransactionId, Version,
 };
 use meshdrive_core::record::{LogId, SignedRecord};
+use meshdrive_core::roster::RosterPosition;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,19 +29,19 @@ pub trait AcceptorRequest: Serialize + DeserializeOwned + Send + Sync + 'static 
     type Value: Serialize + DeserializeOwned + Send + Sync + 'static;
 }
 
-/// Addresses an [`AcceptorRequest`]. The receiver first fetches `roster_version` from the sender.
+/// Addresses an [`AcceptorRequest`]. The receiver first fetches `roster` from the sender, and refuses another branch.
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<R> {
     pub shard: ShardId,
     pub generation: Generation,
-    pub roster_version: RosterVersion,
+    pub roster: RosterPosition,
     pub body: R,
 }
 
 /// The reply to an [`Envelope`]. The vector is the one that the acceptor had when it acted on the request.
 #[derive(Serialize, Deserialize)]
 pub struct Response<T> {
-    pub roster_version: RosterVersion,
+    pub roster: RosterPosition,
     pub result: Outcome<T>,
 }
 
@@ -272,6 +275,10 @@ pub enum ShardAction {
 pub struct ShardReport {
     pub is_caught_up: bool,
     pub has_previous_state: bool,
+    /// Whether this acceptor has entered the epoch of the generation. Otherwise it has never voted in that.
+    pub is_current: bool,
+    /// Whether this is the acceptor's first start in a new drive.
+    pub is_first_run: bool,
     /// No promise of this acceptor in the shard has a higher counter.
     pub highest_counter: u64,
     /// One page of the undecided votes, for [`ShardAction::ListVotes`].
@@ -330,9 +337,9 @@ pub struct SlotRange {
     pub slots: RangeInclusive<Slot>,
 }
 
-/// Asks for the decided records that the receiver has in each range.
+/// Asks for the decided records that the receiver has in ranges of one shard. It sends none unless its state has the epoch.
 #[derive(Serialize, Deserialize)]
-pub struct ReadRecords(pub Vec<SlotRange>);
+pub struct ReadRecords(pub Vec<SlotRange>, pub EpochId);
 
 /// The records in one range, in slot order. A reply has one page for each range of a prefix of the request.
 #[derive(Serialize, Deserialize)]
@@ -347,6 +354,8 @@ pub struct RecordPage {
 pub struct ReadVersions {
     pub file_key: FileKey,
     pub versions: RangeInclusive<Version>,
+    /// The receiver sends no entry unless its state has this epoch.
+    pub epoch: EpochId,
 }
 
 /// Asks a server whether a transaction has committed, if it knows that. The metadata service answers.

@@ -23,7 +23,6 @@ mod proposer;
 mod queueing;
 mod quorum;
 mod reader;
-mod record_lookup;
 mod recovery;
 mod retry;
 mod roster_lease;
@@ -41,7 +40,6 @@ pub use self::interface::{
 pub use self::messages::ReadOutcome;
 pub use self::proposer::{AdmissionError, Commit, Proposer, QueueWait, SavePermit};
 pub use self::reader::LogReader;
-pub(crate) use self::record_lookup::SlotState;
 pub(crate) use self::recovery::ReadinessSuspension;
 pub use self::recovery::Recovery;
 pub(crate) use self::roster_lease::ROTATION_DELAY;

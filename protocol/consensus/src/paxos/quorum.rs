@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt};
 use meshdrive_core::backoff::Backoff;
 use meshdrive_core::certificate::{Incarnation, IncarnationVector};
 use meshdrive_core::environment::{Environment, MonotonicTime};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 
 use crate::paxos::interface::MAX_EXCLUSIVE_DURATION;
@@ -30,6 +31,8 @@ const GRACE_MARGIN: Duration = Duration::from_millis(20);
 pub struct Group {
     pub shard: ShardId,
     pub generation: Generation,
+    /// The epoch that `generation` belongs to.
+    pub epoch: EpochId,
     pub acceptors: Vec<PeerId>,
     pub quorum_size: usize,
     /// The network's round-trip time to the nearest quorum.

@@ -6,14 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::membership::{Membership, ReplicaReporter};
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::content::NoContent;
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::{BootId, PeerId};
+use meshdrive_core::ids::{BootId, PeerId, Slot};
 use meshdrive_core::interface::{ChangeOptions, DriveResult, RemovalRequest};
 use meshdrive_core::liveness::Liveness;
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_core::signing::{Identity, Signer};
 use meshdrive_roster::testing::{create_test_genesis, create_test_spec, derive_grant_seed};
@@ -71,6 +73,8 @@ pub struct Drive {
     reporter: Arc<FixedReporter>,
     connectivity: Arc<Mutex<Connectivity>>,
     peers: BTreeMap<u32, Services>,
+    /// The log and the slot of each head that a peer has handed over.
+    undone_heads: Arc<Mutex<Vec<(u32, LogId, Slot)>>>,
 }
 
 impl Drive {
@@ -87,6 +91,7 @@ impl Drive {
             reporter: Arc::default(),
             connectivity: Arc::default(),
             peers: BTreeMap::new(),
+            undone_heads: Arc::default(),
         };
         (0..server_count + 2).for_each(|id| drive.start_peer(id));
         drive.simulation.run_for(TIMEOUT);
@@ -94,14 +99,42 @@ impl Drive {
     }
 
     pub fn start_peer(&mut self, id: u32) {
+        self.start_with_roster(id, &self.genesis.clone());
+    }
+
+    /// Restarts each peer that has found its roster log to be a fork, as `meshdrive serve` does.
+    pub fn follow_roster_branches(&mut self) {
+        for id in self.list_peers() {
+            if let Some(genesis) = self.get_store(id).wait_for_replacement_log().now_or_never() {
+                self.simulation.stop_peer(PeerId(id));
+                self.start_with_roster(id, &genesis);
+            }
+        }
+    }
+
+    pub fn list_peers(&self) -> Vec<u32> {
+        self.peers.keys().copied().collect()
+    }
+
+    pub fn list_undone_heads(&self, id: u32) -> Vec<(LogId, Slot)> {
+        self.undone_heads.lock().iter().filter(|row| row.0 == id).map(|&(_, log, slot)| (log, slot)).collect()
+    }
+
+    fn start_with_roster(&mut self, id: u32, genesis: &Genesis) {
         let environment =
             Environment { signer: Arc::new(create_identity(id)), ..self.simulation.start_peer(PeerId(id)) };
         self.connectivity.lock().boot_ids.insert(PeerId(id), environment.boot_id);
-        let roster = RosterStore::start(environment.clone(), &self.genesis, derive_grant_seed(PeerId(id))).unwrap();
+        let roster = RosterStore::start(environment.clone(), genesis, derive_grant_seed(PeerId(id))).unwrap();
         let heads = HeadStore::start(environment.clone(), roster.clone());
-        let consensus =
-            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), |_| false);
+        let undone_heads = self.undone_heads.clone();
+        heads.add_undo_observer(Box::new(move |undone| {
+            undone_heads.lock().push((id, undone.record.log, undone.record.slot))
+        }));
         let liveness = Arc::new(ExactLiveness { observer: PeerId(id), connectivity: self.connectivity.clone() });
+        let servers = liveness.clone();
+        let is_suspect = move |server| !servers.is_live(server);
+        let consensus =
+            Consensus::start(environment.clone(), roster.clone(), heads.clone(), Arc::new(NoContent), is_suspect);
         self.peers.insert(
             id,
             (
@@ -127,10 +160,6 @@ impl Drive {
     pub fn crash_peer(&self, id: u32) {
         self.connectivity.lock().boot_ids.remove(&PeerId(id));
         self.simulation.crash_peer(PeerId(id));
-    }
-
-    pub fn get_boot_id(&self, id: u32) -> BootId {
-        self.connectivity.lock().boot_ids[&PeerId(id)]
     }
 
     /// Makes liveness show `boot_id` for the running peer `id`.

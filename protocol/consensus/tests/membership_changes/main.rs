@@ -1,7 +1,6 @@
 //! Tests of membership changes through the commit protocol, on simulated peers.
 #![cfg(test)]
 
-mod divergence;
 mod fixture;
 mod idempotency;
 mod joining;
@@ -10,3 +9,4 @@ mod readiness;
 mod rebalancing;
 mod removal;
 mod renewals;
+mod restores;

@@ -75,7 +75,6 @@ declare_methods! {
     // consensus::heads
     200 COMPARE_RANGES: Servers,
     201 FETCH_HEADS: Servers,
-    202 REPORT_CONFLICT: Servers,
 
     // consensus::paxos
     300 PREPARE: WritersAndServers,
@@ -134,8 +133,6 @@ declare_methods! {
     802 GET_BOOT_ID: Members,
     803 GET_WALL_TIME: Members,
     804 LIST_CATCHING_UP_SHARDS: Members,
-    805 LOOK_UP_RECORDS: Members,
-    806 HASH_HEADS: Servers,
     807 REGISTER_BOOT: Servers,
     808 LIST_BOOTS: Servers,
     810 PROPOSE_RECOVERY: Writers,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use event_listener::Event;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use meshdrive_consensus::heads::{HeadError, HeadStore};
+use meshdrive_consensus::heads::{HeadError, HeadStore, Voucher};
 use meshdrive_consensus::paxos::Consensus;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::entry::{Entry, Manifest};
@@ -14,9 +14,10 @@ use meshdrive_core::environment::{Environment, MonotonicTime, wait_until};
 use meshdrive_core::ids::{DirectoryId, FileKey, PeerId, ShardId};
 use meshdrive_core::liveness::Liveness;
 
-use crate::gossip::ServerLiveness;
 use crate::gossip::hedging::Hedger;
 use crate::gossip::metrics::Metrics;
+use crate::gossip::policy::Read;
+use crate::gossip::{ReadError, ServerLiveness};
 
 /// Records that one task verifies, which takes about 5 ms. Larger batches are verified in parallel.
 const RECORDS_PER_TASK: usize = 32;
@@ -84,13 +85,37 @@ impl Context {
         condition() || self.environment.run_with_timeout(timeout, wait).await.is_ok()
     }
 
+    /// Waits until the heads of `shard` are checked against its newest epoch. An `offline` read may return undone ones.
+    pub async fn check_epoch(&self, shard: ShardId, read: Read) -> Result<(), ReadError> {
+        if read.is_offline() || self.heads.is_verified(shard) {
+            return Ok(());
+        }
+        let (timeout, verification) =
+            (self.environment.get_remaining_time(read.deadline), self.heads.wait_until_verified(shard));
+        let result = self.environment.run_with_timeout(timeout, Box::pin(verification)).await;
+        result.map_err(|_| ReadError::CatchingUp(HeadError::OtherEpoch(shard).to_string()))
+    }
+
     /// Verifies and stores `records`, which came from `source`.
     pub async fn add_records(&self, records: &[Arc<CertifiedRecord>], source: PeerId) -> Result<(), HeadError> {
+        self.add_vouched_records(records, source, None).await
+    }
+
+    /// Like [`Self::add_records`], but with the `voucher` of a server it also takes records of earlier epochs.
+    pub async fn add_vouched_records(
+        &self,
+        records: &[Arc<CertifiedRecord>],
+        source: PeerId,
+        voucher: Option<&Voucher>,
+    ) -> Result<(), HeadError> {
+        if let Some(voucher) = voucher {
+            self.heads.accept_voucher(voucher, source).await?;
+        }
         let add_batch = |batch: &[Arc<CertifiedRecord>]| {
-            let (heads, batch) = (self.heads.clone(), batch.to_vec());
+            let (heads, batch, voucher) = (self.heads.clone(), batch.to_vec(), voucher.cloned());
             async move {
                 for record in batch {
-                    heads.add_record(record, source).await?;
+                    heads.add_vouched_record(record, source, voucher.as_ref()).await?;
                 }
                 Ok(())
             }
@@ -106,7 +131,10 @@ impl Context {
             }
             try_join_all(handles).await.map(drop)
         };
-        result.inspect_err(|error| tracing::warn!(%source, %error, "cannot store a received record"))
+        result.inspect_err(|error| match error {
+            HeadError::OtherEpoch(_) => tracing::debug!(%source, %error, "ignored a received record"),
+            _ => tracing::warn!(%source, %error, "cannot store a received record"),
+        })
     }
 }
 

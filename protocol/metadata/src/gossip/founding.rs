@@ -24,10 +24,10 @@ impl Context {
         }
     }
 
-    /// Fails a read whose quorum would be the first servers alone. An `offline` read needs no quorum.
+    /// Fails a read whose quorum would be the first servers alone, or that [`Self::check_epoch`] fails. An `offline` read needs no quorum.
     pub async fn check_acceptors(&self, shard: ShardId, read: Read) -> Result<(), ReadError> {
         if read.is_offline() || !has_only_founders(&self.roster.get_roster(), shard) {
-            return Ok(());
+            return self.check_epoch(shard, read).await;
         }
         let timeout = self.environment.get_remaining_time(read.deadline);
         self.environment.run_with_timeout(timeout, self.wait_for_acceptors(shard)).await.map_err(|_| {

@@ -205,6 +205,7 @@ impl MetadataReader {
         context.check_acceptors(context.get_shard(range.directory), read).await?;
         let covered =
             self.source.refresh_page(range.directory, range.after, limit.clamp(1, MAX_PAGE_LENGTH), read).await?;
+        context.check_epoch(context.get_shard(range.directory), read).await?;
         Ok((NameRange { end: covered.end, ..range }, covered.coverage))
     }
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshdrive_consensus::heads::{Fingerprint, MAX_BATCH_BYTES};
+use meshdrive_consensus::heads::{Fingerprint, MAX_BATCH_BYTES, Voucher};
 use meshdrive_consensus::paxos::LeaseOffer;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::{Method, Priority, Request};
 use meshdrive_core::ids::{BootId, DirectoryId, FileKey, KeyVersion, NameHash, PeerId, ShardId, Slot, Version};
+use meshdrive_core::roster::RosterPosition;
 use serde::{Deserialize, Serialize};
 
 use crate::gossip::policy::Read;
@@ -133,14 +134,14 @@ impl Request for Announce {
     type Reply = ();
 }
 
-/// Starts an anti-entropy round with the fingerprint of the sender's heads.
+/// Starts an anti-entropy round with the fingerprint of the sender's heads, and its roster.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CompareShards(pub Fingerprint);
+pub(crate) struct CompareShards(pub Fingerprint, pub RosterPosition);
 
 impl Request for CompareShards {
     const METHOD: Method = Method::COMPARE_SHARDS;
-    /// The digest of each shard, or nothing if all heads are equal.
-    type Reply = Vec<[u8; 8]>;
+    /// The receiver's roster, and the digest of each shard that is current there. There are none if all heads are equal.
+    type Reply = (RosterPosition, Vec<Option<[u8; 8]>>);
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive
@@ -169,7 +170,7 @@ pub(crate) struct FilesReply {
 
 impl Request for LookUpFiles {
     const METHOD: Method = Method::LOOK_UP_FILES;
-    type Reply = FilesReply;
+    type Reply = (FilesReply, Voucher);
 }
 
 /// A set of heads whose file keys the laptop does not know.
@@ -199,7 +200,7 @@ pub(crate) struct QueryReply {
 
 impl Request for QueryHeads {
     const METHOD: Method = Method::QUERY_HEADS;
-    type Reply = QueryReply;
+    type Reply = (QueryReply, Voucher);
 
     fn get_priority(&self) -> Priority {
         Priority::Interactive

@@ -225,7 +225,8 @@ impl MetadataReader {
     pub(crate) async fn refresh_file(&self, file_key: FileKey, read: Read) -> Result<Coverage, ReadError> {
         let Context { environment, heads, consensus, .. } = &*self.context;
         let log = LogId::File(file_key);
-        self.context.check_acceptors(self.context.get_shard(file_key.directory), read).await?;
+        let shard = self.context.get_shard(file_key.directory);
+        self.context.check_acceptors(shard, read).await?;
         if read.is_latest() {
             let latest = consensus.reader.read_latest(log, environment.get_remaining_time(read.deadline)).await;
             latest.map_err(|error| ReadError::Unavailable(error.to_string()))?;
@@ -235,7 +236,8 @@ impl MetadataReader {
         match self.source.refresh_files(&[file_key], read).await {
             // Only a missing head needs coverage to be an answer.
             Err(error) if !read.is_offline() || heads.get_slot(log) == 0 => Err(error),
-            _ => Ok(self.source.get_coverage(file_key)),
+            // The servers' reply may have revealed a new epoch.
+            _ => self.context.check_epoch(shard, read).await.map(|()| self.source.get_coverage(file_key)),
         }
     }
 

@@ -201,7 +201,6 @@ fn intent_whose_deciding_record_a_restore_has_lost_has_the_outcome_that_a_server
 }
 
 #[test]
-#[should_panic(expected = "the other server's record is not handed back")]
 fn restored_acceptors_do_not_fill_a_slot_whose_record_another_server_has() {
     let (mut cluster, [file_key, _]) = start_with_two_files();
     let log = LogId::File(file_key);

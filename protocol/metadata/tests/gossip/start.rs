@@ -45,10 +45,22 @@ fn server_without_any_reply_does_not_poll_all_others_each_second() {
 
 #[test]
 fn restart_without_one_server_leaves_exactly_its_shards_unreadable() {
-    let (missing_server, laptop) = (PeerId(7), PeerId(8));
+    assert!((1..16).contains(&count_readable_shards_after_restart(false)));
+}
+
+#[test]
+fn restart_without_an_acceptor_of_the_roster_begins_no_epoch() {
+    assert_eq!(count_readable_shards_after_restart(true), 0);
+}
+
+/// Restarts all peers but one server, which `is_roster_acceptor` or not, and checks each shard.
+fn count_readable_shards_after_restart(is_roster_acceptor: bool) -> usize {
+    let laptop = PeerId(8);
     let servers = (0..8).map(|id| (id % 2, PeerKind::Server));
     let mut cluster = Cluster::launch_peers(&Vec::from_iter(servers.chain([(0, PeerKind::Laptop)])), 16);
     cluster.wait_until_ready(laptop);
+    let roster_acceptors = cluster.genesis.get_roster().roster_shard.get_acceptor_set().acceptors.clone();
+    let missing_server = (1..8).map(PeerId).rfind(|id| roster_acceptors.contains(id) == is_roster_acceptor).unwrap();
     (0..=laptop.0).for_each(|id| cluster.crash_peer(PeerId(id)));
     (0..=laptop.0).map(PeerId).filter(|&peer| peer != missing_server).for_each(|peer| cluster.restart_peer(peer));
     cluster.run_for(SECOND * 20);
@@ -56,11 +68,11 @@ fn restart_without_one_server_leaves_exactly_its_shards_unreadable() {
     for (id, shard) in roster.iterate_file_shards() {
         let file_key =
             FileKey { directory: DirectoryId(u128::from(id.0).to_le_bytes()), name_hash: NameHash(Default::default()) };
-        let is_readable = !shard.get_acceptor_set().acceptors.contains(&missing_server);
+        let is_readable = !is_roster_acceptor && !shard.get_acceptor_set().acceptors.contains(&missing_server);
         readable_count += usize::from(is_readable);
         for (peer, policy) in [(PeerId(0), LOCAL), (laptop, LOCAL), (laptop, LATEST)] {
             assert_eq!(cluster.read_version(peer, file_key, policy).is_ok(), is_readable, "shard {id} on peer {peer}");
         }
     }
-    assert!((1..16).contains(&readable_count));
+    readable_count
 }

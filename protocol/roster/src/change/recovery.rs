@@ -1,7 +1,8 @@
 //! The roster change that continues a drive whose lost servers were a quorum of some shards.
 //!
 //! Each shard that had a lost acceptor gets two generations. The first is a *merge generation*: it is stopped from the
-//! start, so its acceptors only merge their states, by a cold start. An ordinary handover to the second follows.
+//! start, so its acceptors only merge their states. In the roster's shard they do so by a cold start, and an ordinary
+//! handover to the second follows. A file shard has no ready quorum then, and continues in a new epoch.
 
 use std::collections::BTreeSet;
 

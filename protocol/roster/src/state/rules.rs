@@ -8,6 +8,7 @@ use meshdrive_core::signing::Signer;
 
 use crate::acceptors::{are_distinct, check_acceptor_set, iterate_candidates, list_served_shards};
 use crate::change::RosterChange;
+use crate::change::epochs::check_epoch_plan;
 use crate::error::{RosterError, require};
 use crate::keys::Rotation;
 use crate::names::find_member;
@@ -104,6 +105,10 @@ pub(crate) fn check_change(
                 );
                 check_acceptor_set(roster, acceptor_set)
             })
+        }
+        RosterChange::BeginEpoch(plan) => {
+            check_shard_changes(roster, writer, &plan.shards, |_, _, _| Ok(()))?;
+            check_epoch_plan(roster, plan)
         }
         RosterChange::CompleteGenerations(generations) => {
             check_shard_changes(roster, writer, generations, |id, shard, generation| {

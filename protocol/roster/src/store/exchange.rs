@@ -3,6 +3,7 @@
 //! A new record goes from its proposer to well-connected relays, and from each relay to one server at each site.
 //! Servers announce only the version number on their LAN, since a key rotation is large. Periodic checks repair losses.
 
+mod branches;
 mod guests;
 
 use std::collections::BTreeMap;
@@ -16,11 +17,12 @@ use futures::future::select;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::{Method, Request};
 use meshdrive_core::ids::{PeerId, RosterVersion};
-use meshdrive_core::roster::{PeerKind, Roster};
+use meshdrive_core::roster::{PeerKind, Roster, RosterPosition};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex as AsyncMutex;
 
+use self::branches::Branches;
 use self::guests::UnknownSender;
 use super::RosterStore;
 use super::routing::{list_dependents, select_partner, select_relays, select_site_servers};
@@ -45,21 +47,32 @@ pub(super) struct Exchange {
     fetch_lock: AsyncMutex<()>,
     /// Allows one fetch at a time from each source.
     source_locks: Mutex<BTreeMap<PeerId, Arc<AsyncMutex<()>>>>,
+    branches: Branches,
 }
 
 /// Asks for what the sender lacks.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PullRequest {
-    pub version: RosterVersion,
+    pub position: RosterPosition,
     lost_peers: Vec<PeerId>,
     pub recovery_count: usize,
     /// See [`RosterStore::find_incomplete_rotation`].
     incomplete_rotation: Option<RosterVersion>,
 }
 
+impl PullRequest {
+    /// Asks for the records after `roster`.
+    fn new(roster: &Roster) -> Self {
+        let (position, recovery_count) = (roster.get_position(), roster.recovery_versions.len());
+        Self { position, lost_peers: Vec::new(), recovery_count, incomplete_rotation: None }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct PullReply {
-    pub version: RosterVersion,
+    pub position: RosterPosition,
+    /// Whether the log has another record at the position of the request. The reply then has no later records.
+    pub is_forked: bool,
     pub records: Vec<Arc<CertifiedRecord>>,
     pub lost_statements: Vec<LostStatement>,
     /// A recovery that the sender lacks, although its log has passed that slot.
@@ -76,7 +89,7 @@ enum Notification {
     /// The receiver stores the record and sends it to every site.
     Relay(Arc<CertifiedRecord>),
     Record(Arc<CertifiedRecord>),
-    Version(RosterVersion),
+    Position(RosterPosition),
     Lost(Vec<LostStatement>),
 }
 
@@ -91,6 +104,7 @@ impl RosterStore {
         self.exchange.published_version.store(self.get_roster().version, Ordering::Relaxed);
         self.environment.serve(self, Self::handle_pull);
         self.environment.serve(self, Self::handle_notification);
+        self.start_branch_checks();
         self.environment.spawn(self.clone().check_periodically());
         self.environment.spawn(self.clone().pull_from_refused_senders());
     }
@@ -129,12 +143,10 @@ impl RosterStore {
     }
 
     pub(super) fn create_pull_request(&self) -> PullRequest {
-        let roster = self.get_roster();
         PullRequest {
-            version: roster.version,
-            recovery_count: roster.recovery_versions.len(),
             incomplete_rotation: self.find_incomplete_rotation(),
             lost_peers: self.lost_peers.lock().keys().copied().collect(),
+            ..PullRequest::new(&self.get_roster())
         }
     }
 
@@ -149,9 +161,14 @@ impl RosterStore {
         })?;
         self.apply_reply(&reply)?;
         self.add_lost_statements(reply.lost_statements);
-        let has_progressed = reply.version <= request.version || self.get_roster().version > request.version;
-        require!(has_progressed, Unavailable, "peer {source} sent no record after roster version {}", request.version);
-        Ok(reply.version)
+        if reply.is_forked {
+            return Err(self.report_contradiction(source));
+        }
+        self.check_position(reply.position, source)?;
+        let (old_version, source_version) = (request.position.version, reply.position.version);
+        let has_progressed = source_version <= old_version || self.get_roster().version > old_version;
+        require!(has_progressed, Unavailable, "peer {source} sent no record after roster version {old_version}");
+        Ok(source_version)
     }
 
     pub(super) fn apply_reply(&self, reply: &PullReply) -> Result<(), RosterError> {
@@ -161,17 +178,20 @@ impl RosterStore {
 
     async fn handle_pull(self: Arc<Self>, sender: PeerId, request: PullRequest) -> Result<PullReply, UnknownSender> {
         let roster = self.get_roster();
-        if request.version > roster.version {
-            self.environment.spawn(self.clone().handle_notification(sender, Notification::Version(request.version)));
+        if request.position.version > roster.version {
+            self.environment.spawn(self.clone().handle_notification(sender, Notification::Position(request.position)));
         }
+        let is_forked = self.check_position(request.position, sender).is_err();
+        let records = if is_forked { Vec::new() } else { self.list_records_after(request.position.version) };
         let is_missing = |statement: &&LostStatement| {
             !request.lost_peers.contains(&statement.peer) && get_current_peer(&roster, statement.peer).is_some()
         };
         let lost_statements = self.lost_peers.lock().values().filter(is_missing).cloned().collect();
         let rotation = request.incomplete_rotation.and_then(|slot| self.get_record(slot));
         Ok(PullReply {
-            version: roster.version,
-            records: rotation.into_iter().chain(self.list_records_after(request.version)).collect(),
+            position: roster.get_position(),
+            is_forked,
+            records: rotation.into_iter().chain(records).collect(),
             lost_statements,
             missed_recovery: self.find_missed_recovery(&request),
         })
@@ -184,7 +204,7 @@ impl RosterStore {
                 self.environment.notify(servers, &Notification::Record(record));
             }),
             Notification::Record(record) => self.add_record(record, sender).await,
-            Notification::Version(version) => self.fetch_version(version, sender, FETCH_TIMEOUT).await.map(drop),
+            Notification::Position(position) => self.fetch_position(position, sender, FETCH_TIMEOUT).await.map(drop),
             Notification::Lost(statements) => return self.add_lost_statements(statements),
         };
         if let Err(error) = result {
@@ -206,7 +226,7 @@ impl RosterStore {
 
     pub(super) fn announce_version(&self) {
         let topology = self.get_topology();
-        self.environment.notify(list_dependents(&topology), &Notification::Version(topology.roster.version));
+        self.environment.notify(list_dependents(&topology), &Notification::Position(topology.roster.get_position()));
     }
 
     async fn check_periodically(self: Arc<Self>) {

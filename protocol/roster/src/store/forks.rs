@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::environment::{Database, wait_until};
+use meshdrive_core::environment::wait_until;
 use meshdrive_core::roster::Roster;
 
+use super::RosterStore;
 use super::exchange::PullRequest;
-use super::{RECORDS, RosterStore};
 use crate::error::{RosterError, require};
 use crate::genesis::Genesis;
 use crate::roles::{check_admin, is_server};
@@ -16,20 +16,10 @@ use crate::roles::{check_admin, is_server};
 const MIN_WITNESS_COUNT: usize = 2;
 
 impl RosterStore {
-    /// Returns whether `database` has another record than `genesis` in the slot of one of its recoveries.
-    pub fn is_stored_log_forked(database: &(dyn Database + 'static), genesis: &Genesis) -> bool {
-        let is_recovery =
-            |record: &&Arc<CertifiedRecord>| genesis.state.roster.recovery_versions.contains(&record.slot);
-        genesis.prefix.later_records.iter().filter(is_recovery).any(|recovery| {
-            let stored = database.get_value::<CertifiedRecord>(RECORDS, &recovery.slot.to_be_bytes());
-            stored.is_some_and(|stored| stored.signed.signature != recovery.signed.signature)
-        })
-    }
-
     /// Returns the first recovery that the sender of `request` lacks, if its log has another record in that slot.
     pub(super) fn find_missed_recovery(&self, request: &PullRequest) -> Option<Arc<CertifiedRecord>> {
         let version = self.get_roster().recovery_versions.get(request.recovery_count).copied();
-        self.get_record(version.filter(|&version| version <= request.version)?)
+        self.get_record(version.filter(|&version| version <= request.position.version)?)
     }
 
     /// Refuses a recovery that one other server has certified alone: it and the admin may have been removed in a record

@@ -6,46 +6,18 @@ use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
-use meshdrive_core::environment::Database;
 use meshdrive_core::ids::RosterVersion;
 use meshdrive_core::roster::Roster;
 
-use super::{PAGE_BYTES, RECORDS, RosterStore};
-use crate::change::RosterChange;
+use super::{PAGE_BYTES, RosterStore};
 use crate::error::{RosterError, require};
-use crate::genesis::Genesis;
 
 /// Returns whether no shard has ever had enough acceptors for a save.
 fn is_founding(roster: &Roster) -> bool {
     roster.iterate_file_shards().all(|(_, shard)| shard.has_only_founders())
 }
 
-/// Returns whether discarding `record` could give access back to somebody.
-fn may_revoke_access(record: &CertifiedRecord) -> bool {
-    match RosterChange::from_record(record) {
-        Ok(Some(RosterChange::BeginRemoval(_) | RosterChange::SetRole(..))) | Err(_) => true,
-        // The record of a new ticket revokes only expired ones.
-        Ok(Some(RosterChange::ChangeTickets { issued, .. })) => issued.is_none(),
-        Ok(change) => change.is_some_and(|change| change.get_rotation().is_some()),
-    }
-}
-
 impl RosterStore {
-    /// Returns whether `database` has a log that ends before any save was possible, and that `genesis` contradicts.
-    pub fn has_undone_founding_log(database: &(dyn Database + 'static), genesis: &Genesis) -> bool {
-        let Ok((mut log, _)) = genesis.prefix.first.decode_state() else { return false };
-        let (mut records, mut is_forked) = (genesis.prefix.later_records.iter(), false);
-        while is_founding(&log.roster) {
-            let key = (log.roster.version + 1).to_be_bytes();
-            let Some(stored) = database.get_value::<Arc<CertifiedRecord>>(RECORDS, &key) else { return is_forked };
-            is_forked |= records.next().is_some_and(|record| record.signed.signature != stored.signed.signature);
-            if log.apply_record(stored).is_err() {
-                break;
-            }
-        }
-        false
-    }
-
     /// Returns the version after which an unknown peer should offer its records.
     ///
     /// A founding log may be a fork, so it asks for all records, while a page has room for many more than its own.
@@ -73,9 +45,6 @@ impl RosterStore {
         // Nobody else can make this vote, which proves that this peer's disk went back.
         let has_voted = fork.votes.iter().any(|vote| vote.acceptor == self.environment.peer_id);
         require!(has_voted, Forbidden, "this peer has not voted for the other record in roster slot {}", fork.slot);
-        let mut own_records = (fork.slot..=roster.version).filter_map(|slot| self.get_record(slot));
-        let is_discardable = !own_records.any(|record| may_revoke_access(&record));
-        require!(is_discardable, Forbidden, "this peer's records from roster slot {} revoke access", fork.slot);
         let mut genesis = self.export_genesis(fork.slot - 1)?;
         let verifier = &*self.environment.signer;
         records[index..].iter().try_for_each(|record| genesis.append_record(record.clone(), verifier))?;

@@ -89,6 +89,14 @@ pub enum Rule {
     /// After healing, operations succeed, all peers converge, a path leads to every file, and repair, pins and
     /// collection finish.
     Recovery,
+    /// A save stays in the history unless a quorum is rolled back after it began.
+    SavesOutlastRestores,
+    /// All heads of a log that peers have in one epoch are on one hash chain.
+    EpochsHaveOneHistory,
+    /// A head that a peer drops is in the history, or is handed over as undone.
+    UndoneHeadsAreHandedOver,
+    /// Until a quorum has been rolled back, no head counts as undone.
+    OnlyRestoresUndoRecords,
     /// A seed gives the same run each time.
     Determinism,
     /// Stopping a peer frees its services.

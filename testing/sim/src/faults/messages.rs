@@ -80,7 +80,7 @@ impl FlowFaults {
     fn is_in_roster_outage(&self, message: &Message) -> bool {
         self.last_roster_version.is_some_and(|last_version| {
             let prepare = message.decode_request::<Envelope<Prepare>>();
-            prepare.is_some_and(|prepare| prepare.shard == ShardId::ROSTER && prepare.roster_version >= last_version)
+            prepare.is_some_and(|prepare| prepare.shard == ShardId::ROSTER && prepare.roster.version >= last_version)
         })
     }
 

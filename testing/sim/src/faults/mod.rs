@@ -16,7 +16,7 @@ use meshdrive_simenv::{Message, NetworkFaults, Verdict, World};
 use parking_lot::Mutex;
 
 pub use self::disks::DiskLosses;
-use self::messages::FlowFaults;
+pub use self::messages::FlowFaults;
 use crate::cluster::Cluster;
 use crate::observer::{ACCEPT, FAST_ACCEPT, PREPARE};
 use crate::plan::{MAX_CLOCK_RATE, Plan};

@@ -172,7 +172,8 @@ fn restart_without_one_server_saves_and_reads_in_the_other_shards() {
 
         let is_complete = |directory| {
             let shard = roster.get_shard(roster.get_directory_shard(directory)).unwrap();
-            !shard.get_acceptor_set().acceptors.contains(&missing_server)
+            // The roster's acceptors decide the epoch in which a shard continues.
+            [shard, &roster.roster_shard].iter().all(|row| !row.get_acceptor_set().acceptors.contains(&missing_server))
         };
         let mut file_keys = cluster.checker.lock_model().list_file_keys();
         file_keys.retain(|key| {

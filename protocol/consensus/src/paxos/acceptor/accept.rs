@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshdrive_core::certificate::{CertifiedRecord, IncarnationVector, SignedVote, compute_vote_digest};
 use meshdrive_core::content::{ContentSource, HoldError};
 use meshdrive_core::entry::Entry;
-use meshdrive_core::ids::{Ballot, PeerId, RecordHash, ShardId, Signature};
+use meshdrive_core::ids::{PeerId, RecordHash, ShardId, Signature};
 use meshdrive_core::record::{LogId, Record, RecordKind};
 
 use super::Acceptor;
@@ -33,7 +33,7 @@ impl Acceptor {
         self.hold_content(&vote.proposal.record, ContentSource::Holders).await.map_err(Rejection::from_transient)?;
         let incarnations = self.cast_vote(&request)?;
         let sync = self.environment.database.sync();
-        let signed = self.sign_vote(record_hash, vote.ballot, incarnations);
+        let signed = self.sign_vote(record_hash, vote, incarnations);
         sync.await?;
         self.metrics.votes.inc();
         self.share_vote(request.shard, vote, signed.clone());
@@ -71,10 +71,12 @@ impl Acceptor {
     pub(super) fn sign_vote(
         &self,
         record_hash: RecordHash,
-        ballot: Ballot,
+        vote: &Vote,
         incarnations: IncarnationVector,
     ) -> SignedVote {
-        let digest = compute_vote_digest(self.roster.get_roster().drive_id, record_hash, ballot, &incarnations);
+        let roster = self.roster.get_roster();
+        let epoch = roster.get_vote_epoch(vote.proposal.record.log, vote.ballot.generation);
+        let digest = compute_vote_digest(roster.drive_id, epoch, record_hash, vote.ballot, &incarnations);
         SignedVote {
             acceptor: self.environment.peer_id,
             incarnations,

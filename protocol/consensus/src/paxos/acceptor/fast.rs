@@ -18,8 +18,8 @@ use crate::paxos::messages::{
 
 impl Acceptor {
     pub(super) async fn handle_fast_accept(&self, sender: PeerId, request: Envelope<FastAccept>) -> Outcome<LogView> {
-        let Envelope { shard, generation, roster_version, body: FastAccept { prepare, proposal, heads } } = request;
-        let request = Envelope { shard, generation, roster_version, body: prepare };
+        let Envelope { shard, generation, roster, body: FastAccept { prepare, proposal, heads } } = request;
+        let request = Envelope { shard, generation, roster, body: prepare };
         let (Prepare { read, ballot, target_slot, .. }, record) = (&request.body, &proposal.record);
         self.check_ballot(sender, &request, read.log, *ballot)?;
         require!(
@@ -71,7 +71,7 @@ impl Acceptor {
             shard.incarnations
         };
         let incarnations = self.admit_fast_vote(request, vote)?.map(write_vote);
-        Ok(incarnations.map(|incarnations| self.sign_vote(record_hash, vote.ballot, incarnations)))
+        Ok(incarnations.map(|incarnations| self.sign_vote(record_hash, vote, incarnations)))
     }
 
     /// Returns the locked shard if this acceptor has `vote` already, or may cast it.

@@ -1,18 +1,24 @@
 //! This peer's standing in each generation of one shard: its incarnations, and whether it may vote.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use meshdrive_core::certificate::{Incarnation, IncarnationVector};
 use meshdrive_core::content::REPLICA_COUNT;
-use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table};
+use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{Generation, RosterVersion, ShardId};
 use meshdrive_core::roster::{AcceptorSet, Roster};
 use serde::{Deserialize, Serialize};
+
+use super::votes::VOTES;
 
 /// Maps a shard and a generation to a [`StoredState`].
 const GENERATIONS: Table = Table(31);
 /// Maps a shard and a generation to [`GenerationState::reservations`].
 const RESERVATIONS: Table = Table(36);
+/// Has a row for each shard of which this disk has had the state as an acceptor. The row with the empty key counts the
+/// discarded roster branches that this module's tables and the votes reflect.
+const KNOWN_SHARDS: Table = Table(38);
 
 #[derive(Serialize, Deserialize)]
 struct StoredState {
@@ -35,6 +41,10 @@ pub struct GenerationState {
     pub is_reserved: bool,
     /// Never stored: an old disk looks like a current one, so every start needs a catch-up.
     pub is_caught_up: bool,
+    /// Whether this is this peer's first start in a new drive, so that its disk is no backup.
+    pub is_first_run: bool,
+    /// Whether a later generation has begun an epoch. Its acceptors read this one's state without a catch-up.
+    pub is_abandoned: bool,
     /// Whether the roster names a later generation.
     pub is_stopped: bool,
     /// The end of the last catch-up or handover. Every lease counts as renewed then.
@@ -54,6 +64,34 @@ pub struct Generations {
 
 fn encode_key(shard: ShardId, generation: Generation) -> Vec<u8> {
     [&shard.0.to_be_bytes()[..], &generation.to_be_bytes()].concat()
+}
+
+/// Prepares the stored state for a roster that has left `branch_count` branches.
+///
+/// Another branch uses the numbers of generations again. So this acceptor drops its votes and its standing, and returns
+/// as if its disk were empty.
+pub fn prepare_stored_state(database: &(dyn Database + 'static), branch_count: u32) {
+    let mut batch = WriteBatch::default();
+    if database.get_value(KNOWN_SHARDS, &[]).unwrap_or(0) != branch_count {
+        for table in [GENERATIONS, RESERVATIONS, KNOWN_SHARDS, VOTES] {
+            let rows = database.scan(table, Bound::Unbounded, Bound::Unbounded, usize::MAX);
+            rows.into_iter().for_each(|(key, _)| batch.delete(table, key));
+        }
+        batch.put(KNOWN_SHARDS, [], &branch_count);
+    } else {
+        // A database from before 0.3.0 has no such rows.
+        let rows = database.iterate_prefix::<StoredState>(GENERATIONS, Vec::new());
+        let keys = rows.filter(|(_, stored)| stored.has_previous_state).map(|(key, _)| key[..2].to_vec());
+        keys.filter(|key| database.get(KNOWN_SHARDS, key).is_none()).for_each(|key| batch.put(KNOWN_SHARDS, key, &()));
+    }
+    if !batch.changes.is_empty() {
+        database.write(batch);
+    }
+}
+
+/// Returns whether `database` has had the state of `shard` as an acceptor, unlike one that was wiped.
+pub fn has_had_state(database: &dyn Database, shard: ShardId) -> bool {
+    database.get(KNOWN_SHARDS, &shard.0.to_be_bytes()).is_some()
 }
 
 impl Generations {
@@ -85,19 +123,17 @@ impl Generations {
                 GenerationState::load(
                     (self.shard, generation),
                     (set, index),
-                    (has_previous_state, has_gap_index),
+                    (has_previous_state, has_gap_index, self.may_be_first_start),
                     environment,
                 )
             };
-            self.states.entry(generation).or_insert_with(load).is_stopped = generation < row.get_generation();
+            let state = self.states.entry(generation).or_insert_with(load);
+            state.is_stopped = generation < row.get_generation();
+            state.is_abandoned = generation < roster.epochs.get_first_generation(self.shard);
         }
-        // See [`GenerationState::has_outdated_state`].
-        let awaits_state = self.states.range(row.complete_generation..).any(|(_, state)| !state.has_previous_state());
-        for (generation, state) in self.states.extract_if(..row.complete_generation, |_, _| true) {
+        for (generation, _) in self.states.extract_if(..row.complete_generation, |_, _| true) {
             environment.database.delete_value(RESERVATIONS, encode_key(self.shard, generation));
-            if !(awaits_state && state.has_previous_state()) {
-                environment.database.delete_value(GENERATIONS, encode_key(self.shard, generation));
-            }
+            environment.database.delete_value(GENERATIONS, encode_key(self.shard, generation));
         }
     }
 }
@@ -106,10 +142,11 @@ impl GenerationState {
     fn load(
         (shard, generation): (ShardId, Generation),
         (set, index): (&AcceptorSet, usize),
-        (has_previous_state, has_gap_index): (bool, bool),
+        (has_previous_state, has_gap_index, may_be_first_start): (bool, bool, bool),
         environment: &Environment,
     ) -> Self {
         let stored = environment.database.get_value(GENERATIONS, &encode_key(shard, generation));
+        let is_first_run = may_be_first_start && generation == 0 && stored.is_none();
         let stored = stored.unwrap_or_else(|| StoredState {
             incarnations: vec![Incarnation::default(); set.acceptors.len()],
             has_previous_state,
@@ -126,6 +163,8 @@ impl GenerationState {
             stored,
             // A process that was running when the generation began cannot have forgotten anything in it.
             is_caught_up: set.boot_ids.contains(&(environment.peer_id, environment.boot_id)),
+            is_first_run,
+            is_abandoned: false,
             is_stopped: false,
             ready_time: environment.get_time(),
             has_task: false,
@@ -143,13 +182,6 @@ impl GenerationState {
 
     pub fn has_previous_state(&self) -> bool {
         self.stored.has_previous_state
-    }
-
-    /// Returns whether `database` has the shard's state of an earlier generation, which no handover has carried on here.
-    pub fn has_outdated_state(&self, database: &(dyn Database + 'static)) -> bool {
-        let rows = database.scan_prefix::<StoredState>(GENERATIONS, &self.shard.0.to_be_bytes(), None, usize::MAX);
-        let own_key = encode_key(self.shard, self.generation);
-        rows.iter().any(|(key, stored)| key[..] < own_key[..] && stored.has_previous_state)
     }
 
     pub fn has_gap_index(&self) -> bool {
@@ -232,7 +264,12 @@ impl GenerationState {
     }
 
     fn write_state(&self, database: &(dyn Database + 'static)) {
-        database.put_value(GENERATIONS, encode_key(self.shard, self.generation), &self.stored);
+        let mut batch = WriteBatch::default();
+        batch.put(GENERATIONS, encode_key(self.shard, self.generation), &self.stored);
+        if self.stored.has_previous_state {
+            batch.put(KNOWN_SHARDS, self.shard.0.to_be_bytes(), &());
+        }
+        database.write(batch);
     }
 }
 

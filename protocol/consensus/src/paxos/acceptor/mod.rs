@@ -3,6 +3,7 @@
 mod accept;
 mod closed_slots;
 mod cutover;
+mod epochs;
 mod fast;
 mod generations;
 mod leases;
@@ -22,6 +23,7 @@ use meshdrive_core::content::ContentHolder;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::{Environment, MonotonicTime, WriteBatch};
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
+use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::RosterStore;
 use parking_lot::MutexGuard;
@@ -93,10 +95,12 @@ impl Acceptor {
     pub fn start(reader: Arc<LogReader>, holder: Arc<dyn ContentHolder>, events: EventSender) -> Arc<Self> {
         let LogReader { environment, roster, logs, client, history, metrics } = (*reader).clone();
         let promise_bounds = PromiseBounds::load(&environment);
+        let branch_count = roster.count_discarded_branches();
+        generations::prepare_stored_state(&*environment.database, branch_count);
         let mut votes = votes::load_votes(&environment, &roster.get_roster());
         let create_shard = |(shard, _)| {
             let state = DiskMutex::new(ShardState {
-                generations: Generations::new(shard, roster.has_initial_genesis()),
+                generations: Generations::new(shard, roster.has_initial_genesis() && branch_count == 0),
                 promises: Promises::new(promise_bounds.get_bound(shard).get_counter()),
                 closed_slots: ClosedSlots::default(),
                 votes: votes.remove(&shard).unwrap_or_default(),
@@ -165,7 +169,7 @@ impl Acceptor {
 
     /// Returns whether this peer has a catch-up or a handover ahead of it in a generation of `shard`, also in a stopped one.
     pub fn needs_catch_up(&self, shard: ShardId) -> bool {
-        self.lock_shard(shard).0.generations.iterate_states().any(|generation| !generation.is_ready())
+        self.lock_shard(shard).0.generations.iterate_states().any(|state| !state.is_abandoned && !state.is_ready())
     }
 
     /// Calls `update` on this acceptor's state in a generation, unless the generation is retired.
@@ -187,6 +191,12 @@ impl Acceptor {
             }
         }));
         let acceptor = Arc::downgrade(self);
+        self.logs.heads.set_rewind_hook(Box::new(move |file_key, head_slot, batch| {
+            if let Some(acceptor) = acceptor.upgrade().filter(|acceptor| acceptor.decides_log(LogId::File(file_key))) {
+                acceptor.history.rewind_log(file_key, head_slot, batch);
+            }
+        }));
+        let acceptor = Arc::downgrade(self);
         self.logs.heads.add_observer(Box::new(move |head| {
             if let Some(acceptor) = acceptor.upgrade() {
                 acceptor.handle_new_head(head);
@@ -194,13 +204,14 @@ impl Acceptor {
         }));
     }
 
+    fn decides_log(&self, log: LogId) -> bool {
+        let roster = self.roster.get_roster();
+        is_acceptor(&roster, roster.get_log_shard(log), self.environment.peer_id)
+    }
+
     /// Runs before `head` is visible, so nobody sees a head without its history or its lease timer.
     fn extend_head_write(&self, previous: Option<&CertifiedRecord>, head: &CertifiedRecord, batch: &mut WriteBatch) {
-        let roster = self.roster.get_roster();
-        let Some(file_key) = head.get_file_key() else { return };
-        if !is_acceptor(&roster, roster.get_log_shard(head.log), self.environment.peer_id) {
-            return;
-        }
+        let Some(file_key) = head.get_file_key().filter(|_| self.decides_log(head.log)) else { return };
         self.history.archive_head(file_key, previous, head.slot, batch);
         if previous.is_none_or(|previous| previous.lease_epoch != head.lease_epoch) {
             self.lease_timers.restart_timer(head, self.environment.get_time());

@@ -1,20 +1,18 @@
 //! The acceptor's side of catch-up, handover, quorum sync and cutover: queries about a whole shard.
 
 use meshdrive_core::certificate::Incarnation;
-use meshdrive_core::codec::encode;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 
 use super::Acceptor;
+use crate::heads::Pull;
 use crate::paxos::messages::{Envelope, Outcome, Rejection, ShardAction, ShardQuery, ShardReport, require};
-
-/// A page of votes ends with the vote that reaches this size.
-const VOTE_PAGE_BYTES: usize = 64 << 10;
 
 impl Acceptor {
     pub(super) async fn handle_query(&self, sender: PeerId, query: Envelope<ShardQuery>) -> Outcome<ShardReport> {
         self.store_incarnation(sender, &query)?;
         if matches!(query.body.action, ShardAction::PullHeads) {
-            self.logs.pull_heads(query.shard, sender).await?;
+            let epoch = self.roster.get_roster().epochs.find_id(query.shard, query.generation);
+            self.logs.pull_heads(query.shard, sender, Pull::within(epoch)).await?;
         }
         let answer = self.read_report(&query)?;
         // The sender relies on its incarnation, the pulled heads, and the roster that stops or fences this acceptor.
@@ -51,26 +49,24 @@ impl Acceptor {
         if !generation.is_reserved && !matches!(query.body.action, ShardAction::ReserveIncarnation(_)) {
             return Err(Rejection::CatchingUp);
         }
-        let mut report = ShardReport {
-            is_caught_up: generation.is_caught_up,
-            has_previous_state: generation.has_previous_state(),
-            reservations: generation.get_reservations().to_vec(),
+        let (is_caught_up, has_previous_state) = (generation.is_caught_up, generation.has_previous_state());
+        let (is_first_run, reservations) = (generation.is_first_run, generation.get_reservations().to_vec());
+        let (votes, has_more_votes) = match query.body.action {
+            ShardAction::ListVotes { after } => shard.state.votes.read_page(after),
+            _ => Default::default(),
+        };
+        let epoch = shard.roster.epochs.find_id(query.shard, query.generation);
+        let report = ShardReport {
+            is_caught_up,
+            has_previous_state,
+            is_current: self.logs.heads.is_current_in(query.shard, epoch),
+            is_first_run,
+            reservations,
             highest_counter: shard.state.promises.get_highest_counter(),
-            votes: Vec::new(),
-            has_more_votes: false,
+            votes,
+            has_more_votes,
             fingerprint: Some(self.logs.heads.get_shard_fingerprint(query.shard)),
         };
-        if let ShardAction::ListVotes { after } = query.body.action {
-            let mut byte_count = 0;
-            for vote in shard.state.votes.iterate_votes_after(after) {
-                report.has_more_votes = byte_count >= VOTE_PAGE_BYTES;
-                if report.has_more_votes {
-                    break;
-                }
-                byte_count += encode(vote).len();
-                report.votes.push(vote.clone());
-            }
-        }
         Ok((shard.incarnations, report))
     }
 

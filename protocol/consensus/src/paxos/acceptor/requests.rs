@@ -36,6 +36,8 @@ impl Acceptor {
         self.serve_envelopes(|this, sender, request| async move { this.handle_query(sender, request).await });
         self.serve_batches(|this, sender, request| async move { this.handle_query(sender, request).await });
         self.serve_batches(|this, _, request| async move { this.handle_await_cutover(request).await });
+        self.serve_batches(|this, _, request| async move { this.handle_read_state(request).await });
+        self.serve_batches(|this, _, request| async move { this.handle_lookup(&request) });
 
         let environment = &self.environment;
         environment.serve(self, |this, sender, Decided(record)| async move {
@@ -106,7 +108,7 @@ impl Acceptor {
 
     /// Fetches the sender's roster, and checks that the sender is a member and that the shard exists.
     async fn check_envelope<R>(&self, sender: PeerId, request: &Envelope<R>) -> Result<(), Rejection> {
-        let roster = self.roster.fetch_version(request.roster_version, sender, STEP_TIMEOUT).await;
+        let roster = self.roster.fetch_position(request.roster, sender, STEP_TIMEOUT).await;
         let roster = roster.map_err(Rejection::from_transient)?;
         require!(roster.get_role_at(sender, roster.version).is_some(), "peer {sender} is not a member of the drive");
         require!(roster.get_shard(request.shard).is_some(), "shard {} does not exist", request.shard);
@@ -148,8 +150,8 @@ impl Acceptor {
         }
     }
 
-    /// The roster version is read last, so it covers everything in `result`.
+    /// The roster is read last, so it covers everything in `result`.
     fn build_response<T>(&self, result: Outcome<T>) -> Response<T> {
-        Response { roster_version: self.roster.get_roster().version, result }
+        Response { roster: self.roster.get_roster().get_position(), result }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use meshdrive_core::certificate::SignedVote;
 use meshdrive_core::codec::encode;
-use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table};
+use meshdrive_core::environment::{Database, Environment, MonotonicTime, Table, WriteBatch};
 use meshdrive_core::ids::{ShardId, Slot};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
@@ -13,9 +13,11 @@ use meshdrive_core::roster::Roster;
 use crate::paxos::messages::Vote;
 
 /// Maps a log and a slot to a [`Vote`].
-const VOTES: Table = Table(32);
+pub(super) const VOTES: Table = Table(32);
 /// A shard with this many votes accepts none for further slots. Slots are decided within seconds, so there are few.
 const MAX_VOTES: usize = 1 << 14;
+/// A page of votes ends with the vote that reaches this size.
+const VOTE_PAGE_BYTES: usize = 64 << 10;
 
 type Position = (LogId, Slot);
 
@@ -83,6 +85,28 @@ impl Votes {
 
     pub fn iterate_votes_after(&self, after: Option<Position>) -> impl Iterator<Item = &Vote> {
         self.0.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).map(|(_, state)| &state.vote)
+    }
+
+    /// Returns one page of the votes after `after`, and whether more follow.
+    pub fn read_page(&self, after: Option<Position>) -> (Vec<Vote>, bool) {
+        let (mut page, mut byte_count) = (Vec::new(), 0);
+        for vote in self.iterate_votes_after(after) {
+            if byte_count >= VOTE_PAGE_BYTES {
+                return (page, true);
+            }
+            byte_count += encode(vote).len();
+            page.push(vote.clone());
+        }
+        (page, false)
+    }
+
+    /// Returns `votes`, which were first seen at `first_time`, and adds to `batch` what replaces the stored ones by them.
+    pub fn build_replacement(&self, votes: Vec<Vote>, first_time: MonotonicTime, batch: &mut WriteBatch) -> Self {
+        self.0.keys().for_each(|position| batch.delete(VOTES, encode(position)));
+        votes.iter().for_each(|vote| batch.put(VOTES, encode(&vote.get_position()), vote));
+        Self(
+            votes.into_iter().map(|vote| (vote.get_position(), VoteState { vote, first_time, signed: None })).collect(),
+        )
     }
 
     /// Returns the slots that have had a vote since `time` or longer.

@@ -1,10 +1,13 @@
 //! Records the slots that the history lacks, and fetches them from other acceptors.
 
-use meshdrive_core::environment::{StorageError, WriteBatch};
-use meshdrive_core::ids::{PeerId, ShardId};
-use meshdrive_core::record::{LogId, Record};
+use std::ops::Bound;
 
-use super::{GAPS, History, PAGE_LENGTH};
+use meshdrive_core::environment::{StorageError, WriteBatch};
+use meshdrive_core::epoch::EpochId;
+use meshdrive_core::ids::{FileKey, PeerId, ShardId, Slot};
+use meshdrive_core::record::{LogId, Record, SignedRecord};
+
+use super::{GAPS, History, PAGE_LENGTH, RECORDS, REQUESTS, list_request_ids};
 use crate::paxos::client::PAGE_TIMEOUT;
 use crate::paxos::messages::{ReadRecords, RecordPage, Rejection, SlotRange};
 
@@ -78,21 +81,52 @@ impl History {
         Ok(())
     }
 
-    /// Copies every record that `source` has in this peer's gaps of `shard`. Without gaps it sends nothing.
-    pub async fn fill_gaps(&self, shard: ShardId, source: PeerId) -> Result<(), Rejection> {
-        let mut after: Option<Vec<u8>> = None;
+    /// Adds to `batch` what follows from a head at `head_slot` that may not descend from the records of `file_key` here.
+    ///
+    /// The slots below it become a gap, so their records are replaced by those of other acceptors.
+    pub fn rewind_log(&self, file_key: FileKey, head_slot: Slot, batch: &mut WriteBatch) {
+        let gaps = self.database.iterate_prefix::<SlotRange>(GAPS, self.encode_key(file_key, &[]));
+        gaps.for_each(|(key, _)| batch.delete(GAPS, key));
+        self.delete_records(&SlotRange { file_key, slots: head_slot..=Slot::MAX }, batch);
+        self.put_gap(&SlotRange { file_key, slots: 1..=head_slot.saturating_sub(1) }, batch);
+    }
+
+    /// Adds to `batch` the deletion of each record of `shard` that is within a gap.
+    pub fn delete_records_in_gaps(&self, shard: ShardId, batch: &mut WriteBatch) {
+        let gaps = self.database.iterate_prefix::<SlotRange>(GAPS, shard.0.to_be_bytes().into());
+        gaps.for_each(|(_, gap)| self.delete_records(&gap, batch));
+    }
+
+    fn delete_records(&self, &SlotRange { file_key, ref slots }: &SlotRange, batch: &mut WriteBatch) {
+        let [start, end] = [slots.start(), slots.end()].map(|slot| self.encode_key(file_key, &slot.to_be_bytes()));
+        for (key, value) in self.database.scan(RECORDS, Bound::Included(&start), Bound::Included(&end), usize::MAX) {
+            batch.delete(RECORDS, key);
+            let request_ids = list_request_ids(&self.database.decode_value::<SignedRecord>(&value));
+            request_ids.iter().for_each(|id| batch.delete(REQUESTS, self.encode_key(file_key, &id.0)));
+        }
+    }
+
+    /// Copies every record that `source`, whose state must have `epoch`, has in this peer's gaps of `shard`. Returns
+    /// whether it sent a request, which it does not without gaps.
+    pub async fn fill_gaps(&self, shard: ShardId, source: PeerId, epoch: EpochId) -> Result<bool, Rejection> {
+        let (mut after, mut has_asked): (Option<Vec<u8>>, _) = (None, false);
+        let own_epoch = self.heads.get_state_epoch(shard);
         loop {
             let rows = self.database.scan_prefix(GAPS, &shard.0.to_be_bytes(), after.as_deref(), PAGE_LENGTH);
             if rows.is_empty() || source == self.environment.peer_id {
-                return Ok(());
+                return Ok(has_asked);
             }
+            has_asked = true;
             let _permit = self.transfer_permits.acquire().await;
             let (keys, gaps): (Vec<_>, Vec<SlotRange>) = rows.into_iter().unzip();
-            let request = ReadRecords(gaps);
+            let request = ReadRecords(gaps, epoch);
             let pages =
                 self.environment.call(source, &request, PAGE_TIMEOUT).await.map_err(Rejection::from_transient)?;
             if pages.is_empty() {
                 return Err(Rejection::Unavailable(format!("peer {source} sent no page of history")));
+            }
+            if self.heads.get_state_epoch(shard) != own_epoch {
+                return Err(Rejection::Outdated);
             }
             for ((key, gap), page) in keys.into_iter().zip(&request.0).zip(&pages) {
                 self.fill_gap(gap, page)?;

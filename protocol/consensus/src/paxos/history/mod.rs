@@ -7,12 +7,13 @@
 mod gaps;
 mod versions;
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::codec::encode;
 use meshdrive_core::environment::{Database, Environment, Table, WriteBatch, get_prefix_end};
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::ids::{FileKey, RequestId, ShardId, Slot};
 use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
 use meshdrive_roster::RosterStore;
@@ -89,12 +90,19 @@ impl History {
     /// Returns the record below the head that has `request_id`.
     pub fn find_request(&self, file_key: FileKey, request_id: RequestId) -> Option<SignedRecord> {
         let slot: Slot = self.database.get_value(REQUESTS, &self.encode_key(file_key, &request_id.0))?;
-        self.database.get_value(RECORDS, &self.encode_key(file_key, &slot.to_be_bytes()))
+        let record = self.database.get_value::<SignedRecord>(RECORDS, &self.encode_key(file_key, &slot.to_be_bytes()));
+        // The record with that ID may have been undone, and its slot decided again.
+        record.filter(|record| list_request_ids(record).contains(&request_id))
     }
 
     /// Returns the decided record of `slot`, if this peer has it.
     pub fn get_record(&self, file_key: FileKey, slot: Slot) -> Option<SignedRecord> {
-        self.iterate_records(&SlotRange { file_key, slots: slot..=slot }).next()
+        self.find_record_from(file_key, slot..=slot)
+    }
+
+    /// Returns the first decided record in `slots` that this peer has.
+    pub fn find_record_from(&self, file_key: FileKey, slots: RangeInclusive<Slot>) -> Option<SignedRecord> {
+        self.iterate_records(&SlotRange { file_key, slots }).next()
     }
 
     /// Returns this peer's decided records in `range`, the head included, in slot order.
@@ -151,11 +159,19 @@ impl History {
         has_rows
     }
 
-    /// Decided records never change, so a peer in any state may serve those that it has.
+    /// Returns whether this peer's state of the shard of `file_key` has `epoch`.
+    pub fn has_epoch(&self, file_key: FileKey, epoch: EpochId) -> bool {
+        self.heads.get_state_epoch(self.roster.get_roster().get_directory_shard(file_key.directory)) == Some(epoch)
+    }
+
+    /// Within an epoch decided records never change, so a peer that is catching up may serve those that it has.
     fn serve_requests(self: &Arc<Self>) {
-        self.environment.serve(self, |this, _, ReadRecords(ranges)| async move { this.read_pages(&ranges) });
-        self.environment.serve(self, |this, _, ReadVersions { file_key, versions }| async move {
-            this.read_entries(file_key, &versions)
+        self.environment.serve(self, |this, _, ReadRecords(ranges, epoch)| async move {
+            let has_epoch = ranges.first().is_some_and(|range| this.has_epoch(range.file_key, epoch));
+            if has_epoch { this.read_pages(&ranges) } else { Vec::new() }
+        });
+        self.environment.serve(self, |this, _, ReadVersions { file_key, versions, epoch }| async move {
+            if this.has_epoch(file_key, epoch) { this.read_entries(file_key, &versions) } else { Vec::new() }
         });
     }
 }

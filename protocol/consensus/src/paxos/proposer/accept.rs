@@ -135,7 +135,8 @@ impl Proposer {
             heads: head.chain(cutover).cloned().chain(self.get_primary_head(view.head.as_deref())).collect(),
         };
         let answer = self.client.call_acceptor(&ballot_guard.group, acceptor, request).await?;
-        let digest = compute_vote_digest(roster.drive_id, record_hash, ballot_guard.ballot, &answer.incarnations);
+        let (epoch, ballot) = (ballot_guard.group.epoch, ballot_guard.ballot);
+        let digest = compute_vote_digest(roster.drive_id, epoch, record_hash, ballot, &answer.incarnations);
         let is_valid = acceptor == self.environment.peer_id
             || roster
                 .get_peer(acceptor)
@@ -153,7 +154,7 @@ impl Proposer {
         if record.log == LogId::Roster {
             return self.logs.adopt_head(record.clone(), peer_id).await;
         }
-        self.logs.heads.add_verified_record(record.clone());
+        self.logs.store_certified_record(record)?;
         self.events.report_certificate(record);
         Ok(())
     }

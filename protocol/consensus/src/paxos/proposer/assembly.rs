@@ -40,8 +40,7 @@ impl Proposer {
         let assembly = async move {
             loop {
                 if let Some(head) = self.assemble_certificate(&votes) {
-                    self.logs.heads.add_verified_record(head.clone());
-                    return Some(head);
+                    return self.logs.store_certified_record(&head).ok().map(|()| head);
                 }
                 if let Some(late) = get_signed_vote(&late_answers.next().await?.value).filter(is_next) {
                     // A request that was sent again has several answers.

@@ -144,7 +144,7 @@ enum State<'a> {
 enum Basis<'a> {
     /// This peer's own head, for a fast proposal.
     Local(QuorumView),
-    Promised(Prepared<'a>),
+    Promised(Box<Prepared<'a>>),
 }
 
 struct Build<'a> {
@@ -245,7 +245,7 @@ impl<'a> Commit<'a> {
         self.retry.extend_deadline(self.proposer.environment.get_time() - start_time);
         let result = match (draft, basis) {
             (Ok(draft), Basis::Local(view)) => Box::pin(self.propose_fast(view, entry, draft, delivery)).await,
-            (Ok(draft), Basis::Promised(prepared)) => Box::pin(self.propose_draft(prepared, entry, draft)).await,
+            (Ok(draft), Basis::Promised(prepared)) => Box::pin(self.propose_draft(*prepared, entry, draft)).await,
             // This peer's head may be old, so only a quorum's answers justify a refusal.
             (Err(_), Basis::Local(view)) => {
                 // They will probably confirm it, as for the creation of an existing file.
@@ -409,7 +409,7 @@ impl<'a> Commit<'a> {
             return Err(Rejection::Outdated.into());
         }
         let context = self.build_context(&prepared.view).await?;
-        self.begin_build(Basis::Promised(prepared), &context);
+        self.begin_build(Basis::Promised(Box::new(prepared)), &context);
         Ok(Some(context))
     }
 

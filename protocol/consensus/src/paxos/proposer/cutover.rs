@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use meshdrive_core::ids::{KeyVersion, ShardId};
+use meshdrive_core::record::LogId;
 
 use super::Proposer;
 use crate::paxos::ConsensusError;
-use crate::paxos::messages::{AwaitCutover, Rejection};
+use crate::paxos::messages::{AwaitCutover, Rejection, require};
 use crate::paxos::quorum::{Group, Round};
 use crate::paxos::retry::Retry;
 
@@ -35,6 +36,7 @@ impl Proposer {
         request: AwaitCutover,
         timeout: Duration,
     ) -> Result<(), Rejection> {
+        self.logs.wait_for_epoch(LogId::Control(shard), timeout).await?;
         if shard == ShardId::ROSTER || self.logs.has_cutover(shard, request) {
             return Ok(());
         }
@@ -43,7 +45,10 @@ impl Proposer {
         let send_request = |acceptor| self.client.call_in_batch(&self.cutover_requests, &group, acceptor, request);
         let answers = Round::new(&self.environment, &group, send_request).collect_quorum(timeout).await?;
         for answer in answers {
-            self.logs.adopt_head(answer.value, answer.acceptor).await?;
+            let (head, roster) = (answer.value, self.roster.get_roster());
+            require!(head.log == LogId::Control(shard), "peer {} sent the head of another log", answer.acceptor);
+            head.verify(&roster, &*self.environment.signer).map_err(Rejection::from_transient)?;
+            self.logs.store_head(&head, &group)?;
         }
         Ok(())
     }

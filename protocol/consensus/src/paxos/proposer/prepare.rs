@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, stream};
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{Ballot, PeerId, RequestId, Slot, Version};
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, Record};
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
 use super::Proposer;
@@ -95,9 +95,14 @@ impl Proposer {
     pub(super) async fn prepare_ballot(&self, purpose: &Purpose, retry: &Retry<'_>) -> Result<Prepared<'_>, Rejection> {
         let Purpose { log, claim, target_slot, base_version, needs_exclusive_period, .. } = *purpose;
         check_proposer_role(&self.roster.get_roster(), self.environment.peer_id, log)?;
+        self.logs.wait_for_epoch(log, retry.get_remaining_time()).await?;
         let group = self.client.get_log_group(log)?;
-        let known_head =
-            purpose.fast_proposal.as_ref().map_or_else(|| self.logs.get_head(log), |(_, head)| head.clone());
+        let known_head = match &purpose.fast_proposal {
+            // The head on which it was built may be undone in a later epoch.
+            Some((proposal, _)) if self.predates_epoch(&proposal.record, &group) => return Err(Rejection::Outdated),
+            Some((_, head)) => head.clone(),
+            None => self.logs.get_head_for(log, &group)?,
+        };
         let has_cutover = self.roster.get_roster().key_version > 1 && matches!(log, LogId::File(_));
         let control_head = has_cutover.then(|| self.logs.get_head(LogId::Control(group.shard))).flatten();
         known_head.iter().for_each(|head| self.client.ballot_clock.observe_counter(head.ballot.counter));
@@ -143,7 +148,7 @@ impl Proposer {
             }
         }
         let is_promised = answers.iter().all(|answer| answer.value.is_promised);
-        let mut view = self.reader.merge_answers(log, known_head.clone(), answers, retry.get_remaining_time()).await?;
+        let mut view = self.reader.merge_answers(&ballot_guard.group, log, known_head.clone(), answers)?;
         let assembly = self.begin_assembly(&view, round);
         let result = self.environment.run_with_timeout(assembly_timeout, OptionFuture::from(assembly.clone())).await;
         let late_assembly = assembly.filter(|_| is_fast && result.is_err());
@@ -153,7 +158,7 @@ impl Proposer {
         if let Some(voter) = view.find_dispensable_voter().filter(|_| is_promised && !is_assembled)
             && let Some(answers) = self.collect_promises_without(voter, &ballot_guard.group, &request).await
         {
-            view = self.reader.merge_answers(log, known_head, answers, retry.get_remaining_time()).await?;
+            view = self.reader.merge_answers(&ballot_guard.group, log, known_head, answers)?;
         }
         if let Some(head) = view.head.as_ref().filter(|_| is_assembled && target_slot.is_some()) {
             // A slot needs completion when its proposer has failed, so nobody else announces the record.
@@ -171,6 +176,10 @@ impl Proposer {
             return Err(Rejection::Outdated);
         }
         Ok(Prepared { ballot_guard, view, is_promised, is_assembled, late_assembly, control_head })
+    }
+
+    fn predates_epoch(&self, record: &Record, group: &Group) -> bool {
+        self.roster.get_roster().epochs.find_id_at(group.shard, record.roster_version) != group.epoch
     }
 
     /// Sends `fast_request`, or else `request`. Yields the round's result, and then each later answer.

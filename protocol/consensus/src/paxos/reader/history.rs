@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use meshdrive_core::entry::Entry;
 use meshdrive_core::environment::Request;
+use meshdrive_core::epoch::EpochId;
 use meshdrive_core::hedging::{Attempt, run_hedged};
 use meshdrive_core::ids::{FileKey, Slot, Version};
 use meshdrive_core::record::{Intent, LogId, SignedRecord};
@@ -37,7 +38,9 @@ impl LogReader {
             first_version..=(*versions.end()).min(first_version.saturating_add(MAX_VERSIONS_PER_READ - 1));
         let mut retry = Retry::new(&self.environment, &self.metrics, timeout);
         let mut entries = BTreeMap::new();
-        let mut new_entries = self.history.read_entries(file_key, &versions);
+        let epoch = self.get_newest_epoch(file_key);
+        let has_epoch = self.history.has_epoch(file_key, epoch);
+        let mut new_entries = if has_epoch { self.history.read_entries(file_key, &versions) } else { Vec::new() };
         loop {
             entries.extend(new_entries.into_iter().map(|entry| (entry.version, entry)));
             let mut missing = versions.clone().filter(|version| !entries.contains_key(version));
@@ -45,7 +48,7 @@ impl LogReader {
             let missing = first_missing..=missing.next_back().unwrap_or(first_missing);
             let next_version;
             (new_entries, next_version) =
-                self.fetch_entries(ReadVersions { file_key, versions: missing }, &mut retry).await?;
+                self.fetch_entries(ReadVersions { file_key, versions: missing, epoch }, &mut retry).await?;
             versions = next_version..=*versions.end();
         }
     }
@@ -54,12 +57,13 @@ impl LogReader {
     /// others before it are lost.
     async fn fetch_entries(
         &self,
-        request: ReadVersions,
+        mut request: ReadVersions,
         retry: &mut Retry<'_>,
     ) -> Result<(Vec<Entry>, Version), Rejection> {
         let (log, first_version) = (LogId::File(request.file_key), *request.versions.start());
+        let versions = request.versions.clone();
         let select_entries = |mut entries: Vec<Entry>| {
-            entries.retain(|entry| request.versions.contains(&entry.version));
+            entries.retain(|entry| versions.contains(&entry.version));
             (entries.first()?.version == first_version).then_some(entries)
         };
         loop {
@@ -79,6 +83,7 @@ impl LogReader {
             // The acceptors may lack the newest head, or may have been replaced.
             let view = self.read_quorum(log, Vec::new(), retry).await?;
             self.send_missing_head(&view);
+            request.epoch = self.get_newest_epoch(request.file_key);
             if let Some(version) = self.skip_lost_versions(&request, &view, retry).await {
                 return Ok((Vec::new(), version));
             }
@@ -158,12 +163,14 @@ impl LogReader {
         slot: Slot,
         retry: &mut Retry<'_>,
     ) -> Result<Option<SignedRecord>, Rejection> {
-        let (log, request) = (LogId::File(file_key), ReadRecords(vec![SlotRange { file_key, slots: slot..=slot }]));
+        let log = LogId::File(file_key);
+        let build_request =
+            || ReadRecords(vec![SlotRange { file_key, slots: slot..=slot }], self.get_newest_epoch(file_key));
         let select_record = |pages: Vec<RecordPage>| {
             pages.into_iter().flat_map(|page| page.records).find(|record| (record.log, record.slot) == (log, slot))
         };
         loop {
-            if let Some(record) = self.ask_nearest_acceptors(log, &request, select_record, retry).await? {
+            if let Some(record) = self.ask_nearest_acceptors(log, &build_request(), select_record, retry).await? {
                 return Ok(Some(record));
             }
             retry.wait_after(Rejection::Unavailable(format!("no reachable acceptor has slot {slot}"))).await?;
@@ -171,11 +178,16 @@ impl LogReader {
             let view = self.read_quorum(log, Vec::new(), retry).await?;
             self.send_missing_head(&view);
             if view.get_head_slot() > slot
-                && let Some(replies) = self.ask_all_acceptors(&request, &view, retry).await
+                && let Some(replies) = self.ask_all_acceptors(&build_request(), &view, retry).await
             {
                 return Ok(replies.into_iter().find_map(select_record));
             }
         }
+    }
+
+    fn get_newest_epoch(&self, file_key: FileKey) -> EpochId {
+        let roster = self.roster.get_roster();
+        roster.epochs.get_newest_id(roster.get_directory_shard(file_key.directory))
     }
 
     /// Sends hedged requests, nearest acceptor first, until `select_result` accepts a reply or all have failed.

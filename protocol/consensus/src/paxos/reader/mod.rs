@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::ids::{RequestId, Slot};
 use meshdrive_core::record::{Intent, LogId};
@@ -17,7 +16,7 @@ pub use self::view::QuorumView;
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::history::History;
 use crate::paxos::logs::{Logs, get_slot};
-use crate::paxos::messages::{AwaitSlot, ReadLog, Rejection};
+use crate::paxos::messages::{AcceptorRequest, AwaitSlot, LogView, ReadLog, Rejection};
 use crate::paxos::metrics::Metrics;
 use crate::paxos::retry::Retry;
 use crate::paxos::{ConsensusError, LatestState, LiveLease};
@@ -80,6 +79,7 @@ impl LogReader {
         let mut intent = Cow::Borrowed(intent);
         loop {
             let log = LogId::File(intent.primary);
+            self.logs.wait_for_epoch(log, retry.get_remaining_time()).await?;
             if self.logs.get_head_slot(log) < intent.primary_slot {
                 self.read_decided(log, Vec::new(), retry).await?;
             }
@@ -129,17 +129,9 @@ impl LogReader {
         retry: &mut Retry<'_>,
     ) -> Result<QuorumView, Rejection> {
         loop {
-            let known_head = self.logs.get_head(log);
-            let request = AwaitSlot {
-                read: ReadLog { log, known_slot: get_slot(&known_head), request_ids: request_ids.to_vec() },
-                slot,
-            };
-            let group = self.client.get_log_group(log)?;
-            let answers = self.client.call_quorum(&group, &request, retry.get_remaining_time());
-            match answers
-                .and_then(|answers| self.merge_answers(log, known_head, answers, retry.get_remaining_time()))
-                .await
-            {
+            let build_request =
+                |known_slot| AwaitSlot { read: ReadLog { log, known_slot, request_ids: request_ids.to_vec() }, slot };
+            match self.ask_quorum(log, build_request, retry).await {
                 Ok(view) if view.iterate_undecided_votes().all(|vote| vote.proposal.record.slot > slot) => {
                     return Ok(view);
                 }
@@ -155,18 +147,27 @@ impl LogReader {
         request_ids: Vec<RequestId>,
         retry: &mut Retry<'_>,
     ) -> Result<QuorumView, Rejection> {
-        let known_head = self.logs.get_head(log);
-        let request = ReadLog { log, known_slot: get_slot(&known_head), request_ids };
         loop {
-            let group = self.client.get_log_group(log)?;
-            let answers = self.client.call_quorum(&group, &request, retry.get_remaining_time());
-            match answers
-                .and_then(|answers| self.merge_answers(log, known_head.clone(), answers, retry.get_remaining_time()))
-                .await
-            {
+            let build_request = |known_slot| ReadLog { log, known_slot, request_ids: request_ids.clone() };
+            match self.ask_quorum(log, build_request, retry).await {
                 Ok(view) => return Ok(view),
                 Err(rejection) => retry.wait_after(rejection).await?,
             }
         }
+    }
+
+    /// Sends the acceptors of `log` the request that `build_request` derives from the slot of this peer's head.
+    async fn ask_quorum<R: AcceptorRequest<Value = LogView> + Clone>(
+        &self,
+        log: LogId,
+        build_request: impl FnOnce(Slot) -> R,
+        retry: &Retry<'_>,
+    ) -> Result<QuorumView, Rejection> {
+        self.logs.wait_for_epoch(log, retry.get_remaining_time()).await?;
+        let group = self.client.get_log_group(log)?;
+        let known_head = self.logs.get_head_for(log, &group)?;
+        let request = build_request(get_slot(&known_head));
+        let answers = self.client.call_quorum(&group, &request, retry.get_remaining_time()).await?;
+        self.merge_answers(&group, log, known_head, answers)
     }
 }

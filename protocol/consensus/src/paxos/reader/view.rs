@@ -1,7 +1,6 @@
 //! What a quorum's answers together say about one log.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::ids::{LeaseEpoch, PeerId, RequestId, Slot};
@@ -12,7 +11,7 @@ use super::LogReader;
 use crate::paxos::history::list_request_ids;
 use crate::paxos::logs::{get_lease_ttl, get_slot, has_valid_lease};
 use crate::paxos::messages::{Decided, LogView, Rejection, Vote, select_counting_votes};
-use crate::paxos::quorum::Answer;
+use crate::paxos::quorum::{Answer, Group};
 use crate::paxos::validation::is_same_member;
 use crate::paxos::{ConsensusError, LeaseClaim, LiveLease};
 
@@ -117,35 +116,37 @@ impl QuorumView {
 }
 
 impl LogReader {
-    /// Returns a view of this peer's own head, without any answer.
-    pub(crate) fn read_local(&self, log: LogId) -> QuorumView {
-        let head = self.logs.get_head(log);
-        QuorumView {
+    /// Returns a view of this peer's own head, without any answer, if that belongs to the newest epoch of the view's roster.
+    pub(crate) fn read_local(&self, log: LogId) -> Option<QuorumView> {
+        let roster = self.roster.get_roster();
+        let shard = roster.get_log_shard(log);
+        let head = self
+            .logs
+            .heads
+            .is_current_in(shard, roster.epochs.get_newest_id(shard))
+            .then(|| self.logs.get_head(log))?;
+        Some(QuorumView {
             log,
             known_slot: get_slot(&head),
             head,
             answers: Vec::new(),
-            roster: self.roster.get_roster(),
+            roster,
             request_intents: Vec::new(),
-        }
+        })
     }
 
-    /// Verifies and stores the highest head of `answers`. `known_head` is this peer's head from before the request.
-    pub(crate) async fn merge_answers(
+    /// Verifies and stores the highest head of `answers`, which came from `group`. `known_head` is this peer's head from before the request.
+    pub(crate) fn merge_answers(
         &self,
+        group: &Group,
         log: LogId,
         known_head: Option<Arc<CertifiedRecord>>,
         answers: Vec<Answer<LogView>>,
-        timeout: Duration,
     ) -> Result<QuorumView, Rejection> {
         answers.iter().for_each(|answer| self.client.ballot_clock.observe_counter(answer.value.highest_counter));
         let (known_slot, roster) = (get_slot(&known_head), self.roster.get_roster());
         let highest = answers.iter().max_by_key(|answer| answer.value.head_slot);
-        // Every quorum has a voter of this peer's head, unless the servers have lost it.
-        let is_contradicted = !answers.iter().any(|answer| has_reached_slot(&answer.value, known_slot));
-        if is_contradicted || !self.logs.heads.is_head_trusted(log) || self.logs.heads.may_have_missed_restart() {
-            self.logs.heads.confirm_head(log, timeout).await.map_err(Rejection::from_transient)?;
-        }
+        self.logs.heads.is_current_in(group.shard, group.epoch).then_some(()).ok_or(Rejection::Outdated)?;
         let Some(highest) = highest.filter(|answer| answer.value.head_slot > known_slot) else {
             return Ok(QuorumView { log, head: known_head, known_slot, answers, roster, request_intents: Vec::new() });
         };
@@ -157,7 +158,7 @@ impl LogReader {
             head.ok_or_else(|| Rejection::Unavailable(format!("peer {} sent a wrong head", highest.acceptor)))?;
         if log != LogId::Roster {
             head.verify(&roster, &*self.environment.signer).map_err(Rejection::from_transient)?;
-            self.logs.heads.add_verified_record(head.clone());
+            self.logs.store_head(&head, group)?;
         }
         Ok(QuorumView { log, head: Some(head), known_slot, answers, roster, request_intents: Vec::new() })
     }

@@ -3,12 +3,13 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use meshdrive_core::certificate::Incarnation;
 use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_roster::ACCEPTOR_COUNT;
 
 use super::Recovery;
+use super::epoch_planning::HAND_BACK_TIMEOUTS;
 use super::transfer::{Source, have_same_incarnations};
 use crate::paxos::acceptor::GenerationState;
 use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
@@ -19,14 +20,16 @@ use crate::paxos::quorum::{Group, Round};
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Recovery {
-    /// Makes this acceptor ready whenever it is not, and returns when the generation is retired.
+    /// Makes this acceptor ready whenever it is not, and returns when the generation is retired or abandoned.
     pub(super) async fn maintain_readiness(&self, shard: ShardId, generation: Generation) {
         loop {
             let changes = self.acceptor.get_shard(shard).generation_changes.listen();
-            let Ok(is_ready) = self.acceptor.update_generation(shard, generation, |state| state.is_ready()) else {
-                return;
-            };
-            if is_ready {
+            let read_flags = |state: &mut GenerationState| (state.is_ready(), state.is_abandoned);
+            let Ok((is_ready, false)) = self.acceptor.update_generation(shard, generation, read_flags) else { return };
+            if !is_ready {
+                self.report_stall(shard, false);
+            }
+            if is_ready || !self.logs.heads.is_current(shard) {
                 changes.await;
             } else if let Err(cause) = Box::pin(self.recover_state(shard, generation)).await {
                 tracing::debug!(%shard, generation, %cause, "the shard is not caught up yet");
@@ -40,8 +43,10 @@ impl Recovery {
 
     /// Takes the next step toward readiness.
     async fn recover_state(&self, shard: ShardId, generation: Generation) -> Result<(), Rejection> {
-        let read_flags = |state: &mut GenerationState| (state.has_gap_index(), state.is_caught_up);
-        let (has_gap_index, is_caught_up) = self.acceptor.update_generation(shard, generation, read_flags)?;
+        let read_flags =
+            |state: &mut GenerationState| (state.has_gap_index(), state.is_caught_up, state.has_previous_state());
+        let (has_gap_index, is_caught_up, has_previous_state) =
+            self.acceptor.update_generation(shard, generation, read_flags)?;
         if !has_gap_index {
             self.history.build_gap_index(shard).await?;
             return self
@@ -50,7 +55,11 @@ impl Recovery {
         }
         let roster = self.roster.get_roster();
         let is_handover_open = roster.get_shard(shard).is_some_and(|row| row.complete_generation < generation);
-        if !is_caught_up {
+        if !has_previous_state && generation > 0 && generation == roster.epochs.get_first_generation(shard) {
+            // This acceptor has entered the epoch, and with it the state that the generation begins with.
+            self.environment.database.sync().await?;
+            self.finish_handover(shard, generation)
+        } else if !is_caught_up {
             self.catch_up(&self.client.get_group(&roster, shard, generation)?).await
         } else if is_handover_open {
             self.take_over_state(&self.client.get_group(&roster, shard, generation - 1)?).await
@@ -73,7 +82,8 @@ impl Recovery {
 
     /// Returns one ready acceptor of `group`, or all others if every disk predates the generation and this one is not empty.
     ///
-    /// A quorum had the generation's state, so the latter happens only after a quorum was restored from backups.
+    /// A quorum had the generation's state, so the latter happens only after a quorum was restored from backups. A file
+    /// shard then needs a new epoch instead.
     async fn find_inheritance_sources(&self, group: &Group) -> Result<Vec<Source>, Rejection> {
         let is_ready = |report: &ShardReport| report.is_caught_up && report.has_previous_state;
         let read_source = |acceptor| self.read_votes(group, acceptor, RequiredState::Any, None);
@@ -81,8 +91,7 @@ impl Recovery {
         if let Some(index) = first_round.iter().position(|source| is_ready(&source.value)) {
             return Ok(vec![first_round.swap_remove(index)]);
         }
-        let has_outdated_state = |state: &mut GenerationState| state.has_outdated_state(&*self.environment.database);
-        if !self.acceptor.update_generation(group.shard, group.generation, has_outdated_state)? {
+        if group.shard != ShardId::ROSTER || !self.acceptor.has_had_state(group.shard) {
             return Err(Rejection::CatchingUp);
         }
         // As in a cold start, two rounds with the same incarnations show one instant.
@@ -115,6 +124,7 @@ impl Recovery {
         if has_quorum(&first_round) {
             return Ok(first_round);
         }
+        self.prepare_cold_start(group, &first_round).await?;
         // During one round, state may move from an acceptor that has not answered yet to one that has, and the former
         // may then lose its disk. A second round with the same incarnations rules that out.
         let second_round = self.run_catch_up_round(group, incarnation, omitted).await?;
@@ -123,6 +133,29 @@ impl Recovery {
         }
         self.check_omission(group, omitted, &second_round)?;
         have_same_incarnations(&first_round, &second_round).then_some(second_round).ok_or(Rejection::Outdated)
+    }
+
+    /// Fails if `group`, whose other acceptors are `sources`, may have decided saves that a restore has undone. Such a
+    /// shard continues only in a new epoch.
+    ///
+    /// The roster log has no epochs, since its records name their branch. It first takes back those that any server has.
+    async fn prepare_cold_start(&self, group: &Group, sources: &[Source]) -> Result<(), Rejection> {
+        let (roster, Group { shard, generation, .. }) = (self.roster.get_roster(), group);
+        let is_first_run = self.acceptor.update_generation(*shard, *generation, |state| state.is_first_run)?;
+        if is_first_run && sources.iter().all(|source| source.value.is_first_run) {
+            return Ok(());
+        } else if *shard != ShardId::ROSTER {
+            let is_founding = roster.get_shard(*shard).is_some_and(|row| row.is_founding_generation(*generation));
+            self.report_stall(*shard, !is_founding);
+            return is_founding.then_some(()).ok_or(Rejection::CatchingUp);
+        }
+        let servers = roster.iterate_servers().map(|server| server.id);
+        let others = servers.filter(|server| !group.acceptors.contains(server) && !self.roster.is_lost(*server));
+        let pull_records = |server| {
+            self.call_while_responsive(server, HAND_BACK_TIMEOUTS, move || self.roster.pull_all_records(server))
+        };
+        join_all(others.map(pull_records)).await;
+        Ok(())
     }
 
     /// Returns the index of an acceptor that a cold start need not wait for, because it seems never to have started.
@@ -253,7 +286,7 @@ impl Recovery {
 }
 
 /// Returns the result of `round`, or [`Rejection::Outdated`] if `change` completes first.
-async fn run_until_change<T>(
+pub(super) async fn run_until_change<T>(
     round: impl Future<Output = Result<T, Rejection>>,
     change: impl Future,
 ) -> Result<T, Rejection> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use meshdrive_core::codec::encode;
-use meshdrive_core::ids::{Generation, ShardId};
+use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::record::LogId;
 use meshdrive_core::roster::Roster;
 use meshdrive_roster::RosterChange;
@@ -17,8 +17,8 @@ use crate::paxos::messages::{Rejection, RequiredState, ShardAction, ShardQuery};
 use crate::paxos::quorum::{Group, Round};
 use crate::paxos::{CommitError, Draft};
 
-/// Each acceptor of the roster log leaves the one before it this long to mark handovers complete.
-const COORDINATOR_STAGGER: Duration = Duration::from_millis(700);
+/// Each acceptor of the roster log leaves the one before it this long to mark handovers complete, or to begin an epoch.
+pub(super) const COORDINATOR_STAGGER: Duration = Duration::from_millis(700);
 /// How long the first finished handover waits for others, so that they share one roster record.
 const COMPLETION_BATCH_DELAY: Duration = Duration::from_secs(1);
 /// How long a handover that a quorum has finished waits for its other acceptors. Afterwards the old acceptors
@@ -82,9 +82,19 @@ impl Recovery {
             ShardQuery { required_state: RequiredState::Active, incarnation: None, action: ShardAction::GetStatus };
         let check_handover = |(shard, generation)| async move {
             let group = self.client.get_group(roster, shard, generation)?;
-            self.client.call_quorum(&group, &query, STEP_TIMEOUT).await?;
-            let whole_group = Group { quorum_size: group.acceptors.len(), ..group };
-            self.client.call_quorum(&whole_group, &query, STRAGGLER_TIMEOUT + group.round_trip * 2).await.ok();
+            let ask_quorum = async |group: &Group, timeout| {
+                Round::new(&self.environment, group, |acceptor| self.send_query(group, acceptor, query))
+                    .collect_quorum(timeout)
+                    .await
+            };
+            ask_quorum(&group, STEP_TIMEOUT).await?;
+            // An epoch begins without an acceptor only if that is not expected to return soon.
+            let epoch = roster.epochs.get_newest_epoch(shard).filter(|epoch| epoch.first_generation == generation);
+            let is_expected = |acceptor: &&PeerId| {
+                epoch.is_none_or(|epoch| epoch.participants.iter().any(|(server, _)| server == *acceptor))
+            };
+            let whole_group = Group { quorum_size: group.acceptors.iter().filter(is_expected).count(), ..group };
+            ask_quorum(&whole_group, STRAGGLER_TIMEOUT + group.round_trip * 2).await.ok();
             Ok::<_, Rejection>((shard, generation))
         };
         let mut checks: FuturesUnordered<_> = handovers.into_iter().map(check_handover).collect();
@@ -118,6 +128,6 @@ impl Recovery {
 }
 
 fn retain_open_handovers(handovers: &mut Vec<(ShardId, Generation)>, roster: &Roster) {
-    handovers
-        .retain(|&(shard, generation)| roster.get_shard(shard).is_some_and(|row| row.complete_generation < generation));
+    let open_handovers = list_open_handovers(roster);
+    handovers.retain(|handover| open_handovers.binary_search(handover).is_ok());
 }

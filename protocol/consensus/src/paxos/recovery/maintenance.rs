@@ -13,6 +13,7 @@ use super::Recovery;
 use crate::paxos::acceptor::is_acceptor;
 use crate::paxos::client::STEP_TIMEOUT;
 use crate::paxos::messages::KnownIncarnations;
+use crate::paxos::quorum::Group;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(400);
 /// The age at which the first acceptor of a shard completes an undecided vote, because its proposer has probably failed.
@@ -54,6 +55,9 @@ impl Recovery {
     fn maintain_shard(&self, shard: ShardId, now: MonotonicTime) -> Vec<(LogId, Slot)> {
         let (mut state, roster) = self.acceptor.lock_shard(shard);
         state.promises.evict_entries(now);
+        if !self.logs.heads.is_current(shard) {
+            return Vec::new();
+        }
         let peer_id = self.environment.peer_id;
         // A replaced acceptor comes last. It keeps its votes too, since a writer may still count them as replicas.
         let set = roster.get_shard(shard).map(|row| row.get_acceptor_set());
@@ -109,11 +113,14 @@ impl Recovery {
             let (mut next_shard, mut failed_sources) = (0, BTreeSet::from([self.environment.peer_id]));
             while let Some(shard) = self.history.find_shard_with_gaps(next_shard) {
                 next_shard = shard.0 + 1;
-                let mut sources = self.client.get_newest_group(shard).map(|group| group.acceptors).unwrap_or_default();
-                let is_member = sources.contains(&self.environment.peer_id);
+                let Ok(Group { acceptors: mut sources, epoch, .. }) = self.client.get_newest_group(shard) else {
+                    continue;
+                };
+                let is_member =
+                    sources.contains(&self.environment.peer_id) && self.logs.heads.is_current_in(shard, epoch);
                 sources.retain(|source| is_member && !failed_sources.contains(source));
                 let Some(index) = self.environment.generate_u64().checked_rem(sources.len() as u64) else { continue };
-                if self.history.fill_gaps(shard, sources[index as usize]).await.is_err() {
+                if self.history.fill_gaps(shard, sources[index as usize], epoch).await.is_err() {
                     failed_sources.insert(sources[index as usize]);
                 }
             }

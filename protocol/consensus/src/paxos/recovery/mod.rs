@@ -1,7 +1,11 @@
-//! A server's background work: catch-up, handover, quorum sync and periodic maintenance.
+//! A server's background work: catch-up, handover, epochs, quorum sync and periodic maintenance. A laptop only
+//! follows the epochs.
 
 mod catch_up;
 mod cutover;
+mod epoch_entry;
+mod epoch_follower;
+mod epoch_planning;
 mod handover;
 mod lease_expiry;
 mod lease_rounds;
@@ -18,10 +22,12 @@ use std::sync::atomic::AtomicBool;
 use futures::FutureExt;
 use futures::future::select;
 use meshdrive_core::environment::Environment;
-use meshdrive_core::ids::{Generation, ShardId};
+use meshdrive_core::ids::{Generation, PeerId, ShardId};
 use meshdrive_core::roster::{PeerKind, Roster};
 use meshdrive_roster::RosterStore;
 
+use self::epoch_follower::EpochFollower;
+use self::epoch_planning::EpochRequests;
 pub use self::roster_finalization::ReadinessSuspension;
 pub use self::sync::MAX_CONCURRENT_COMPLETIONS;
 use crate::paxos::acceptor::{Acceptor, is_acceptor};
@@ -30,6 +36,7 @@ use crate::paxos::client::batcher::{RequestBatcher, create_request_batcher};
 use crate::paxos::history::History;
 use crate::paxos::logs::Logs;
 use crate::paxos::messages::ShardQuery;
+use crate::paxos::messages::epochs::ReadState;
 use crate::paxos::metrics::Metrics;
 use crate::paxos::proposer::Proposer;
 use crate::paxos::reader::LogReader;
@@ -46,6 +53,10 @@ pub struct Recovery {
     proposer: Arc<Proposer>,
     metrics: Metrics,
     shard_queries: Arc<RequestBatcher<ShardQuery>>,
+    state_queries: Arc<RequestBatcher<ReadState>>,
+    epoch_requests: EpochRequests,
+    /// Tells whether a server has probably failed.
+    is_suspect: Arc<dyn Fn(PeerId) -> bool + Send + Sync>,
     /// Whether [`Self::finalize_roster`] has finished.
     is_roster_finalized: AtomicBool,
     /// Has one more reference for each [`ReadinessSuspension`].
@@ -53,10 +64,18 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub(crate) fn start(reader: Arc<LogReader>, acceptor: Arc<Acceptor>, proposer: Arc<Proposer>) -> Arc<Self> {
+    pub(crate) fn start(
+        reader: Arc<LogReader>,
+        acceptor: Arc<Acceptor>,
+        proposer: Arc<Proposer>,
+        is_suspect: Arc<dyn Fn(PeerId) -> bool + Send + Sync>,
+    ) -> Arc<Self> {
         let LogReader { environment, roster, logs, client, history, metrics } = (*reader).clone();
         let shard_queries = create_request_batcher(environment.clone());
         let recovery = Arc::new(Self {
+            state_queries: create_request_batcher(environment.clone()),
+            epoch_requests: EpochRequests::default(),
+            is_suspect,
             environment,
             roster,
             logs,
@@ -71,6 +90,8 @@ impl Recovery {
             suspension_marker: Arc::default(),
         });
         recovery.environment.spawn(recovery.clone().run_server_tasks());
+        recovery.serve_epoch_requests();
+        EpochFollower::start(recovery.reader.clone(), recovery.clone());
         recovery
     }
 
@@ -89,6 +110,8 @@ impl Recovery {
         self.environment.spawn(self.clone().exchange_incarnations());
         self.environment.spawn(self.clone().repair_history());
         self.environment.spawn(self.clone().complete_handovers());
+        self.environment.spawn(self.clone().request_epochs());
+        self.environment.spawn(self.clone().begin_epochs());
         // The shards that may have rows on this disk. At a start that is any shard.
         let mut stored_shards: BTreeSet<ShardId> = roster.iterate_shards().map(|(shard, _)| shard).collect();
         loop {

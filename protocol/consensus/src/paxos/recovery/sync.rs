@@ -7,6 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::ShardId;
+use meshdrive_core::record::LogId;
 
 use super::Recovery;
 use crate::paxos::client::batcher::compute_resend_period;
@@ -46,6 +47,7 @@ impl Recovery {
     }
 
     async fn attempt_sync(&self, shard: ShardId, resend_period: Duration, timeout: Duration) -> Result<(), Rejection> {
+        self.logs.wait_for_epoch(LogId::Control(shard), timeout).await?;
         let votes = self.collect_shard(&self.client.get_newest_group(shard)?, resend_period, timeout).await?;
         let mut positions: Vec<_> = votes.iter().map(Vote::get_position).collect();
         positions.sort_unstable();
@@ -76,6 +78,7 @@ impl Recovery {
         let sources = round.collect_quorum(timeout).await?;
         let pulled_sources = self.copy_heads(group, &sources).await?;
         self.confirm_sources(group, &pulled_sources).await?;
+        self.logs.heads.is_current_in(group.shard, group.epoch).then_some(()).ok_or(Rejection::Outdated)?;
         let votes = sources.into_iter().flat_map(|source| source.value.votes);
         Ok(votes.filter(|vote| vote.proposal.record.slot > self.logs.get_head_slot(vote.proposal.record.log)).collect())
     }

@@ -12,6 +12,7 @@ use meshdrive_core::content::ContentSource;
 use meshdrive_core::ids::{PeerId, ShardId};
 
 use super::{MAX_CONCURRENT_COMPLETIONS, Recovery};
+use crate::heads::Pull;
 use crate::paxos::messages::{
     Rejection, RequiredState, ShardAction, ShardQuery, ShardReport, Vote, select_counting_votes,
 };
@@ -48,9 +49,10 @@ impl Recovery {
         Ok(source)
     }
 
-    /// Returns `sources` without this peer, nearest first.
+    /// Returns `sources` without this peer and those that still have the state of an earlier epoch, nearest first.
     fn list_remote_sources<'a>(&self, sources: &'a [Source]) -> Vec<&'a Source> {
-        let mut sources: Vec<_> = sources.iter().filter(|source| source.acceptor != self.environment.peer_id).collect();
+        let is_remote = |source: &&Source| source.value.is_current && source.acceptor != self.environment.peer_id;
+        let mut sources: Vec<_> = sources.iter().filter(is_remote).collect();
         sources.sort_by_cached_key(|source| self.client.estimate_round_trip(source.acceptor));
         sources
     }
@@ -61,14 +63,16 @@ impl Recovery {
         group: &Group,
         sources: &'a [Source],
     ) -> Result<Vec<&'a Source>, Rejection> {
+        let pull = Pull::within(group.epoch);
         let is_different =
             |source: &&Source| source.value.fingerprint != Some(self.logs.heads.get_shard_fingerprint(group.shard));
         let mut different_sources = self.list_remote_sources(sources).into_iter().filter(is_different);
         // The nearest source goes first, so that the others send only what it lacks.
         let Some(nearest) = different_sources.next() else { return Ok(Vec::new()) };
-        self.logs.pull_heads(group.shard, nearest.acceptor).await?;
+        self.logs.pull_heads(group.shard, nearest.acceptor, pull).await?;
         let mut pulled_sources: Vec<&Source> = different_sources.collect();
-        try_join_all(pulled_sources.iter().map(|source| self.logs.pull_heads(group.shard, source.acceptor))).await?;
+        try_join_all(pulled_sources.iter().map(|source| self.logs.pull_heads(group.shard, source.acceptor, pull)))
+            .await?;
         pulled_sources.push(nearest);
         Ok(pulled_sources)
     }
@@ -86,19 +90,22 @@ impl Recovery {
         self.copy_heads(group, sources).await?;
         let remote_sources = self.list_remote_sources(sources);
         for source in &remote_sources {
-            self.history.fill_gaps(group.shard, source.acceptor).await?;
+            self.history.fill_gaps(group.shard, source.acceptor, group.epoch).await?;
         }
         self.confirm_sources(group, &remote_sources).await?;
-        let votes = self.recover_votes(group.shard, sources).await?;
+        let current_sources = sources.iter().filter(|source| source.value.is_current);
+        let votes = self
+            .recover_votes(group.shard, Vec::from_iter(current_sources.flat_map(|source| &source.value.votes)))
+            .await?;
         let counter = sources.iter().map(|source| source.value.highest_counter).max().unwrap_or(0);
-        self.merge_votes(group.shard, votes, counter);
+        self.merge_votes(group, votes, counter)?;
         Ok(self.environment.database.sync().await?)
     }
 
-    /// Returns the votes of `sources` that may be part of a decision, once this server has their content.
-    async fn recover_votes(&self, shard: ShardId, sources: &[Source]) -> Result<Vec<Vote>, Rejection> {
+    /// Returns those of several acceptors' `votes` that may be part of a decision, once this server has their content.
+    pub(super) async fn recover_votes(&self, shard: ShardId, votes: Vec<&Vote>) -> Result<Vec<Vote>, Rejection> {
         let (roster, mut votes_by_position) = (self.roster.get_roster(), BTreeMap::<_, Vec<&Vote>>::new());
-        for vote in sources.iter().flat_map(|source| &source.value.votes) {
+        for vote in votes {
             let (log, slot) = vote.get_position();
             if roster.get_log_shard(log) == shard && slot > self.logs.get_head_slot(log) {
                 votes_by_position.entry((log, slot)).or_default().push(vote);
@@ -121,14 +128,16 @@ impl Recovery {
         stream::iter(votes).map(recover_vote).buffered(MAX_CONCURRENT_COMPLETIONS).try_collect().await
     }
 
-    fn merge_votes(&self, shard: ShardId, votes: Vec<Vote>, highest_counter: u64) {
-        let (mut state, _) = self.acceptor.lock_shard(shard);
+    fn merge_votes(&self, group: &Group, votes: Vec<Vote>, highest_counter: u64) -> Result<(), Rejection> {
+        let (shard, (mut state, _)) = (group.shard, self.acceptor.lock_shard(group.shard));
+        self.logs.heads.is_current_in(shard, group.epoch).then_some(()).ok_or(Rejection::Outdated)?;
         let counter = votes.iter().map(|vote| vote.ballot.counter).fold(highest_counter, u64::max);
         state.promises.raise_default_promise(counter);
         self.acceptor.promise_bounds.get_bound(shard).raise_counter(counter);
         for vote in votes {
             state.votes.add_vote(vote.clone(), &self.environment);
         }
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Replacement of acceptors, the roster log's included.
 
 use meshdrive_core::ids::PeerId;
-use meshdrive_core::record::LogId;
+use meshdrive_core::record::{LogId, RecordKind};
 use meshdrive_core::roster::{PeerKind, Role};
 use meshdrive_core::signing::Signer;
 use meshdrive_roster::testing::create_peer_spec;
@@ -47,6 +47,7 @@ fn drive_grows_from_one_acceptor_to_five_and_shrinks_again() {
         cluster.begin_handover(&cluster.servers);
         cluster.wait_for_handover();
         cluster.start_all_peers();
+        cluster.wait_for_handover();
     }
     for acceptor_count in (1..5).rev() {
         // The set has `acceptor_count + 1` acceptors, and a save needs 3.
@@ -177,19 +178,26 @@ fn restarted_server_is_not_ready_before_it_has_the_replacement_that_names_it() {
 }
 
 #[test]
-fn restart_of_all_servers_commits_one_roster_record_only_after_an_unused_promise() {
+fn restart_of_all_servers_commits_a_no_op_in_the_roster_only_after_an_unused_promise() {
+    let count_later_no_ops = |cluster: &Cluster| {
+        cluster.wait_for_handover();
+        let records = cluster.get_peer(ADMIN).reader.roster.list_records_after(2);
+        records.iter().filter(|record| record.kind == RecordKind::Noop).count()
+    };
     let mut cluster = Cluster::launch(60, 0);
     cluster.block_on(cluster.get_peer(ADMIN).proposer.fill_slot(LogId::Roster, 2, TIMEOUT)).unwrap();
     cluster.append_version(ADMIN, 1);
     cluster.start_all_peers();
-    assert_eq!(cluster.get_roster().version, 2);
+    assert_eq!(count_later_no_ops(&cluster), 0);
+    // The epoch and the completion of its handover.
+    assert_eq!(cluster.get_roster().version, 4);
 
     let admin = cluster.get_peer(ADMIN);
     cluster
         .block_on(admin.proposer.commit_with(admin.proposer.build_control_request(LogId::Roster), |_| Err(())))
         .unwrap_err();
     cluster.start_all_peers();
-    assert_eq!(cluster.get_roster().version, 3);
+    assert_eq!(count_later_no_ops(&cluster), 1);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use crate::paxos::Draft;
 use crate::paxos::messages::{Accept, Proposal, Rejection, Vote};
 
 /// The number of message types of the protocol.
-const METHOD_COUNT: usize = 13;
+const METHOD_COUNT: usize = 16;
 
 fn get_entry(record: &mut Record) -> &mut Entry {
     record.entry.as_mut().unwrap()
@@ -134,6 +134,8 @@ fn record_requests(cluster: &mut Cluster) -> Vec<Vec<Message>> {
     cluster.wipe_disk(PeerId(1));
     cluster.start_peers(&[PeerId(1)]);
     cluster.run_for(TIMEOUT);
+    cluster.start_peers(&cluster.servers.clone());
+    cluster.run_for(TIMEOUT * 3);
     assert_eq!(cluster.read_history(writer), [1, 2]);
     cluster.clear_message_filter();
     requests.lock().values().cloned().collect()
@@ -144,7 +146,7 @@ fn mutated_requests_neither_panic_nor_change_the_log_nor_block_it() {
     for seed in 0..4 {
         let mut cluster = Cluster::new(seed, 5, 2, 1);
         let requests = record_requests(&mut cluster);
-        assert_eq!(requests.len(), METHOD_COUNT);
+        assert_eq!(requests.len(), METHOD_COUNT, "{:?}", Vec::from_iter(requests.iter().map(|list| list[0].method.0)));
         for messages in requests.iter().cycle().take(METHOD_COUNT * 1500) {
             let message = &messages[cluster.generate_range(0..messages.len())];
             let mut payload = message.payload.to_vec();

@@ -26,7 +26,8 @@ fn cold_start_of_256_shards_waits_for_the_last_server_and_then_takes_few_message
     let ((), duration) = cluster.measure_duration(|| cluster.wait_for_catch_up());
     let message_count = cluster.get_message_count() - message_count;
     eprintln!("{message_count} messages in {duration:?} of virtual time");
-    assert!(duration < ROUND_TRIP * 6 && message_count < 256);
+    // The roster log's cold start takes 3 round trips, the survey and the commit of the epoch 6, and the merge 2.
+    assert!(duration < ROUND_TRIP * 12 && message_count < 512);
     assert_eq!(cluster.append_version(servers[0], 1), 1);
 }
 
@@ -259,7 +260,8 @@ fn catch_up_begins_again_if_a_source_is_wiped_between_its_steps() {
 fn promise_outlasts_a_power_loss_of_all_acceptors() {
     let mut cluster = Cluster::launch(5, 2);
     let (servers, [first, second]) = (cluster.servers.clone(), [cluster.laptops[0], cluster.laptops[1]]);
-    cluster.filter_messages(Verdict::Hold, is_accept);
+    cluster
+        .filter_messages(Verdict::Hold, move |message| is_accept(message) && [first, second].contains(&message.source));
     let writes = [(first, 1), (second, 2)].map(|(laptop, number)| {
         let write = cluster.spawn_overwrite(laptop, create_request(number), 0);
         cluster.run_for(Duration::from_secs(1));

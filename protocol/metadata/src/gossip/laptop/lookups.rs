@@ -8,6 +8,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
+use meshdrive_consensus::heads::Voucher;
 use meshdrive_core::content::Availability;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::environment::MonotonicTime;
@@ -149,7 +150,7 @@ impl LookupClient {
                 liveness.suspicions.record_reply_time(environment.get_time() - start_time, environment.get_time());
             }
             let reply = match result {
-                Ok(reply) if self.store_reply(server, &request, &reply).await => Some(reply),
+                Ok((reply, voucher)) if self.store_reply(server, &request, &reply, &voucher).await => Some(reply),
                 _ => None,
             };
             pending.retain(|&other| Some(other) != connection);
@@ -167,9 +168,9 @@ impl LookupClient {
     }
 
     /// Returns whether `reply` is valid and makes every requested file current.
-    async fn store_reply(&self, server: PeerId, request: &LookUpFiles, reply: &FilesReply) -> bool {
+    async fn store_reply(&self, server: PeerId, request: &LookUpFiles, reply: &FilesReply, voucher: &Voucher) -> bool {
         let is_complete = reply.coverages.len() == request.known_slots.len();
-        if !is_complete || self.context.add_records(&reply.newer_heads, server).await.is_err() {
+        if !is_complete || self.context.add_vouched_records(&reply.newer_heads, server, Some(voucher)).await.is_err() {
             return false;
         }
         for (&(file_key, _), &coverage) in request.known_slots.iter().zip(&reply.coverages) {
@@ -255,9 +256,9 @@ impl LookupClient {
         let timing =
             HedgeTiming { service_time: service_time + transfer_time.unwrap_or_default().min(timeout / 4), timeout };
         let request = QueryHeads { boot_id: environment.boot_id, query, is_latest };
-        let is_final = |reply: &QueryReply| reply.coverage == Coverage::Current;
-        let (server, reply) = hedger.call_any(servers, &request, timing, is_final).await?;
-        self.context.add_records(&reply.heads, server).await.ok()?;
+        let is_final = |(reply, _): &(QueryReply, Voucher)| reply.coverage == Coverage::Current;
+        let (server, (reply, voucher)) = hedger.call_any(servers, &request, timing, is_final).await?;
+        self.context.add_vouched_records(&reply.heads, server, Some(&voucher)).await.ok()?;
         let page = CoveredPage { coverage: reply.coverage, end: reply.end };
         if let HeadQuery::Page { directory, after, .. } = request.query {
             if page.end.is_some() && page.end <= after {

@@ -21,9 +21,12 @@ const MAX_CONCURRENT_PULLS: usize = 3;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn start_anti_entropy(context: &Arc<Context>) {
-    context.environment.serve(context, |context, _, CompareShards(fingerprint)| async move {
-        let shards = if fingerprint == context.heads.get_fingerprint() { Vec::new() } else { context.list_shards() };
-        shards.into_iter().map(|shard| context.heads.get_shard_fingerprint(shard).get_digest()).collect()
+    context.environment.serve(context, |context, sender, CompareShards(fingerprint, position)| async move {
+        let Context { heads, roster, .. } = &*context;
+        roster.observe_position(position, sender);
+        let shards = if fingerprint == heads.get_fingerprint() { Vec::new() } else { context.list_shards() };
+        let get_digest = |shard| heads.is_current(shard).then(|| heads.get_shard_fingerprint(shard).get_digest());
+        (roster.get_roster().get_position(), shards.into_iter().map(get_digest).collect())
     });
     context.environment.spawn(run_rounds(context.clone()));
 }
@@ -58,12 +61,15 @@ fn select_partner(context: &Context, is_unrestricted: bool) -> Option<PeerId> {
 }
 
 async fn pull_differences(context: &Context, partner: PeerId, pulls: &Semaphore) -> Result<(), HeadError> {
-    let Context { environment, heads, liveness, .. } = context;
+    let Context { environment, roster, heads, liveness, .. } = context;
     let timeout = REQUEST_TIMEOUT + liveness.estimate_round_trip(partner) * 8;
     let shards = context.list_shards();
-    let digests = environment.call(partner, &CompareShards(heads.get_fingerprint()), timeout).await?;
-    let select_different =
-        |(shard, digest)| (heads.get_shard_fingerprint(shard).get_digest() != digest).then_some(shard);
+    let request = CompareShards(heads.get_fingerprint(), roster.get_roster().get_position());
+    let (position, digests) = environment.call(partner, &request, timeout).await?;
+    roster.fetch_position(position, partner, timeout).await?;
+    let select_different = |(shard, digest): (_, Option<_>)| {
+        (heads.is_current(shard) && heads.get_shard_fingerprint(shard).get_digest() != digest?).then_some(shard)
+    };
     let shards: Vec<ShardId> = shards.into_iter().zip(digests).filter_map(select_different).collect();
     if !shards.is_empty()
         && let Ok(_permit) = pulls.try_acquire()

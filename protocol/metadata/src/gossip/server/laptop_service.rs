@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
+use meshdrive_consensus::heads::Voucher;
 use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::disk_mutex::DiskMutex;
 use meshdrive_core::entry::Entry;
@@ -119,16 +120,25 @@ impl LaptopService {
         })
     }
 
-    async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> FilesReply {
+    async fn look_up_files(self: Arc<Self>, laptop: PeerId, request: LookUpFiles) -> (FilesReply, Voucher) {
+        self.context.heads.vouch_for(|| self.read_files(laptop, request))
+    }
+
+    fn read_files(&self, laptop: PeerId, request: LookUpFiles) -> FilesReply {
         let Context { environment, heads, .. } = &*self.context;
         let LookUpFiles { boot_id, known_slots: mut slots } = request;
         slots.truncate(MAX_LOOKUP_LENGTH);
         // A change waits for the session's lock, so it is either in the reply or pushed.
-        let reply = self.access_session(laptop, boot_id, |session, required_round| {
+        self.access_session(laptop, boot_id, |session, required_round| {
             let (mut coverages, mut newer_heads) = (Vec::new(), Vec::new());
             let (file_count, mut budget) = (slots.len(), ByteBudget::new());
             for (file_key, slot) in &mut slots {
-                let coverage = self.sync.get_coverage(self.context.get_shard(file_key.directory), required_round);
+                let shard = self.context.get_shard(file_key.directory);
+                if !heads.is_current(shard) {
+                    coverages.push(Coverage::Unknown);
+                    continue;
+                }
+                let coverage = self.sync.get_coverage(shard, required_round);
                 if let Some(head) = heads.get_head(LogId::File(*file_key)).filter(|head| head.slot > *slot) {
                     if !budget.admit_record(&head) {
                         coverages.resize(file_count, Coverage::Unknown);
@@ -141,15 +151,10 @@ impl LaptopService {
             }
             let subscribed_in = session.add_subscriptions(&slots, environment.get_time()).then_some(session.id);
             FilesReply { coverages, newer_heads, subscribed_in }
-        });
-        if heads.prepare_sharing(&reply.newer_heads).await.is_err() {
-            let coverages = vec![Coverage::Unknown; slots.len()];
-            return FilesReply { coverages, newer_heads: Vec::new(), subscribed_in: None };
-        }
-        reply
+        })
     }
 
-    async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> QueryReply {
+    async fn query_heads(self: Arc<Self>, laptop: PeerId, request: QueryHeads) -> (QueryReply, Voucher) {
         let Context { heads, consensus, .. } = &*self.context;
         let required_round = self.access_session(laptop, request.boot_id, |_, round| round);
         let shards = match request.query {
@@ -163,20 +168,20 @@ impl LaptopService {
         } else {
             Coverage::Unknown
         };
-        let reply = match request.query {
+        heads.vouch_for(|| match request.query {
+            HeadQuery::Page { .. } if !heads.is_current(shards[0]) => {
+                QueryReply { coverage: Coverage::Unknown, heads: Vec::new(), end: None }
+            }
             HeadQuery::Page { directory, after, limit, known_slots } => {
                 let (heads, end) = self.read_page(directory, after, limit.clamp(1, MAX_PAGE_LENGTH), &known_slots);
                 QueryReply { coverage, heads, end }
             }
             HeadQuery::DirectoryLogs(directory) => {
-                let logs = heads.find_directory_logs(directory).into_iter().map(LogId::File);
+                let is_current = |file_key: &FileKey| heads.is_current(self.context.get_shard(file_key.directory));
+                let logs = heads.find_directory_logs(directory).into_iter().filter(is_current).map(LogId::File);
                 QueryReply { coverage, heads: logs.filter_map(|log| heads.get_head(log)).collect(), end: None }
             }
-        };
-        if heads.prepare_sharing(&reply.heads).await.is_err() {
-            return QueryReply { coverage: Coverage::Unknown, heads: Vec::new(), end: None };
-        }
-        reply
+        })
     }
 
     /// Returns the heads of one page that are newer than `known_slots`, and the end of the page.
@@ -200,9 +205,19 @@ impl LaptopService {
         (batch, end)
     }
 
+    /// A change from before its shard's newest epoch may be undone. The laptop takes it only from a lookup.
+    fn drop_outdated_session(&self, laptop: PeerId) {
+        let sessions = &mut self.state.lock().sessions;
+        if sessions.get(&laptop).is_some_and(|session| session.has_head(|head| self.context.heads.predates_epoch(head)))
+        {
+            sessions.remove(&laptop);
+        }
+    }
+
     async fn hold_poll(self: Arc<Self>, laptop: PeerId, poll: Poll) -> PollReply {
         let Context { environment, liveness, consensus, .. } = &*self.context;
         let start_time = environment.get_time();
+        self.drop_outdated_session(laptop);
         let (required_round, mut reply) = self.access_session(laptop, poll.boot_id, |session, round| {
             session.apply_poll(&poll);
             if poll.sync_request > session.sync_request.0 {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use event_listener::Event;
+use meshdrive_core::certificate::CertifiedRecord;
 use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, Slot};
 
@@ -118,6 +119,11 @@ impl Session {
             self.acknowledged_count += 1;
         }
         self.updates.notify(usize::MAX);
+    }
+
+    /// Returns whether the head of a queued change meets `predicate`.
+    pub fn has_head(&self, predicate: impl Fn(&CertifiedRecord) -> bool) -> bool {
+        self.queue.iter().any(|(change, _)| predicate(&change.head))
     }
 
     pub fn count_queued_changes(&self) -> usize {

@@ -57,10 +57,17 @@ impl RosterStore {
         let roster = self.get_roster();
         let removed_at = roster.peers.iter().find(|peer| peer.public_key == sender).and_then(|peer| peer.removed_at);
         let version = removed_at.ok_or_else(|| UnknownSender { version: self.get_offer_version(&roster) })?;
-        let mut records = if request.version < version { self.list_records_after(request.version) } else { Vec::new() };
+        let known_version = request.position.version;
+        let mut records = if known_version < version { self.list_records_after(known_version) } else { Vec::new() };
         records.retain(|record| record.slot <= version);
         let missed_recovery = self.find_missed_recovery(&request).filter(|record| record.slot <= version);
-        Ok(PullReply { version, records, lost_statements: Vec::new(), missed_recovery })
+        Ok(PullReply {
+            position: self.get_position_at(version),
+            is_forked: false,
+            records,
+            lost_statements: Vec::new(),
+            missed_recovery,
+        })
     }
 
     /// Returns the request that a removed peer, whose connections are refused, sends as a guest to learn of its removal.

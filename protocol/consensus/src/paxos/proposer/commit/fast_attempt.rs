@@ -31,7 +31,7 @@ impl<'a> Commit<'a> {
     pub(super) async fn begin_fast_attempt(&mut self) -> Option<BuildContext> {
         let (proposer, log) = (self.proposer, self.request.log);
         let voters = proposer.list_fast_voters(log).filter(|_| self.fast_attempt_count > 0)?;
-        let view = proposer.reader.read_local(log);
+        let view = proposer.reader.read_local(log)?;
         // A slot that has had a fast proposal of this call needs a ballot.
         let is_possible = self.open_slot.is_none_or(|slot| slot <= view.get_head_slot())
             && view.find_request(self.request.request_id).is_none()
@@ -55,9 +55,7 @@ impl<'a> Commit<'a> {
         let key_version = proposer.roster.get_roster().key_version;
         let is_key_current = view.roster.key_version == key_version && proposer.roster_lease.covers_key(key_version);
         let proposal = proposer.build_proposal(&view, entry, (*request_id, *claim), draft);
-        // A fast proposal hands this peer's head to the acceptors without reading theirs.
-        let is_head_trusted = view.head.is_none() || proposer.logs.heads.is_head_trusted(view.log);
-        let Some(proposal) = proposal.ok().filter(|_| is_key_current && is_head_trusted) else {
+        let Some(proposal) = proposal.ok().filter(|_| is_key_current) else {
             self.fast_attempt_count = 0;
             return Ok(());
         };

@@ -1,4 +1,4 @@
-"""A founder that is restored from before any join, and revokes access before it has reconnected, never rejoins.
+"""A founder that is restored from before any join, and revokes access before it has reconnected, must rejoin.
 
 Trigger: the founder's first backup is restored while the other servers are off, and its admin revokes a ticket.
 Expected: the founder reads the drive's files once the others run. With --control it only issues the ticket.

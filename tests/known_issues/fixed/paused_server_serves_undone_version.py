@@ -1,8 +1,9 @@
-"""A server that was paused while the others were restored answers `local` reads with an undone version.
+"""A server that was paused while the others were restored must stop answering `local` reads with an undone version.
 
 Trigger: 6 of 7 servers are restored to version 1 of a file and save version 2 again. The seventh, which has the undone
 version 2 and is no acceptor, resumes afterwards.
-Expected: its `local` reads give the new content or fail. With --control it restarts instead.
+Expected: its `local` reads give the new content within 6 s, and from then on. Until it reaches another server, it
+cannot tell the restore from a partition. With --control it restarts instead.
 """
 
 import shutil
@@ -40,8 +41,13 @@ def check_case(drive):
         remote.start_process()
     else:
         remote.process.send_signal(signal.SIGCONT)
-    is_wrong = wait_until(lambda: remote.read_file("plan", consistency="local", timeout_ms=3000).body == b"undone", 6)
-    return not is_wrong, f"a `local` read gave the undone version: {is_wrong}"
+
+    def read_content():
+        return remote.read_file("plan", consistency="local", timeout_ms=3000).body
+
+    is_replaced = wait_until(lambda: read_content() == b"new", 6)
+    is_wrong = wait_until(lambda: read_content() == b"undone", 3)
+    return is_replaced and not is_wrong, f"a `local` read gave the new version: {is_replaced}; and then the undone one: {is_wrong}"
 
 
 run_case(check_case, 85)

@@ -1,4 +1,4 @@
-"""An acceptor whose losing vote names a later roster refuses the decided record from a laptop, and then every save of the file.
+"""An acceptor whose losing vote names a later roster must take the decided record from a laptop.
 
 Trigger: two laptops race for one file just after a roster change that only the loser has seen. The loser's vote reaches one
 acceptor, which is then cut off from the other servers. Two other acceptors crash. The winner's laptop reaches the remaining 3.

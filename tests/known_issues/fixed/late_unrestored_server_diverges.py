@@ -1,8 +1,8 @@
-"""The server that was not restored reports `history_diverged`, although nobody has saved since the restore.
+"""The server that was not restored must rejoin the drive, although the others have decided its slots again.
 
 Trigger: the snapshots were taken during moves, and that server starts 12 s after the others.
 With --control the drive is idle for 7 s before them.
-Expected: it hands its newer saves back, as docs/disasters.md says.
+Expected: it is ready, and its `local` reads give what `latest` reads on a restored server give.
 """
 
 import json
@@ -17,6 +17,7 @@ from operator_harness import (
     map_concurrently,
     require_true,
     run_case,
+    wait_until,
 )
 
 
@@ -105,16 +106,23 @@ def check_case(drive):
     drive.servers[-1].stop_process()
     time.sleep(12)
     drive.servers[-1].start_process()
-    time.sleep(15)
-    codes = drive.servers[-1].list_problem_codes()
-    responses = map_concurrently(
-        lambda name: server.read_file(f"{name}/plan", timeout_ms=1000), directories
-    )
-    statuses = sorted(response.status for response in responses)
-    return (
-        "history_diverged" not in codes,
-        f"its problems: {codes}; reads of the saves since the backup: {statuses}",
-    )
+    late_server = drive.servers[-1]
+    paths = [f"{name}/{file}" for name in directories for file in ("plan", "draft-0", "draft-1", "draft-2")]
+
+    def is_read_differently(path):
+        late = late_server.read_file(path, consistency="local", timeout_ms=3000)
+        expected = server.read_file(path, consistency="latest", timeout_ms=3000)
+        return expected.status not in (200, 404) or (late.status, late.is_success and late.body) != (
+            expected.status,
+            expected.is_success and expected.body,
+        )
+
+    def list_different_paths():
+        return [path for path, is_different in zip(paths, map_concurrently(is_read_differently, paths)) if is_different]
+
+    is_ready = wait_until(lambda: late_server.get_status()["ready"], 60)
+    is_equal = is_ready and wait_until(lambda: not list_different_paths(), 60)
+    return is_equal, f"its problems: {late_server.list_problem_codes()}; different paths: {list_different_paths()}"
 
 
 run_case(check_case)

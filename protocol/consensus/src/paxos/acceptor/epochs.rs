@@ -1,0 +1,103 @@
+//! The acceptor's side of an epoch change: reports of its stopped state, and lookups of other peers' heads.
+
+use meshdrive_core::environment::WriteBatch;
+use meshdrive_core::epoch::EpochId;
+use meshdrive_core::ids::{ShardId, Slot};
+use meshdrive_core::record::LogId;
+
+use super::generations::has_had_state;
+use super::{Acceptor, AdmittedShard, GenerationState};
+use crate::paxos::messages::epochs::{
+    GenerationReport, HeadQuery, HeadVerdict, LookUpHeads, MAX_LOOKUP_LENGTH, ReadState, StateReport,
+};
+use crate::paxos::messages::{Envelope, Outcome, Rejection, RequiredState, Vote, require};
+
+fn describe_generation(state: &mut GenerationState) -> GenerationReport {
+    GenerationReport {
+        generation: state.generation,
+        is_caught_up: state.is_caught_up,
+        has_previous_state: state.has_previous_state(),
+        is_first_run: state.is_first_run,
+        incarnations: state.get_incarnations().to_vec(),
+    }
+}
+
+impl Acceptor {
+    /// Any server answers, in any state. It has the sender's roster, so its state of an earlier epoch no longer changes.
+    pub(super) async fn handle_read_state(&self, request: Envelope<ReadState>) -> Outcome<StateReport> {
+        let report = self.build_state_report(request.shard, request.body);
+        // The sender relies on the roster that stops this acceptor.
+        self.environment.database.sync().await?;
+        Ok((Vec::new(), report))
+    }
+
+    fn build_state_report(&self, shard: ShardId, request: ReadState) -> StateReport {
+        let ((mut state, roster), heads) = (self.lock_shard(shard), &self.logs.heads);
+        let epoch_version = roster.epochs.get_newest_epoch(shard).map_or(0, |epoch| epoch.roster_version);
+        let is_inherited = |vote: &Vote| {
+            let record = &vote.proposal.record;
+            record.roster_version < epoch_version && record.slot > self.logs.get_head_slot(record.log)
+        };
+        let (votes, has_more_votes) = match request {
+            ReadState::GetStatus => Default::default(),
+            ReadState::ListVotes { after } => state.votes.read_page(after),
+        };
+        let (fingerprint, state_epoch) = (heads.get_shard_fingerprint(shard), heads.get_state_epoch(shard));
+        let has_inherited_votes = state.votes.iterate_votes_after(None).any(is_inherited);
+        StateReport {
+            boot_id: self.environment.boot_id,
+            state_epoch,
+            has_state: state_epoch.is_some_and(|epoch| epoch != EpochId::INITIAL || self.has_had_state(shard)),
+            has_inherited_votes,
+            generations: state.generations.iterate_states().map(describe_generation).collect(),
+            fingerprint,
+            votes,
+            has_more_votes,
+        }
+    }
+
+    /// Returns whether this disk has had the state of `shard` as an acceptor, unlike one that was wiped.
+    pub fn has_had_state(&self, shard: ShardId) -> bool {
+        has_had_state(&*self.environment.database, shard)
+    }
+
+    /// Enters `epoch` with `votes` in place of this acceptor's own, and with the changes in `batch`.
+    pub fn enter_epoch(
+        &self,
+        shard: ShardId,
+        epoch: EpochId,
+        votes: Vec<Vote>,
+        mut batch: WriteBatch,
+    ) -> Result<(), Rejection> {
+        let (mut state, _) = self.lock_shard(shard);
+        let new_votes = state.votes.build_replacement(votes, self.environment.get_time(), &mut batch);
+        self.logs.heads.enter_epoch(shard, epoch, batch).map_err(Rejection::from_transient)?;
+        state.votes = new_votes;
+        self.get_shard(shard).generation_changes.notify(usize::MAX);
+        Ok(())
+    }
+
+    pub(super) fn handle_lookup(&self, request: &Envelope<LookUpHeads>) -> Outcome<Vec<HeadVerdict>> {
+        let queries = &request.body.0;
+        require!(queries.len() <= MAX_LOOKUP_LENGTH, "a lookup has at most {MAX_LOOKUP_LENGTH} heads");
+        queries.iter().try_for_each(|query| self.check_log_shard(LogId::File(query.file_key), request.shard))?;
+        let shard = self.admit_request(request, RequiredState::Active)?;
+        let verdicts = queries.iter().map(|query| self.look_up_head(&shard, request.shard, query)).collect();
+        Ok((shard.incarnations, verdicts))
+    }
+
+    /// A record moves from the votes to the head and then to the history. Reading them in that order cannot miss it.
+    fn look_up_head(&self, shard: &AdmittedShard, shard_id: ShardId, query: &HeadQuery) -> HeadVerdict {
+        let (log, slot) = (LogId::File(query.file_key), query.slot);
+        let has_vote = shard.state.votes.get_vote((log, slot)).is_some();
+        // The history may have a gap there. The records that an epoch has built are on its one hash chain.
+        let has_epoch = |version| shard.roster.epochs.find_id_at(shard_id, version) == query.epoch;
+        match self.history.find_record_from(query.file_key, slot..=Slot::MAX) {
+            Some(record) if record.slot == slot && record.signature == query.signature => HeadVerdict::Kept,
+            Some(record) if record.slot == slot => HeadVerdict::Missing,
+            Some(record) if has_epoch(record.roster_version) => HeadVerdict::Kept,
+            _ if has_vote => HeadVerdict::Undecided,
+            _ => HeadVerdict::Missing,
+        }
+    }
+}

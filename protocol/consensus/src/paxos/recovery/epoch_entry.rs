@@ -1,0 +1,195 @@
+//! Takes a server's state of a shard into the newest epoch.
+//!
+//! The first acceptors of the epoch merge the stopped states of all participants. Each reaches the same heads, and from
+//! then on takes only records that the epoch has certified. Every other server copies the state of such an acceptor.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use meshdrive_core::environment::WriteBatch;
+use meshdrive_core::epoch::{Epoch, EpochId};
+use meshdrive_core::ids::{PeerId, RecordHash, ShardId};
+use meshdrive_core::roster::Roster;
+
+use super::Recovery;
+use crate::heads::{Pull, PullMode, list_active_acceptors};
+use crate::paxos::acceptor::is_acceptor;
+use crate::paxos::client::batcher::{BATCH_TIMEOUT, compute_resend_period};
+use crate::paxos::messages::epochs::{ReadState, StateReport};
+use crate::paxos::messages::{Rejection, Vote};
+use crate::paxos::quorum::{Answer, Group, Round};
+
+type State = Answer<StateReport>;
+
+impl Recovery {
+    /// Returns the state of `shard` on any `server`.
+    pub(super) async fn read_state(
+        &self,
+        shard: ShardId,
+        server: PeerId,
+        request: ReadState,
+    ) -> Result<StateReport, Rejection> {
+        self.client.call_server(&self.state_queries, shard, server, request).await
+    }
+
+    /// Returns the state of `server` with all of its votes.
+    async fn read_whole_state(&self, shard: ShardId, server: PeerId) -> Result<State, Rejection> {
+        let mut report = self.read_state(shard, server, ReadState::ListVotes { after: None }).await?;
+        while report.has_more_votes {
+            let after = report.votes.last().map(Vote::get_position);
+            let page = self.read_state(shard, server, ReadState::ListVotes { after }).await?;
+            // A vote that a later page lacks has become a head.
+            (report.has_more_votes, report.fingerprint) = (page.has_more_votes, page.fingerprint);
+            report.votes.extend(page.votes);
+        }
+        Ok(Answer { acceptor: server, incarnations: Vec::new(), incarnation: Default::default(), value: report })
+    }
+
+    /// Makes one attempt to enter the newest epoch of `shard`.
+    pub(crate) async fn enter_newest_epoch(&self, shard: ShardId) -> Result<(), Rejection> {
+        let roster = self.roster.get_roster();
+        let epoch = roster.epochs.get_newest_epoch(shard).cloned().unwrap_or_default();
+        let row = roster.get_shard(shard).ok_or(Rejection::Outdated)?;
+        let newest_group = self.client.get_group(&roster, shard, row.get_generation())?;
+        let (own_id, participants) =
+            (self.environment.peer_id, Vec::from_iter(epoch.participants.iter().map(|&(server, _)| server)));
+        let is_voter = newest_group.acceptors.contains(&own_id);
+        let may_merge = is_voter && row.complete_generation < epoch.first_generation;
+        // A quorum may need this acceptor in order to complete the inherited votes. Any other server waits for that, or
+        // its head of a record that has only votes would look undone.
+        let may_copy_votes = is_voter && participants.contains(&own_id);
+        let is_source = |report: &StateReport| {
+            let mut generations = report.generations.iter().filter(|it| it.generation >= epoch.first_generation);
+            report.state_epoch == Some(epoch.id)
+                && generations.any(|it| it.has_previous_state && (may_copy_votes || it.is_caught_up))
+                && (may_copy_votes || !report.has_inherited_votes)
+        };
+        let acceptors = if may_merge { participants } else { list_active_acceptors(&roster, shard) };
+        let group = &Group { acceptors, quorum_size: 1, ..newest_group };
+        let round = Round::new(&self.environment, group, |server| self.read_whole_state(shard, server));
+        let mut round =
+            round.align_resends(compute_resend_period(roster.iterate_servers().count())).await_pending_calls();
+        let answers = round.collect_answers(is_source, group.acceptors.len(), BATCH_TIMEOUT);
+        let states = super::catch_up::run_until_change(answers, self.wait_for_next_generation(shard, &roster)).await?;
+        self.build_gap_indexes(shard).await?;
+        match states.iter().find(|state| is_source(&state.value)) {
+            Some(source) => self.copy_state(shard, epoch.id, source).await,
+            None if may_merge => self.merge_participants(&roster, shard, &epoch, &states).await,
+            None => Err(Rejection::CatchingUp),
+        }
+    }
+
+    /// Returns when `shard` has a later generation than in `roster`.
+    async fn wait_for_next_generation(&self, shard: ShardId, roster: &Roster) {
+        let get_generation = |roster: &Roster| roster.get_shard(shard).map(|row| row.get_generation());
+        let mut current = self.roster.get_roster();
+        while get_generation(&current) == get_generation(roster) {
+            current = self.roster.wait_for_version(current.version + 1).await;
+        }
+    }
+
+    async fn build_gap_indexes(&self, shard: ShardId) -> Result<(), Rejection> {
+        let lacks_index = self.acceptor.lock_shard(shard).0.generations.iterate_states().all(|it| !it.has_gap_index());
+        if lacks_index && is_acceptor(&self.roster.get_roster(), shard, self.environment.peer_id) {
+            self.history.build_gap_index(shard).await?;
+        }
+        let (mut state, _) = self.acceptor.lock_shard(shard);
+        state.generations.iterate_states().for_each(|it| it.mark_gap_index(&*self.environment.database));
+        Ok(())
+    }
+
+    /// Replaces this server's state by that of `source`, which has entered `epoch`.
+    async fn copy_state(&self, shard: ShardId, epoch: EpochId, source: &State) -> Result<(), Rejection> {
+        let pull = Pull { mode: PullMode::Mirror, epoch, source_epoch: epoch };
+        let mut has_read = self.pull_state(shard, source, pull).await?;
+        let (mut votes, mut batch) = (Vec::new(), WriteBatch::default());
+        if is_acceptor(&self.roster.get_roster(), shard, self.environment.peer_id) {
+            has_read |= self.history.fill_gaps(shard, source.acceptor, epoch).await?;
+            // The source's history has all that the epoch has taken from earlier ones, so the other rows may be undone.
+            self.history.delete_records_in_gaps(shard, &mut batch);
+            votes = self.recover_votes(shard, source.value.votes.iter().collect()).await?;
+        }
+        if has_read {
+            self.confirm_boot_id(shard, source).await?;
+        }
+        self.acceptor.enter_epoch(shard, epoch, votes, batch)
+    }
+
+    /// Merges `states`, one of each participant of `epoch`. Only those of the newest epoch supply heads and votes.
+    async fn merge_participants(
+        &self,
+        roster: &Roster,
+        shard: ShardId,
+        epoch: &Epoch,
+        states: &[State],
+    ) -> Result<(), Rejection> {
+        let is_named = |state: &State| epoch.participants.contains(&(state.acceptor, state.value.boot_id));
+        if !states.iter().all(is_named) {
+            return Err(Rejection::from_transient("a participant has restarted, so the shard needs another epoch"));
+        }
+        let source_epoch = select_source_epoch(roster, shard, states).filter(|&id| id != epoch.id);
+        let source_epoch = source_epoch.ok_or(Rejection::CatchingUp)?;
+        let acceptors = list_active_acceptors(roster, shard);
+        let mut states = Vec::from_iter(states);
+        states.sort_by_cached_key(|state| {
+            let is_older = state.value.state_epoch != Some(source_epoch);
+            (is_older, !acceptors.contains(&state.acceptor), self.client.estimate_round_trip(state.acceptor))
+        });
+        let newest_states = Vec::from_iter(states.iter().filter(|state| state.value.state_epoch == Some(source_epoch)));
+        let is_own_state_newest = newest_states.iter().any(|state| state.acceptor == self.environment.peer_id);
+        let mut read_servers = BTreeSet::new();
+        for (index, state) in newest_states.iter().enumerate() {
+            let mode = if index > 0 || is_own_state_newest { PullMode::Merge } else { PullMode::Mirror };
+            let has_read = self.pull_state(shard, state, Pull { mode, epoch: epoch.id, source_epoch }).await?;
+            read_servers.extend(has_read.then_some(state.acceptor));
+        }
+        // The history before a restore may be only in older states.
+        for state in states.iter().filter(|state| acceptors.contains(&state.acceptor)) {
+            let Some(state_epoch) = state.value.state_epoch else { continue };
+            let has_read = self.history.fill_gaps(shard, state.acceptor, state_epoch).await?;
+            read_servers.extend(has_read.then_some(state.acceptor));
+        }
+        let read_states = states.iter().filter(|state| read_servers.contains(&state.acceptor));
+        try_join_all(read_states.map(|state| self.confirm_boot_id(shard, state))).await?;
+        let votes = newest_states.iter().flat_map(|state| &state.value.votes);
+        let votes = self.recover_votes(shard, Vec::from_iter(votes.filter(|vote| self.follows_head(vote)))).await?;
+        self.acceptor.enter_epoch(shard, epoch.id, votes, WriteBatch::default())
+    }
+
+    /// Returns whether the record of `vote` is a successor of this server's head. After a restore, it need not be.
+    fn follows_head(&self, vote: &Vote) -> bool {
+        let (record, head) = (&vote.proposal.record, self.logs.get_head(vote.proposal.record.log));
+        record.previous_hash == head.map_or(RecordHash::EMPTY_LOG, |head| head.compute_hash())
+    }
+
+    /// Pulls the heads of `state` unless they equal this server's. Returns whether it did.
+    async fn pull_state(&self, shard: ShardId, state: &State, pull: Pull) -> Result<bool, Rejection> {
+        let is_different = state.acceptor != self.environment.peer_id
+            && state.value.fingerprint != self.logs.heads.get_shard_fingerprint(shard);
+        if is_different {
+            self.logs.pull_heads(shard, state.acceptor, pull).await?;
+        }
+        Ok(is_different)
+    }
+
+    /// Fails if the server of `state` has restarted since it answered, because later steps may then have read an older disk.
+    async fn confirm_boot_id(&self, shard: ShardId, state: &State) -> Result<(), Rejection> {
+        let report = self.read_state(shard, state.acceptor, ReadState::GetStatus).await?;
+        (report.boot_id == state.value.boot_id).then_some(()).ok_or(Rejection::Outdated)
+    }
+}
+
+/// Returns the newest epoch of `states` on the branch of `roster`.
+fn select_source_epoch(roster: &Roster, shard: ShardId, states: &[State]) -> Option<EpochId> {
+    let (acceptors, row) = (list_active_acceptors(roster, shard), roster.get_shard(shard)?);
+    let is_complete = |id| {
+        let epoch = roster.epochs.list_epochs(shard).iter().find(|epoch| epoch.id == id);
+        epoch.is_none_or(|epoch| epoch.first_generation <= row.complete_generation)
+    };
+    // A quorum has had a complete epoch, so one modified server that is no acceptor cannot displace their states.
+    let rank_state = |state: &State| {
+        let id = state.value.state_epoch.filter(|&id| acceptors.contains(&state.acceptor) || is_complete(id))?;
+        Some((roster.epochs.find_depth(shard, id)?, id))
+    };
+    states.iter().filter_map(rank_state).max().map(|(_, id)| id)
+}

@@ -1,0 +1,245 @@
+//! Clients and an admin that go on working through restores, and the checks after the last one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshdrive_core::codec::{hash_value, truncate_hash};
+use meshdrive_core::ids::{FileKey, PeerId, RequestId, ShardId};
+use meshdrive_core::interface::{Consistency, DEFAULT_TIMEOUT, MoveRequest, WriteMode, WriteOptions};
+use meshdrive_core::path::DrivePath;
+use meshdrive_core::record::LogId;
+use meshdrive_core::roster::Role;
+use meshdrive_metadata::gossip::ReadPolicy;
+
+use super::HistoryChecker;
+use super::history::{Position, get_position};
+use crate::Services;
+use crate::checker::{CheckResult, ensure};
+use crate::cluster::Cluster;
+use crate::healing::wait_until;
+use crate::plan::{ADMIN_PEER, get_peer_name};
+use crate::random::Distributions;
+
+const FILE_PATHS: [&str; 3] = ["a", "b", "d/c"];
+
+#[derive(Clone, Copy, Debug)]
+enum Operation {
+    Save,
+    ReadLatest,
+    ReadLocal,
+    Move,
+    /// A demotion rotates the key, so the branches of the roster get different keys under one version.
+    ChangeRole,
+    /// Replaces an acceptor, so the branches of the roster get different generations under one number.
+    ChangeDraining,
+}
+
+/// One call on one peer.
+struct Call {
+    cluster: Arc<Cluster>,
+    history: Arc<HistoryChecker>,
+    services: Arc<Services>,
+    timeout: Duration,
+}
+
+pub async fn run_clients(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) {
+    use Operation::*;
+    let Cluster { world, plan, .. } = &**cluster;
+    let mut mix = [[Save; 8], [Save; 8], [ReadLatest; 8], [ReadLocal; 8]].concat();
+    mix.extend([Move, Move, ChangeRole, ChangeDraining].into_iter().filter(|_| world.generate_bool(0.4)));
+    while cluster.is_workload_running() {
+        let operation = world.generate_choice(&mix);
+        let peer = match operation {
+            ChangeRole | ChangeDraining => ADMIN_PEER,
+            _ => world.generate_choice(&cluster.client_peers),
+        };
+        if let Some(call) = Call::new(cluster, history, peer, plan.pace * world.generate_choice(&[2, 8, 16])) {
+            call.services.environment.clone().spawn(call.run_operation(operation));
+        }
+        cluster.sleep_paces(0.5).await;
+    }
+    // No call lasts longer.
+    world.sleep(plan.pace * 16).await;
+}
+
+impl Call {
+    fn new(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>, peer: PeerId, timeout: Duration) -> Option<Self> {
+        Some(Self {
+            cluster: cluster.clone(),
+            history: history.clone(),
+            services: cluster.get_services(peer)?,
+            timeout,
+        })
+    }
+
+    async fn run_operation(self, operation: Operation) {
+        let Cluster { world, plan, .. } = &*self.cluster;
+        let paths = world.generate_sample(&FILE_PATHS, 2);
+        let [path, other_path] = [0, 1].map(|index| paths[index].parse::<DrivePath>().expect("the paths are valid"));
+        let (membership, last_server) = (&self.services.membership, PeerId(plan.topology.server_count - 1));
+        let policy = ReadPolicy::new(Consistency::Local, self.timeout);
+        match operation {
+            Operation::Save => _ = self.save_file(&path).await,
+            Operation::ReadLatest => {
+                let file_keys = Vec::from_iter(self.history.history.lock().list_file_keys());
+                for file_key in world.generate_sample(&file_keys, 1) {
+                    self.read_latest(file_key).await;
+                }
+            }
+            Operation::ReadLocal => _ = self.services.namespace.find_version(&path, None, policy).await,
+            Operation::Move => {
+                let namespace = &self.services.namespace;
+                let read_etag = async |path| Some(namespace.find_version(path, None, policy).await.ok()?.1.etag);
+                let (from_etag, to_etag) = (read_etag(&path).await, read_etag(&other_path).await);
+                let request = MoveRequest { from: path, to: other_path, from_etag, to_etag, ..MoveRequest::default() };
+                _ = namespace.move_entry(request, WriteOptions { timeout: self.timeout, ..Default::default() }).await;
+            }
+            Operation::ChangeRole => {
+                let (member, role) =
+                    (plan.topology.get_member_name(PeerId(1)), world.generate_choice(&[Role::Reader, Role::Writer]));
+                _ = membership.set_role(&member, role, self.timeout).await;
+            }
+            Operation::ChangeDraining if plan.topology.server_count > 5 => {
+                _ = membership.set_draining(&get_peer_name(last_server), world.generate_bool(0.6), self.timeout).await;
+            }
+            Operation::ChangeDraining => {}
+        }
+    }
+
+    /// Returns the number of restores so far, unless the acceptors of the roster are still returning from one.
+    ///
+    /// Until then, a shard whose acceptors were not restored can go on saving on a roster branch that is about to lose.
+    fn count_finished_restores(&self) -> Option<u32> {
+        let roster = self.services.roster.get_roster();
+        let is_caught_up = |server| {
+            self.cluster
+                .get_services(server)
+                .is_some_and(|peer| !peer.consensus.recovery.is_catching_up(ShardId::ROSTER))
+        };
+        let set = roster.roster_shard.get_acceptor_set();
+        let is_finished =
+            set.acceptors.len() == self.cluster.plan.topology.server_count as usize || set.has_quorum(is_caught_up);
+        is_finished.then(|| self.history.history.lock().restore_count)
+    }
+
+    /// Appends nothing to `path`, so no restore loses content.
+    async fn save_file(&self, path: &DrivePath) -> Result<(), String> {
+        let (peer, key) =
+            (self.services.environment.peer_id, self.cluster.world.generate_range(0..u64::MAX).to_string());
+        let member = self.services.roster.get_roster().get_peer(peer).map(|peer| peer.member);
+        let request_id = RequestId(truncate_hash(hash_value("request id", &(member, &key))));
+        let options = WriteOptions { idempotency_key: Some(key), timeout: self.timeout, ..WriteOptions::default() };
+        let restore_count = self.count_finished_restores();
+        let result = self.services.saver.save_file(path, WriteMode::Append, Bytes::new().into(), options).await;
+        tracing::info!(%peer, %path, result = ?result.as_ref().map(|info| info.version), "save");
+        result.map_err(|error| format!("peer {peer} cannot save {path}: {error}"))?;
+        self.cluster.checker.add_count("saved writes", 1);
+        if restore_count == Some(self.history.history.lock().restore_count) {
+            self.cluster.checker.add_count("saves after a restore", u64::from(restore_count > Some(0)));
+            self.history.check(|history| history.add_save(request_id));
+        }
+        Ok(())
+    }
+
+    async fn read_latest(&self, file_key: FileKey) -> Option<Position> {
+        let (restore_count, saved) = {
+            let history = self.history.history.lock();
+            (history.restore_count, history.get_saved_record(file_key))
+        };
+        let state = self.services.consensus.reader.read_latest(LogId::File(file_key), self.timeout).await.ok()?;
+        let head = get_position(state.head.as_deref());
+        if restore_count == self.history.history.lock().restore_count {
+            self.history.check(|history| history.check_latest_head(file_key, saved, head));
+        }
+        Some(head)
+    }
+}
+
+/// Runs `operation` as a task of `peer`.
+async fn run_call<T: Send + 'static, F: Future<Output = Result<T, String>> + Send + 'static>(
+    cluster: &Arc<Cluster>,
+    history: &Arc<HistoryChecker>,
+    peer: PeerId,
+    operation: impl FnOnce(Call) -> F,
+) -> Result<T, String> {
+    let call = Call::new(cluster, history, peer, DEFAULT_TIMEOUT).ok_or_else(|| format!("peer {peer} is down"))?;
+    cluster.world.spawn_on(peer, operation(call)).await.map_err(|_| format!("peer {peer} has restarted"))?
+}
+
+/// Checks that all peers reach one roster and the same versions, that those have every save, and that saves go on.
+pub async fn verify_convergence(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -> CheckResult {
+    let peers = Vec::from_iter((0..cluster.plan.topology.get_joining_peer().0).map(PeerId));
+    wait_until(cluster, async || check_rosters(cluster, &peers)).await?;
+    let file_keys = history.history.lock().list_file_keys();
+    for &file_key in &file_keys {
+        for &peer in &peers {
+            let compare_reads = async move |call: Call| call.compare_reads(file_key).await;
+            wait_until(cluster, async || run_call(cluster, history, peer, compare_reads).await).await?;
+        }
+    }
+    let Some(services) = cluster.get_services(ADMIN_PEER) else { return Ok(()) };
+    for file_key in file_keys {
+        let head = services.heads.get_head(LogId::File(file_key));
+        let dropped = history.history.lock().list_dropped_records(file_key, get_position(head.as_deref()));
+        for (peer, record) in dropped {
+            // The history keeps a record whose successors up to the head are lost, so it need not be an ancestor.
+            let versions = record.get_version()..=record.get_version();
+            let read = async move |services: Arc<Services>| {
+                services.consensus.reader.read_versions(file_key, versions, DEFAULT_TIMEOUT).await
+            };
+            let entries = cluster.run_on_peer(ADMIN_PEER, read).await.and_then(Result::ok).unwrap_or_default();
+            ensure!(
+                entries.first() == record.entry.as_ref(),
+                UndoneHeadsAreHandedOver,
+                "peer {peer} has dropped slot {} of {file_key:?} silently",
+                record.slot
+            );
+        }
+    }
+    for path in FILE_PATHS.map(|path| path.parse::<DrivePath>().expect("the paths are valid")) {
+        let peer = cluster.world.generate_choice(&[ADMIN_PEER, PeerId(cluster.plan.topology.server_count)]);
+        let save_file = || {
+            let path = path.clone();
+            async move |call: Call| call.save_file(&path).await
+        };
+        wait_until(cluster, async || run_call(cluster, history, peer, save_file()).await).await?;
+    }
+    Ok(())
+}
+
+impl Call {
+    /// Fails unless a `local` read returns the version that a quorum shows.
+    async fn compare_reads(&self, file_key: FileKey) -> Result<(), String> {
+        let (peer, reader) = (self.services.environment.peer_id, &self.services.metadata_reader);
+        let read_entry = async |consistency| {
+            let entry = reader.get_entry(file_key, ReadPolicy::new(consistency, self.timeout)).await;
+            entry.map_err(|error| format!("peer {peer} cannot read {file_key:?} as {consistency:?}: {error}"))
+        };
+        let local_entry = read_entry(Consistency::Local).await?;
+        self.read_latest(file_key).await.ok_or_else(|| format!("peer {peer} cannot read the head of {file_key:?}"))?;
+        let admin = self.cluster.get_services(ADMIN_PEER).ok_or("the admin is down")?;
+        let [own_head, admin_head] = [&self.services, &admin]
+            .map(|services| get_position(services.heads.get_head(LogId::File(file_key)).as_deref()));
+        let is_equal = own_head == admin_head && local_entry == read_entry(Consistency::Latest).await?;
+        is_equal
+            .then_some(())
+            .ok_or_else(|| format!("peer {peer} has {own_head:?} of {file_key:?}, not {admin_head:?}"))
+    }
+}
+
+fn check_rosters(cluster: &Cluster, peers: &[PeerId]) -> Result<(), String> {
+    let get_services = |peer| cluster.get_services(peer).ok_or_else(|| format!("peer {peer} is down"));
+    let expected_head = get_services(ADMIN_PEER)?.roster.get_head();
+    peers.iter().try_for_each(|&peer| {
+        let services = get_services(peer)?;
+        let (head, roster) = (services.roster.get_head(), services.roster.get_roster());
+        let mut shards = services.consensus.recovery.list_catching_up_shards();
+        shards
+            .extend(roster.iterate_file_shards().map(|(shard, _)| shard).filter(|&id| !services.heads.is_verified(id)));
+        if head.signed.signature != expected_head.signed.signature {
+            return Err(format!("roster {} of peer {peer} is not the admin's {}", head.slot, expected_head.slot));
+        }
+        shards.is_empty().then_some(()).ok_or_else(|| format!("peer {peer} is catching up on {shards:?}"))
+    })
+}

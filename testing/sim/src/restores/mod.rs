@@ -1,0 +1,55 @@
+//! Schedules that restore most servers from backups: repeatedly, from any earlier backup, and while other peers are
+//! stopped, paused or cut off.
+//!
+//! A restore exceeds the fault bound of the other schedules, and decides slots again. So these have their own checker,
+//! which follows the hash chains of the records instead of their slots.
+
+mod clients;
+mod faults;
+mod history;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use meshdrive_simenv::World;
+
+pub use self::history::HistoryChecker;
+use crate::checker::CheckResult;
+use crate::cluster::Cluster;
+use crate::plan::{CACHE_SIZES, CHUNK_SIZE, Plan, Topology};
+use crate::profile::{LONG_RETENTION_SECONDS, PROFILES};
+use crate::random::Distributions;
+
+/// The length of the workload, in paces. A cold start takes a few.
+const WORKLOAD_PACE_COUNT: u32 = 80;
+
+pub fn generate_plan(world: &World) -> Plan {
+    let topology = Topology {
+        server_count: world.generate_choice(&[4, 5, 5, 6, 7, 7]),
+        laptop_count: world.generate_choice(&[1, 2]),
+        site_count: world.generate_choice(&[1, 3]),
+        shard_count: world.generate_choice(&[1, 1, 2]),
+        repair_delay_seconds: 3600,
+        retention_seconds: LONG_RETENTION_SECONDS,
+        chunk_size: CHUNK_SIZE,
+        cache_sizes: &CACHE_SIZES,
+    };
+    let latency = world.generate_milliseconds(0.5..=30.0);
+    let pace = latency * 2 + Duration::from_millis(world.generate_choice(&[100, 200, 400]));
+    Plan {
+        profile: PROFILES[0],
+        topology,
+        latency,
+        pace,
+        workload_deadline: pace * WORKLOAD_PACE_COUNT,
+        expendable_server: None,
+        max_body_length: 0,
+    }
+}
+
+/// Runs clients and faults, and then checks that the drive converges on one history.
+pub async fn run_phases(cluster: &Arc<Cluster>, history: &Arc<HistoryChecker>) -> CheckResult {
+    join(clients::run_clients(cluster, history), faults::inject_faults(cluster, history)).await;
+    clients::verify_convergence(cluster, history).await
+}
