@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use meshdrive_core::interface::{
-    DirectoryEntry, Drive, DriveError, DriveResult, FileKind, PageRequest, ReadOptions, VersionInfo,
-};
+use meshdrive_core::interface::{DirectoryEntry, Drive, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use crate::pager::list_all_entries;
 
 /// A listing may take a round trip to a quorum.
 const MAX_CONCURRENT_VISITS: usize = 32;
@@ -84,7 +84,7 @@ pub(crate) fn visit_concurrently<Task, Item, Visit: Future<Output = (Vec<Item>, 
 
 /// Streams the entries of the directory `root`, and of every directory below it if `is_recursive`.
 ///
-/// A directory precedes its own entries. An error concerns one directory or entry, and the stream continues after it.
+/// A directory precedes its own entries, which are of one instant. An error concerns one directory or entry, and the stream continues after it.
 pub fn list_tree(
     drive: &dyn Drive,
     root: DrivePath,
@@ -92,33 +92,28 @@ pub fn list_tree(
     options: ReadOptions,
 ) -> stream::BoxStream<'_, Result<TreeEntry, ListingError>> {
     let root_depth = root.iterate_names().count();
-    let list_page = move |(directory, cursor): (DrivePath, Option<String>)| async move {
+    let list_directory = move |directory: DrivePath| async move {
         // A directory that was moved away leaves no entries, and a file of another directory may have its path.
-        let may_be_file = options.deleted && cursor.is_none() && directory.iterate_names().count() > root_depth;
-        let page = match drive.list_directory(&directory, PageRequest { cursor, limit: None }, options).await {
-            Ok(page) => page,
+        let may_be_file = options.deleted && directory.iterate_names().count() > root_depth;
+        let entries = match list_all_entries(drive, &directory, options).await {
+            Ok(entries) => entries,
             Err(DriveError::PathConflict(_)) if may_be_file => return (Vec::new(), Vec::new()),
             Err(error) => return (vec![Err(ListingError { path: directory.to_string(), error })], Vec::new()),
         };
-        let mut next_pages = Vec::new();
-        let entries = Vec::from_iter(page.entries.into_iter().map(|entry| {
+        let mut children = Vec::new();
+        let entries = Vec::from_iter(entries.into_iter().map(|entry| {
             let path = (directory.join(&entry.name))
                 .map_err(|error| ListingError { path: format!("{directory}/{}", entry.name), error: error.into() })?;
             // A listing with deleted entries gives a file the ID of the directory that had its name.
             if is_recursive && (entry.kind == FileKind::Directory || entry.directory_id.is_some()) {
-                next_pages.push((path.clone(), None));
+                children.push(path.clone());
             }
             Ok(TreeEntry { path, entry })
         }));
-        if page.next_cursor.is_some() {
-            next_pages.push((directory, page.next_cursor));
-        }
-        (entries, next_pages)
+        (entries, children)
     };
     // With deleted entries a name may appear twice, and one listing of its path covers both directories.
     let mut listed_paths = std::collections::HashSet::new();
-    let is_new = move |(path, cursor): &(DrivePath, Option<String>)| {
-        !options.deleted || cursor.is_some() || listed_paths.insert(path.fold())
-    };
-    visit_concurrently((root, None), list_page, is_new).boxed()
+    let is_new = move |path: &DrivePath| !options.deleted || listed_paths.insert(path.fold());
+    visit_concurrently(root, list_directory, is_new).boxed()
 }

@@ -3,7 +3,7 @@
 /** @import { DirectoryPage, LeaseState, SearchResult, TreeEntry } from "#schemas" */
 /** @import { Query } from "#scripts/api.js" */
 /** @import { Route } from "#scripts/routes.js" */
-import { buildUrl, callApi, readWithOfflineFallback, sendRequest } from "#scripts/api.js";
+import { buildUrl, callApi, hasCode, readWithOfflineFallback, sendRequest } from "#scripts/api.js";
 import { joinPath } from "#scripts/paths.js";
 
 /** Bounds the page's memory. A search reaches the entries of a larger directory. */
@@ -45,7 +45,13 @@ export class Listing {
    */
   async loadEntries(signal, onProgress) {
     try {
-      this.mayBeOld = await this.#loadAllPages(signal, onProgress);
+      // A peer refuses the cursor of a snapshot that it no longer has.
+      this.mayBeOld = await this.#loadAllPages(signal, onProgress).catch((/** @type {unknown} */ error) => {
+        if (hasCode(error, "path_conflict")) {
+          return this.#loadAllPages(signal, onProgress);
+        }
+        throw error;
+      });
     } catch (error) {
       this.mayBeOld ||= !signal.aborted;
       throw error;

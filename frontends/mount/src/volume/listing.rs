@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle, FileType, INodeNo};
-use meshdrive_core::interface::{DirectoryEntry, FileKind, PageRequest, VersionInfo};
+use meshdrive_client::DirectoryPager;
+use meshdrive_core::interface::{DirectoryEntry, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use tokio::time::Instant;
 
 use super::Volume;
 use super::watching::MIN_CACHED_NAME_COUNT;
-use crate::error::MountResult;
+use crate::error::{MountError, MountResult};
 use crate::inodes::database::DatabaseRole;
 use crate::inodes::{Inode, InodeState};
 use crate::listed_versions::convert_entry;
@@ -32,7 +33,8 @@ pub struct DirectoryListing {
     page: Vec<(String, FileType)>,
     /// The offset of the first entry of `page`.
     page_offset: u64,
-    next_page: Option<PageRequest>,
+    /// Present unless the listing is from the cache, with the time of its first request. No page is older than that.
+    pager: Option<(DirectoryPager, Instant)>,
     /// The files that were listed first because they were not saved yet. A later page may name them again.
     new_files: Vec<String>,
     /// The entries of all pages so far, unless they are too many for the cache.
@@ -75,22 +77,30 @@ impl Volume {
                 listing.extend_page(&entries);
             } else {
                 self.metadata_cache.lock().begin_listing(directory.number, handle);
-                (listing.next_page, listing.entries) = (Some(PageRequest::default()), Some(Vec::new()));
+                listing.pager = Some((DirectoryPager::default(), Instant::now()));
+                listing.entries = Some(Vec::new());
             }
         }
         while offset >= listing.page_offset + listing.page.len() as u64
-            && let Some(request) = listing.next_page.clone()
+            && let Some((pager, request_time)) = &mut listing.pager
+            && let Some(request) = pager.get_request()
         {
-            let request_time = Instant::now();
-            let (path, page) = self.list_page(directory, request).await?;
-            self.listed_versions.lock().insert_page(&path, &page.entries, request_time);
+            let (path, page) = match self.list_page(directory, request).await {
+                Err(MountError::Drive(error)) => {
+                    pager.restart_after(error)?;
+                    listing.entries = None;
+                    continue;
+                }
+                result => result?,
+            };
+            let (page, has_next) = (pager.take_entries(page)?, pager.get_request().is_some());
+            self.listed_versions.lock().insert_page(&path, &page, *request_time);
             listing.page_offset += listing.page.len() as u64;
-            listing.next_page = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
             listing.page.clear();
-            listing.extend_page(&page.entries);
+            listing.extend_page(&page);
             let Some(mut entries) = listing.entries.take() else { continue };
-            entries.extend(page.entries);
-            if listing.next_page.is_some() {
+            entries.extend(page);
+            if has_next {
                 listing.entries = (entries.len() < MAX_LISTED_ENTRIES).then_some(entries);
             } else if entries.len() + self.inodes.lock().get_inode_count() >= MIN_CACHED_NAME_COUNT {
                 self.metadata_cache.lock().complete_listing((directory.number, &path), handle, entries);

@@ -53,6 +53,7 @@ const PEEK: ReadPolicy = ReadPolicy {
     min_version: 0,
     timeout: DEFAULT_TIMEOUT,
     visibility: Visibility::Peek,
+    needs_content: true,
 };
 
 /// The pins of this peer.

@@ -48,10 +48,9 @@ impl Services {
             Visibility::Newest
         };
         ReadPolicy {
-            consistency: options.consistency,
             min_version: options.min_version,
-            timeout: options.timeout,
             visibility,
+            ..ReadPolicy::new(options.consistency, options.timeout)
         }
     }
 

@@ -100,8 +100,7 @@ impl FileSaver {
         version: u64,
         timeout: Duration,
     ) -> DriveResult<(FileKey, Body)> {
-        let policy =
-            ReadPolicy { consistency: Consistency::Local, min_version: 0, timeout, visibility: Visibility::Peek };
+        let policy = ReadPolicy { visibility: Visibility::Peek, ..ReadPolicy::new(Consistency::Local, timeout) };
         let (version, info) = self.namespace.find_version(path, Some(version), policy).await?;
         if !version.is_file() {
             return Err(DriveError::PathConflict(format!(

@@ -157,12 +157,6 @@ impl MetadataReader {
         self.read_entry(file_key, Read::begin(&self.context.environment, policy)).await
     }
 
-    /// Like [`Self::get_entry`], for a caller that needs no content. If no version has its content, it returns the
-    /// published one, and raises no read watermark.
-    pub async fn get_published_entry(&self, file_key: FileKey, policy: ReadPolicy) -> Result<Option<Entry>, ReadError> {
-        self.read_entry(file_key, Read { needs_content: false, ..Read::begin(&self.context.environment, policy) }).await
-    }
-
     async fn read_entry(&self, file_key: FileKey, mut read: Read) -> EntryResult {
         let (environment, mut is_first_attempt) = (&self.context.environment, true);
         loop {
@@ -193,7 +187,7 @@ impl MetadataReader {
             Verdict::Absent if min_version == 0 => Ok(None),
             Verdict::Visible(entry) | Verdict::Pinned(entry) if entry.version >= min_version => Ok(Some(entry)),
             Verdict::Blocked(entry, Blocker::Content | Blocker::OtherPart)
-                if !read.needs_content && entry.version >= min_version =>
+                if !read.policy.needs_content && entry.version >= min_version =>
             {
                 Ok(Some(entry))
             }

@@ -33,6 +33,8 @@ pub struct ReadPolicy {
     pub min_version: Version,
     /// Whether the result counts as returned.
     pub visibility: Visibility,
+    /// If `false`, and no permitted version has its content, the read gets the published one and raises no read watermark.
+    pub needs_content: bool,
     /// The longest wait.
     pub timeout: Duration,
 }
@@ -40,7 +42,7 @@ pub struct ReadPolicy {
 impl ReadPolicy {
     /// Returns the policy that reads the newest version under `consistency`.
     pub fn new(consistency: Consistency, timeout: Duration) -> Self {
-        Self { consistency, min_version: 0, visibility: Visibility::Newest, timeout }
+        Self { consistency, min_version: 0, visibility: Visibility::Newest, needs_content: true, timeout }
     }
 }
 
@@ -63,13 +65,11 @@ pub enum ReadError {
 pub(crate) struct Read {
     pub policy: ReadPolicy,
     pub deadline: MonotonicTime,
-    /// Whether the read waits for a version whose content can be fetched.
-    pub needs_content: bool,
 }
 
 impl Read {
     pub fn begin(environment: &Environment, policy: ReadPolicy) -> Self {
-        Self { policy, deadline: environment.get_time().saturating_add(policy.timeout), needs_content: true }
+        Self { policy, deadline: environment.get_time().saturating_add(policy.timeout) }
     }
 
     /// Shortens the deadline for one step of this read, so that time is left for a fallback.

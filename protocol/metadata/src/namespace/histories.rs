@@ -24,7 +24,7 @@ const TRACE_WINDOW_LENGTH: Version = 64;
 const MAX_DIRECTORY_MOVES: usize = 64;
 
 impl Namespace {
-    /// Returns one page of the versions of `path`, up to the newest visible one.
+    /// Returns one page of the versions of `path`, up to the newest visible one. It needs no content.
     pub async fn list_history(
         &self,
         path: &DrivePath,
@@ -33,6 +33,7 @@ impl Namespace {
         policy: ReadPolicy,
     ) -> DriveResult<HistoryPage> {
         let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, Version>>(page)?;
+        let policy = ReadPolicy { needs_content: false, ..policy };
         let mut found = self.find_log(path, selection, policy).await?;
         if found.is_none()
             && selection.moves == MoveTracing::Follow
@@ -189,6 +190,10 @@ impl Namespace {
         let other_parts = version.entry.transaction.as_ref().map(|transaction| &transaction.other_parts[..]);
         let Some(&[(file_key, number)]) = other_parts else { return Ok(None) };
         let Some(other) = self.find_kept_version(file_key, number, timeout).await? else { return Ok(None) };
+        // The secondary of a large file set also names one part, which names all.
+        if other.entry.transaction.as_ref().is_none_or(|transaction| transaction.other_parts.len() > 1) {
+            return Ok(None);
+        }
         let (tombstone, copy) = match (version.is_tombstone(), other.is_tombstone()) {
             (true, false) => (version, &other),
             (false, true) => (&other, version),

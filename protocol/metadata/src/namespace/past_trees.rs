@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::ids::{DirectoryId, NameHash, Version};
+use meshdrive_core::ids::{DirectoryId, Version};
 use meshdrive_core::interface::{
     DirectoryEntry, DirectoryPage, DriveError, DriveResult, FileKind, PageRequest, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
-use crate::gossip::{ListedEntry, ReadPolicy};
-use crate::namespace::errors::{build_conflict, build_not_found};
+use crate::gossip::{ListedEntry, ListingCursor, ReadPolicy};
+use crate::namespace::errors::{build_conflict, build_not_found, convert_read_error};
 use crate::namespace::reads::{BoundCursor, MAX_PAGE_LENGTH, parse_page_request};
 use crate::namespace::resolution::{Component, Directory, Location, split_path};
 use crate::namespace::{FileVersion, Namespace};
@@ -24,17 +24,16 @@ const MAX_CONCURRENT_SEARCHES: usize = 32;
 /// The most directories that have been at one path and are searched for deleted entries. Older ones need a time.
 const MAX_FORMER_DIRECTORIES: usize = 64;
 
-/// A position in a listing of several directories: the index of one, and the last name hash that was listed of it.
+/// A position in a listing of several directories: the index of one, and the cursor of its next page.
 #[derive(Clone, Copy, Default)]
-struct DeletedCursor(usize, Option<NameHash>);
+struct DeletedCursor(usize, Option<ListingCursor>);
 
 impl std::str::FromStr for DeletedCursor {
     type Err = ();
 
     fn from_str(text: &str) -> Result<Self, ()> {
-        let (index, name_hash) = text.split_once('-').ok_or(())?;
-        let name_hash = (!name_hash.is_empty()).then(|| name_hash.parse().or(Err(()))).transpose()?;
-        Ok(Self(index.parse().or(Err(()))?, name_hash))
+        let (index, cursor) = text.split_once('-').ok_or(())?;
+        Ok(Self(index.parse().or(Err(()))?, (!cursor.is_empty()).then(|| cursor.parse()).transpose()?))
     }
 }
 
@@ -167,8 +166,15 @@ impl Namespace {
         if policy.min_version > 0 {
             return Err(DriveError::InvalidRequest("at and min_version exclude each other".to_owned()));
         }
-        let Some((location, newest)) = self.read_newest_at(path, time_ns, policy).await? else { return Ok(None) };
-        Ok(self.find_version_at(newest, time_ns, policy.timeout).await?.map(|version| (location, version)))
+        let found = self.read_newest_at(path, time_ns, ReadPolicy { needs_content: false, ..policy }).await?;
+        let Some((location, newest)) = found else { return Ok(None) };
+        let newest_version = newest.entry.version;
+        match self.find_version_at(newest, time_ns, policy.timeout).await? {
+            Some(found) if found.entry.version == newest_version => {
+                self.confirm_newest(location, found, policy).await.map(Some)
+            }
+            found => Ok(found.map(|version| (location, version))),
+        }
     }
 
     /// Returns one page of the directory at `path` as it was at `time_ns`.
@@ -211,23 +217,27 @@ impl Namespace {
         page: &PageRequest,
         policy: ReadPolicy,
     ) -> DriveResult<DirectoryPage> {
-        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, DeletedCursor>>(page)?;
+        let (cursor, length) = parse_page_request::<BoundCursor<DirectoryId, String>>(page)?;
         let directories = self.list_former_directories(path, policy).await?;
         if directories.is_empty() && self.describe_with_deleted(path, None, policy).await?.kind == FileKind::File {
             return Err(build_conflict(path, "is a file, not a directory"));
         }
         // The other directories were replaced by this one, so they change only with it.
         let newest_id = directories.first().copied().unwrap_or(DirectoryId::ROOT);
-        let position = BoundCursor::get_position(&cursor, newest_id, path)?;
-        let (DeletedCursor(mut index, mut after), mut entries) = (position.copied().unwrap_or_default(), Vec::new());
+        let position = BoundCursor::parse_position(&cursor, newest_id, path)?;
+        let (DeletedCursor(mut index, mut after), mut entries) = (position.unwrap_or_default(), Vec::new());
         while entries.is_empty()
             && let Some(&directory) = directories.get(index)
         {
-            let logs = self.list_logs(directory, after, length, policy).await?;
+            let logs = self.metadata_reader.list_snapshot(directory, after, (length, true), policy).await;
+            let logs = logs.map_err(convert_read_error)?;
             entries = self.describe_logs(logs.entries, None, true, policy.timeout).await?;
             (index, after) = (index + usize::from(logs.next.is_none()), logs.next);
+            if after.is_some() {
+                break;
+            }
         }
-        let after = after.map(|name_hash| name_hash.to_string()).unwrap_or_default();
+        let after = after.map(|cursor| cursor.to_string()).unwrap_or_default();
         Ok(DirectoryPage {
             entries,
             next_cursor: (index < directories.len()).then(|| format!("{newest_id}-{index}-{after}")),

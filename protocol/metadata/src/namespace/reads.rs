@@ -13,7 +13,6 @@ use meshdrive_core::interface::{
     Consistency, DirectoryPage, DriveError, DriveResult, FileKind, MoveTracing, PageRequest, ReadOptions, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
-use meshdrive_core::record::LogId;
 
 use crate::gossip::{EntryPage, ReadError, ReadPolicy, Visibility};
 use crate::namespace::confirmed_paths::build_moved_error;
@@ -273,17 +272,12 @@ impl Namespace {
         // peer, so only a quorum can deny that it exists.
         let returned = ReadPolicy { visibility: Visibility::Returned, ..policy };
         for policy in [returned, policy, ReadPolicy { consistency: Consistency::Latest, ..policy }] {
-            let found = match self.find_log(path, selection, policy).await {
-                Err(error @ DriveError::Unavailable(_)) => {
-                    return self.read_superseded_version(path, version, selection, policy).await?.ok_or(error);
-                }
-                result => result?,
-            };
-            if let Some((location, newest)) = found
+            if let Some((location, newest)) =
+                self.find_log(path, selection, ReadPolicy { needs_content: false, ..policy }).await?
                 && (1..=newest.entry.version).contains(&version)
             {
                 if newest.entry.version == version {
-                    return Ok((location, newest));
+                    return self.confirm_newest(location, newest, policy).await;
                 }
                 let found = self.read_past_version(location.file_key, version, policy.timeout).await?;
                 return Ok((location, found));
@@ -292,35 +286,21 @@ impl Namespace {
         Err(DriveError::NotFound { detail: format!("{:?} has no version {version}", path.as_str()), version: None })
     }
 
-    /// Returns `version` of `path` if this peer knows of a later one, which need not pass the visibility filter.
-    async fn read_superseded_version(
+    /// Waits for the content of `newest`, which a read that needs none has returned, or for a later version.
+    pub(crate) async fn confirm_newest(
         &self,
-        path: &DrivePath,
-        version: Version,
-        selection: Selection,
+        location: Location,
+        newest: FileVersion,
         policy: ReadPolicy,
-    ) -> DriveResult<Option<(Location, FileVersion)>> {
-        let (parent, name) = split_path(path)?;
-        let location = match (selection.file_key, selection.time_ns) {
-            (Some(file_key), _) => {
-                Location { file_key, parent, name: name.to_owned(), path: path.clone(), ancestors: Vec::new() }
-            }
-            (None, Some(_)) => return Ok(None),
-            (None, None) => {
-                // The failed read has just resolved these directories, or has waited for them in vain.
-                let policy = ReadPolicy { min_version: 0, timeout: policy.timeout / 4, ..policy };
-                let Some(directory) = Directory::find_last(&self.resolve_path(&parent, policy).await?) else {
-                    return Ok(None);
-                };
-                self.locate_child(&directory, name)?
-            }
-        };
-        let head_version = self.heads.get_head(LogId::File(location.file_key)).map_or(0, |head| head.get_version());
-        if policy.consistency == Consistency::Offline || !(1..head_version).contains(&version) {
-            return Ok(None);
+    ) -> DriveResult<(Location, FileVersion)> {
+        let (file_key, min_version) = (location.file_key, newest.entry.version);
+        // A version that has passed the visibility filter is at the read watermark, unless the read only peeks.
+        if self.metadata_reader.get_watermark_version(file_key) < min_version {
+            let consistency =
+                if policy.consistency == Consistency::Latest { Consistency::Local } else { policy.consistency };
+            self.read_entry(file_key, ReadPolicy { consistency, min_version, ..policy }).await?;
         }
-        let found = self.read_past_version(location.file_key, version, policy.timeout).await?;
-        Ok(Some((location, found)))
+        Ok((location, newest))
     }
 
     /// Returns `version` of `path` if a pin keeps it. It is then readable whatever has happened to later versions.

@@ -32,6 +32,7 @@ pub const LOCAL: ReadPolicy = ReadPolicy {
     consistency: Consistency::Local,
     min_version: 0,
     visibility: Visibility::Newest,
+    needs_content: true,
     timeout: VISIBILITY_LIMIT,
 };
 pub const LATEST: ReadPolicy = ReadPolicy { consistency: Consistency::Latest, ..LOCAL };

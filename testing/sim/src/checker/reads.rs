@@ -128,9 +128,16 @@ impl Model {
             ReturnedVersionsAreReadable,
             "peer {peer} shows but cannot read version {version} of {file_key:?}"
         );
-        // A version builds on all before it, so it reveals their transactions too.
-        for revealed in self.get_entries_through(file_key, version).to_vec() {
-            raise_peer_bounds(&mut self.watermarks.returned, &services.environment, file_key, &revealed);
+        // A version builds on all before it, so it reveals their transactions too, and those that their parts build on.
+        let (mut cut, mut unvisited) = (Cut::new(), vec![(file_key, version)]);
+        while let Some((file_key, version)) = unvisited.pop() {
+            let visited_version = cut.entry(file_key).or_default();
+            for revealed in self.get_entries_through(file_key, version).to_vec().iter().skip(*visited_version as usize)
+            {
+                raise_peer_bounds(&mut self.watermarks.returned, &services.environment, file_key, revealed);
+                unvisited.extend(iterate_other_parts(revealed));
+            }
+            *visited_version = version.max(*visited_version);
         }
         self.count_event("shown versions");
         Ok(())

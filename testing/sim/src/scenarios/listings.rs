@@ -5,6 +5,7 @@ use meshdrive_core::interface::{DirectoryPage, PageRequest};
 use meshdrive_metadata::namespace::Selection;
 
 use super::*;
+use crate::{Rule, Violation};
 
 async fn list_page(
     cluster: &Cluster,
@@ -193,4 +194,33 @@ fn wait_for_a_version_follows_its_path_and_not_the_moved_directory() -> DriveRes
         }
     }
     Ok(())
+}
+
+#[test]
+fn history_and_old_version_need_no_content_of_the_newest_version() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_sized_cluster(&simulation, 7, 2);
+    let (reader, append) = (PeerId(7), || append_body(&cluster, SERVER, "f", WriteOptions::default()));
+    let (first, newest) = (simulation.block_on(append())?, simulation.block_on(append())?);
+    // A restart voids the holders' receipts, and no confirmation replaces them.
+    for server in (0..7).map(PeerId) {
+        cluster.stop_peer(server, World::crash_peer);
+        cluster.start_peer(server);
+        simulation.run_for(DEFAULT_TIMEOUT);
+    }
+    deliver_only(&simulation, move |message| message.destination != reader || message.method != Method::CONFIRM_TREES);
+    let (namespace, policy) =
+        (&cluster.get_services(reader).unwrap().namespace, ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
+    simulation.block_on(async {
+        for version in [None, Some(newest.version)] {
+            assert!(matches!(namespace.get_info(&first.path, version, policy).await, Err(DriveError::Unavailable(_))));
+        }
+        let history = namespace.list_history(&first.path, &PageRequest::default(), Selection::default(), policy).await;
+        let history = history.map_err(|error| Violation::new(Rule::Recovery, error.to_string())).unwrap();
+        assert_eq!(Vec::from_iter(history.versions.iter().map(|info| info.etag)), [first.etag, newest.etag]);
+        let start_time = simulation.get_time();
+        assert_eq!(namespace.get_info(&first.path, Some(first.version), policy).await?.etag, first.etag);
+        assert!(simulation.get_time() < start_time + policy.timeout);
+        Ok(())
+    })
 }

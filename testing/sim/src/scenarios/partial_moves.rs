@@ -229,16 +229,16 @@ fn laptop_never_shows_the_first_name_of_a_file_that_it_has_read_after_many_moves
         if is_stored {
             reader.heads.add_verified_record(first_head.clone());
         }
-        let policy = ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT);
-        simulation.block_on(reader.namespace.get_info(&parse_path("e/7"), None, policy))?;
+        let (client, policy) = (create_client(&cluster, LAPTOP), ReadPolicy::new(Consistency::Local, DEFAULT_TIMEOUT));
+        let moved = simulation.block_on(writer.namespace.get_info(&parse_path("e/7"), None, policy))?;
+        assert_eq!(simulation.block_on(client.read_version(moved.file_id.0, policy)), Some(1));
         simulation.isolate_peer(LAPTOP);
         assert_eq!(reader.heads.get_slot(first_head.log) > 0, is_stored);
         reader.heads.add_verified_record(first_head);
         let policy = ReadPolicy::new(Consistency::Offline, DEFAULT_TIMEOUT);
-        match simulation.block_on(reader.metadata_reader.get_entry(file.file_id.0, policy)) {
-            Ok(entry) => assert!(entry.is_some_and(|entry| entry.is_tombstone()), "the file has two names"),
-            Err(error) => assert!(!is_stored, "{error}"),
-        }
+        let version = simulation.block_on(client.read_version(file.file_id.0, policy));
+        assert_eq!(cluster.checker.take_results().0, None);
+        assert_eq!(version, is_stored.then_some(2));
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::*;
+use crate::{Rule, Violation};
 
 /// Pins `tree` on [`LAPTOP`], with one file in each of `directory_count` directories.
 fn start_pinned_tree(simulation: &Simulation, directory_count: usize) -> Arc<Cluster> {
@@ -217,4 +218,20 @@ fn pinned_version_without_its_entry_stays_readable_offline_while_a_newer_one_is_
         simulation.run_for(DEFAULT_TIMEOUT * 2);
         assert_eq!(read_version(Consistency::Offline), 1);
     }
+}
+
+#[test]
+fn offline_read_gets_the_pinned_version_while_the_holders_of_a_newer_one_still_seem_live() {
+    let simulation = Simulation::new(1);
+    let cluster = start_pinned_tree(&simulation, 1);
+    deliver_only(&simulation, |message| {
+        message.destination != LAPTOP || ![Method::FETCH_OBJECTS, Method::PUSH_OBJECTS].contains(&message.method)
+    });
+    let saved = simulation.block_on(append_body(&cluster, SERVER, "tree/0/file", WriteOptions::default())).unwrap();
+    simulation.run_for(DEFAULT_TIMEOUT / 10);
+    simulation.isolate_peer(LAPTOP);
+    let policy = ReadPolicy::new(Consistency::Offline, DEFAULT_TIMEOUT);
+    let version = simulation.block_on(create_client(&cluster, LAPTOP).read_version(saved.file_id.0, policy));
+    let violation = Violation::new(Rule::ReturnedVersionsAreReadable, format!("the offline read gets {version:?}"));
+    assert!(version == Some(1), "{violation:?}");
 }

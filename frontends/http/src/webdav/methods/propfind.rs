@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use axum::response::Response;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use meshdrive_client::DirectoryPager;
 use meshdrive_core::interface::{
     Body, DEFAULT_TIMEOUT, DirectoryEntry, DirectoryPage, Drive, DriveError, DriveResult, FileKind, PageRequest,
     ReadOptions, VersionInfo,
@@ -126,19 +127,23 @@ impl WebDav {
     }
 }
 
-/// Streams the pages of the directory at `path`.
+/// Streams the pages of the directory at `path` that have entries.
 fn stream_pages(
     drive: Arc<dyn Drive>,
     path: DrivePath,
     options: ReadOptions,
 ) -> impl Stream<Item = DriveResult<Vec<DirectoryEntry>>> {
-    stream::try_unfold(Some(PageRequest::default()), move |page_request| {
+    stream::try_unfold(DirectoryPager::default(), move |mut pager| {
         let (drive, path) = (drive.clone(), path.clone());
         async move {
-            let Some(page_request) = page_request else { return Ok(None) };
-            let page = list_page(&*drive, &path, page_request, options).await?;
-            let next_request = page.next_cursor.map(|cursor| PageRequest { cursor: Some(cursor), limit: None });
-            Ok(Some((page.entries, next_request)))
+            while let Some(request) = pager.get_request() {
+                match list_page(&*drive, &path, request, options).await.map(|page| pager.take_entries(page)) {
+                    Ok(Ok(entries)) if entries.is_empty() => {}
+                    Ok(entries) => return Ok(Some((entries?, pager))),
+                    Err(error) => pager.restart_after(error)?,
+                }
+            }
+            Ok(None)
         }
     })
 }

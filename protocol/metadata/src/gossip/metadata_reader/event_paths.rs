@@ -58,7 +58,9 @@ impl MetadataReader {
         (file_key, version): (FileKey, Version),
         policy: ReadPolicy,
     ) -> Result<Option<String>, ReadError> {
-        let entry = self.get_published_entry(file_key, ReadPolicy { min_version: version.max(1), ..policy }).await?;
+        let entry = self
+            .get_entry(file_key, ReadPolicy { min_version: version.max(1), needs_content: false, ..policy })
+            .await?;
         Ok(entry.and_then(|entry| self.context.open_manifest(file_key, &entry)).map(|manifest| manifest.name))
     }
 

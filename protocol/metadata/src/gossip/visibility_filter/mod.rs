@@ -268,19 +268,16 @@ impl VisibilityFilter {
             && (entry.kind == EntryKind::File || self.awaits_pinned_part(entry, read));
         let is_moved = entry.kind == EntryKind::Tombstone && entry.transaction.is_some();
         let pinned = pinned.as_ref().filter(|_| is_watermark_usable && (entry.kind == EntryKind::File || is_moved));
-        let has_pinned_predecessor = entry.kind == EntryKind::File && pinned.is_some();
         // A program has replaced the file by deleting or moving it first.
-        let returned = returned.filter(|returned| !has_pinned_predecessor || returned.kind != EntryKind::Tombstone);
+        let is_recreated = entry.kind == EntryKind::File && pinned.is_some();
+        let returned = returned.filter(|returned| !is_recreated || returned.kind != EntryKind::Tombstone);
+        // In the first seconds of an outage the holders of a newer version still seem live.
         let prefers_returned = || match read.policy.visibility {
             Visibility::Returned => true,
             Visibility::Newest if !read.is_offline() => false,
             Visibility::Newest | Visibility::Pinned => self.get_pinned_entry(candidate.file_key).is_some(),
             Visibility::Peek => false,
         };
-        // In the first seconds of an outage the holders of a newer version still seem live.
-        if read.is_offline() && has_pinned_predecessor {
-            return [pinned, newest, returned];
-        }
         if replaces_file && prefers_returned() { [returned, newest, pinned] } else { [newest, returned, pinned] }
     }
 
