@@ -31,6 +31,7 @@ mod load;
 pub mod record;
 pub mod scenarios;
 pub mod statistics;
+pub mod uploads;
 mod wait;
 pub mod wan;
 

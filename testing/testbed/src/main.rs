@@ -12,6 +12,7 @@ use meshdrive_testbed::inspection::inspect_disk;
 use meshdrive_testbed::inventory::{ProvisionOptions, provision_hosts};
 use meshdrive_testbed::record::read_record;
 use meshdrive_testbed::scenarios::{ScenarioOptions, run_scenario};
+use meshdrive_testbed::uploads::{UploadOptions, measure_uploads};
 
 /// Benchmarks and fault tests that treat meshdrive peers as a black box.
 #[derive(Parser)]
@@ -23,6 +24,8 @@ enum Command {
     FanOut(FanOutOptions),
     /// Verify the copies that a fan-out run left on the laptops of one host.
     VerifyCopies(VerifyCopiesOptions),
+    /// Copy files into the drive over a limited uplink, and count the bytes, the time and the failed saves.
+    Uploads(UploadOptions),
     /// Run a load under random faults, audit the drive, and check the record against the promises.
     Faults(FaultOptions),
     /// Check the record of an earlier run.
@@ -50,6 +53,7 @@ async fn main() -> Result<()> {
         Command::Bench(options) => run_bench(&options).await,
         Command::FanOut(options) => run_fan_out(&options).await,
         Command::VerifyCopies(options) => verify_host_copies(&options).await,
+        Command::Uploads(options) => measure_uploads(&options).await.map(|report| println!("{report}")),
         Command::Faults(options) => run_faults(&options, std::env::current_exe()?).await,
         Command::Check { record, no_audit } => {
             let report = check_record(&read_record(&record)?, Requirements { needs_audit: !no_audit });

@@ -33,10 +33,9 @@ pub(crate) struct Bottleneck {
 
 impl Bottleneck {
     pub(crate) fn new(bits_per_second: f64, max_queue_delay: Duration, loss_probability: f64, seed: u64) -> Self {
-        let seconds_per_byte = 8.0 / bits_per_second;
         Self {
-            seconds_per_byte,
-            max_queue_delay: max_queue_delay.max(Duration::from_secs_f64(MIN_QUEUE_BYTES * seconds_per_byte)),
+            seconds_per_byte: 8.0 / bits_per_second,
+            max_queue_delay,
             loss_probability,
             rng: SmallRng::seed_from_u64(seed),
             busy_until: None,
@@ -49,9 +48,13 @@ impl Bottleneck {
         Self { schedule, ..self }
     }
 
+    pub(crate) fn set_rate(&mut self, bits_per_second: f64) {
+        self.seconds_per_byte = 8.0 / bits_per_second;
+    }
+
     pub(crate) fn enqueue_packet(&mut self, arrival: Instant, byte_count: usize) -> Verdict {
         let start = self.busy_until.map_or(arrival, |busy_until| busy_until.max(arrival));
-        if start - arrival > self.max_queue_delay {
+        if start - arrival > self.max_queue_delay.max(Duration::from_secs_f64(MIN_QUEUE_BYTES * self.seconds_per_byte)) {
             return Verdict::Overflow;
         }
         let Some(rate_share) = self.schedule.compute_rate_share(start - self.start) else { return Verdict::Lose };

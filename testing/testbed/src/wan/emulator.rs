@@ -148,6 +148,12 @@ impl Wan {
         self.sites[site].link
     }
 
+    /// Changes the bandwidth out of `site`. [`Self::get_link`] keeps returning the initial one.
+    pub fn set_upload_rate(&self, site: usize, bits_per_second: f64) {
+        assert!(bits_per_second >= 1.0, "bits_per_second is {bits_per_second}, expected at least 1");
+        *self.sites[site].upload_bits_per_second.lock() = bits_per_second;
+    }
+
     /// Returns the traffic totals of `site`.
     pub fn get_counters(&self, site: usize) -> SiteCounters {
         *self.sites[site].counters.lock()

@@ -62,6 +62,8 @@ struct DelayLine {
 
 pub(crate) struct Site {
     pub(crate) link: Link,
+    /// The present bandwidth out of the site. It starts as that of `link`.
+    pub(crate) upload_bits_per_second: Mutex<f64>,
     pub(crate) counters: Mutex<SiteCounters>,
     /// Indexed by source site.
     pub(crate) is_source_blocked: Vec<AtomicBool>,
@@ -75,6 +77,7 @@ impl Site {
     pub(crate) fn new(link: Link, device: SyncDevice, site_count: usize) -> Self {
         Self {
             link,
+            upload_bits_per_second: Mutex::new(link.upload_bits_per_second),
             counters: Mutex::default(),
             is_source_blocked: (0..site_count).map(|_| AtomicBool::new(false)).collect(),
             device,
@@ -207,6 +210,7 @@ fn forward_packet(sites: &[Site], source_site: usize, bottleneck: &mut Bottlenec
     if !source.link.accepts_inbound && destination.link.accepts_inbound {
         source.flows.lock().record_outbound(flow, now);
     }
+    bottleneck.set_rate(*source.upload_bits_per_second.lock());
     if let Some(departure) = source.shape_packet(bottleneck, now, data.len()) {
         let arrival = departure + (source.link.round_trip + destination.link.round_trip) / 2;
         destination.schedule_packet(arrival, Packet { source_site, flow, data: data.to_vec() });

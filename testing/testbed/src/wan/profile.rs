@@ -16,7 +16,7 @@ const FIELD_SITE_COUNTS: [(LinkClass, u32); 4] =
     [(LinkClass::Fibre, 9), (LinkClass::Starlink, 13), (LinkClass::Lte, 5), (LinkClass::Geo, 3)];
 
 /// The technology that connects a site to the backbone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum LinkClass {
     /// Symmetric gigabit fibre with a public address.
