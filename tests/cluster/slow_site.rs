@@ -1,10 +1,12 @@
-//! Bulk transfers on an emulated slow link starve no other call of their site.
+//! Bulk transfers on an emulated slow link finish, and starve no other call of their site.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use clap::Parser;
 use futures::future::try_join_all;
+use meshdrive_testbed::uploads::{UploadOptions, measure_uploads};
 use meshdrive_testbed::wan::{LinkClass, Profile, WanConfig};
 use meshdrive_testbed::{Client, Fleet, FleetSpec, LaunchOptions};
 
@@ -57,4 +59,26 @@ async fn reads_that_queue_for_longer_than_their_timeout_succeed() -> Result<()> 
     let files = try_join_all(paths.iter().map(|path| read_file(path).into_future())).await?;
     assert!(files.iter().all(|file| file.bytes == content));
     Ok(())
+}
+
+/// Runs `meshdrive-testbed uploads` with `arguments`, and checks that every file was saved with one attempt and one copy.
+async fn check_upload(arguments: &str) -> Result<()> {
+    let arguments = ["uploads", "--binary", BINARY, "--time-limit", "300s"].into_iter().chain(arguments.split(' '));
+    let report = measure_uploads(&UploadOptions::try_parse_from(arguments)?).await?;
+    assert_eq!((report.saved_count, report.failed_save_count), (report.file_count, 0), "{report:?}");
+    // The idle traffic counts too, and a busy machine sends it for longer. One repeated file would exceed this.
+    assert!(report.count_copies() < 1.3, "{report:?}");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs root, for the WAN emulator"]
+async fn photos_leave_a_site_that_has_an_acceptor_once() -> Result<()> {
+    check_upload("--fibre-sites 2 --interface sync --rates 15,8 --files 5 --sizes 3MB").await
+}
+
+#[tokio::test]
+#[ignore = "needs root, for the WAN emulator"]
+async fn bursts_of_two_laptops_that_take_several_timeouts_are_saved() -> Result<()> {
+    check_upload("--link lte --interface burst --rates 3 --laptops 2 --files 24 --sizes 50KB,300KB").await
 }

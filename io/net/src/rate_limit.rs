@@ -27,7 +27,7 @@ const SLICES_PER_SECOND: u64 = 500;
 /// Each slice costs a timer, a system call and an acknowledgement. This one holds a 16 KiB chunk with its headers.
 const MIN_SLICE_BYTES: u64 = 17 << 10;
 /// The same for the pacer of a slow link, where a slice delays the control messages behind it.
-const MIN_PACED_SLICE_BYTES: u64 = 4 << 10;
+pub(crate) const MIN_PACED_SLICE_BYTES: u64 = 4 << 10;
 /// Each priority may run this many slices ahead of the limit, which absorbs its bursts.
 const SLICES_AHEAD: [usize; PRIORITY_COUNT] = [0, 1, 2, 4];
 /// For this long after a wait, unused capacity is attributed to a late timer.

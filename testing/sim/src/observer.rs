@@ -8,7 +8,9 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use meshdrive_consensus::paxos::messages::{Accept, Envelope, FastAccept, LogView, Prepare, Response};
 use meshdrive_core::codec::decode;
-use meshdrive_core::environment::{Environment, Handler, Method, Priority, Request, Transport, TransportError};
+use meshdrive_core::environment::{
+    Environment, Handler, Method, Priority, Request, Transport, TransportError, UplinkState,
+};
 use meshdrive_core::ids::{Ballot, KeyVersion, PeerId, Signature};
 use meshdrive_roster::RosterStore;
 use serde::de::DeserializeOwned;
@@ -154,5 +156,9 @@ impl Transport for Observer {
 
     fn get_reply_idle_time(&self, peer: PeerId) -> Option<Duration> {
         self.inner.get_reply_idle_time(peer)
+    }
+
+    fn get_uplink_state(&self) -> Option<UplinkState> {
+        self.inner.get_uplink_state()
     }
 }

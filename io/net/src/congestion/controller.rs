@@ -13,6 +13,7 @@ use quinn::congestion::Controller;
 use quinn_proto::RttEstimator;
 
 use super::path::{ControllerInputs, PathProfile};
+use crate::rate_limit::MIN_PACED_SLICE_BYTES;
 use crate::uplink::{AckEvent, Bottleneck, FAST_RATE, Uplink};
 
 /// quinn paces at 1.25 windows per round trip, so this share of the bandwidth-delay product paces at the bandwidth.
@@ -145,7 +146,7 @@ impl DelayController {
         (self.gain * self.get_nominal_window()).max(MIN_WINDOW_PACKETS * self.mtu)
     }
 
-    /// Returns the window that the unfinished urgent messages get despite a queue.
+    /// Returns the window that the unfinished urgent messages, or paced ones, get despite a queue.
     fn get_urgent_window(&self) -> f64 {
         let [urgent_bytes, bulk_bytes] =
             [&self.inputs.urgent_bytes, &self.inputs.bulk_bytes].map(|counter| counter.load(Ordering::Relaxed) as f64);
@@ -156,7 +157,16 @@ impl DelayController {
         }
         // The bytes in the tolerated queue are in flight too.
         let queue_factor = 1.0 + MAX_EXTRA_DELAY.as_secs_f64() / self.get_round_seconds();
-        window.min(self.urgent_gain * self.get_nominal_window() * queue_factor)
+        let compute_window = |rate| rate * self.get_round_seconds() * queue_factor + MIN_PACED_SLICE_BYTES as f64;
+        let paced_window = self.get_paced_rate().map_or(0.0, compute_window);
+        window.max(paced_window).min(self.urgent_gain * self.get_nominal_window() * queue_factor)
+    }
+
+    /// Returns the uplink's estimate if that is this path's bottleneck. The pacer then keeps the queue short and orders
+    /// the messages, so a backoff for jitter or for a longer route would only leave the link idle.
+    fn get_paced_rate(&self) -> Option<f64> {
+        let uplink = self.inputs.get_uplink().filter(|_| self.get_path().bottleneck == Bottleneck::Local)?;
+        uplink.get_measured_rate().map(|rate| rate as f64)
     }
 
     fn get_ramp_share(&self) -> f64 {

@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::rate_limit::MIN_PACED_SLICE_BYTES;
+
 /// A sample covers at least this time, this many bytes and this many acknowledgements.
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(40);
 const MIN_SAMPLE_BYTES: f64 = 16e3;
@@ -214,7 +216,7 @@ impl RateEstimator {
         let queue_delay = ack.get_queue_delay();
         // A path with a longer round trip may report a packet from before the queue.
         let is_current = self.sample.as_ref().is_none_or(|sample| ack.send_times.1 >= sample.first.send_times.1);
-        if is_current && queue_delay <= noise {
+        if is_current && queue_delay <= noise + self.get_slice_time() {
             (self.sample, self.last_empty_queue_time) = (None, ack.time);
             return None;
         }
@@ -251,6 +253,11 @@ impl RateEstimator {
         self.set_rate(rates[rates.len() / 2].max(self.get_peak()).max(min_rate));
     }
 
+    /// Returns how long the shortest slice of the pacer takes. Its last packet waits that long on an idle link too.
+    fn get_slice_time(&self) -> Duration {
+        self.get_rate().map_or(Duration::ZERO, |rate| Duration::from_secs_f64(MIN_PACED_SLICE_BYTES as f64 / rate))
+    }
+
     fn get_peak(&self) -> f64 {
         self.peaks[0].max(self.peaks[1])
     }
@@ -281,7 +288,9 @@ impl RateEstimator {
             self.record_delivery_rate(&delivery, ack.time);
             let rate = (delivery.acked_bytes + delivery.neighbor_bytes) / (ack.time - delivery.start).as_secs_f64();
             let is_in_full_use = self.get_rate().is_some_and(|estimate| rate >= FULL_USE_SHARE * estimate);
-            if is_in_full_use && (delivery.min_queue_delay <= noise / 2 || self.is_queue_foreign(ack)) {
+            if is_in_full_use
+                && (delivery.min_queue_delay <= noise / 2 + self.get_slice_time() || self.is_queue_foreign(ack))
+            {
                 let duration = (ack.time - delivery.start).min(3 * DELIVERY_TIME);
                 self.probing_round_count += duration.div_duration_f64(ack.base_round_trip.max(MIN_ROUND_TRIP));
             }

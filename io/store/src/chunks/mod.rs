@@ -11,6 +11,7 @@ mod pack_files;
 mod packs;
 mod protection;
 mod retention;
+mod upload_protections;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -37,6 +38,7 @@ use self::pack_files::PackFiles;
 use self::packs::Packs;
 use self::packs::reclamation::Reclaimer;
 pub use self::protection::Protection;
+use self::upload_protections::UploadProtections;
 use crate::OpenError;
 use crate::byte_cache::ByteCache;
 
@@ -85,6 +87,7 @@ pub struct ChunkStore {
     cache_quota: u64,
     /// Selects the next overflow pack.
     overflow_count: AtomicU8,
+    upload_protections: UploadProtections,
 }
 
 impl ChunkStore {
@@ -198,6 +201,7 @@ impl ChunkStore {
             cache_entry_count: 0.into(),
             synced_cache_entry_count: 0.into(),
         });
+        let upload_protections = UploadProtections::load(&*packs.database, &packs.protection_counts);
         if packs.files.member_lists.is_some() {
             packs.compare_change_times();
         }
@@ -206,7 +210,7 @@ impl ChunkStore {
         } else if has_packs {
             packs.request_reclamation();
         }
-        Ok(Arc::new(Self { packs, cache_quota: options.cache_quota, overflow_count: 0.into() }))
+        Ok(Arc::new(Self { packs, cache_quota: options.cache_quota, overflow_count: 0.into(), upload_protections }))
     }
 
     /// Stores `object`, whose hash the caller has verified to be `id`, as an evictable cache entry. It does not sync,

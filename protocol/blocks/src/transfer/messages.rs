@@ -20,12 +20,10 @@ pub const MAX_REQUEST_ITEMS: usize = 1024;
 pub type UploadId = u64;
 /// Random identifier of one copy of a save's objects that leaves the writer's site in fragments.
 pub type ExportId = u64;
-/// The most fragments of an export. A relay needs the time of a few fragments to pass the last one on.
-pub const MAX_FRAGMENT_COUNT: usize = 32;
+/// The most fragments of an export or an object. The longest export has 133 on the slowest link.
+pub const MAX_FRAGMENT_COUNT: usize = 160;
 /// The most servers to which one passes a fragment, or that a receiver watches.
 pub const MAX_RELAY_COUNT: usize = 32;
-/// An export of up to this many fragments is as urgent as a request that carries its objects.
-const MAX_SHORT_FRAGMENT_COUNT: u8 = 8;
 
 macro_rules! define_request {
     ($request:ty, $method:ident, $reply:ty, $get_priority:expr) => {
@@ -43,11 +41,8 @@ macro_rules! define_request {
 
 define_request!(PingRequest, PING, PingReply, |_| Priority::Control);
 define_request!(ReceiptRequest, REQUEST_RECEIPT, ReceiptReply, |_| Priority::Interactive);
-define_request!(FragmentRequest, SEND_FRAGMENT, (), |request| match &request.push {
-    Some(push) if push.gateways.is_empty() => Priority::Bulk,
-    _ if request.count <= MAX_SHORT_FRAGMENT_COUNT => Priority::Interactive,
-    _ => Priority::LongInteractive,
-});
+define_request!(FragmentRequest, SEND_FRAGMENT, (), |request| request.priority);
+define_request!(RenewUploadRequest, RENEW_UPLOAD, (), |_| Priority::Control);
 define_request!(StoreDeltaRequest, STORE_DELTA, (), |_| Priority::Interactive);
 define_request!(ListDeltaRequest, LIST_DELTA, Option<Vec<ObjectId>>, |_| Priority::Interactive);
 define_request!(FetchRequest, FETCH_OBJECTS, Vec<Bytes>, |request| request.priority);
@@ -69,18 +64,29 @@ pub struct PingReply {
     pub has_impaired_disk: bool,
 }
 
+/// Where a fragment belongs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FragmentPosition {
+    /// The same for all fragments of one export, or of one attempt to send an object.
+    pub id: ExportId,
+    pub index: u8,
+    pub count: u8,
+}
+
 /// Stores one object of a streamed upload, and passes it along its replication chain.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct StoreRequest {
     pub upload_id: UploadId,
     /// The holders after the receiver.
     pub chain: Vec<PeerId>,
-    pub object: Bytes,
+    /// `Some` if `bytes` are only a fragment of the object.
+    pub position: Option<FragmentPosition>,
+    pub bytes: Bytes,
 }
 
 impl Request for StoreRequest {
     const METHOD: Method = Method::STORE_OBJECT;
-    type Reply = Vec<StoreFailure>;
+    type Reply = StoreReply;
 
     fn get_priority(&self) -> Priority {
         Priority::Bulk
@@ -91,12 +97,38 @@ impl Request for StoreRequest {
     }
 }
 
+/// What the servers of a replication chain did with a [`StoreRequest`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoreReply {
+    /// Whether one of them has the whole object now.
+    pub is_stored: bool,
+    pub failures: Vec<StoreFailure>,
+}
+
+impl FromIterator<Self> for StoreReply {
+    fn from_iter<I: IntoIterator<Item = Self>>(replies: I) -> Self {
+        replies.into_iter().fold(Self::default(), |mut sum, reply| {
+            sum.is_stored |= reply.is_stored;
+            sum.failures.extend(reply.failures);
+            sum
+        })
+    }
+}
+
 /// A server of a replication chain that did not store the object.
 #[derive(Serialize, Deserialize)]
 pub struct StoreFailure {
     pub peer: PeerId,
     /// `None` if the server did not answer.
     pub error: Option<StorageError>,
+}
+
+/// Tells a server that an upload of which it may have objects is still running, or has its receipts.
+#[derive(Serialize, Deserialize)]
+pub struct RenewUploadRequest {
+    pub upload_id: UploadId,
+    /// Whether replica references cover the objects now, so that their protection ends.
+    pub is_complete: bool,
 }
 
 /// Asks a server to sync its share of a tree and to sign a receipt.
@@ -126,9 +158,8 @@ pub struct AwaitedExport {
 /// One part of the encoded list of a save's new objects.
 #[derive(Serialize, Deserialize)]
 pub struct FragmentRequest {
-    pub export_id: ExportId,
-    pub index: u8,
-    pub count: u8,
+    pub position: FragmentPosition,
+    pub priority: Priority,
     /// The servers to which the receiver relays the fragment.
     pub receivers: Vec<PeerId>,
     pub push: Option<FragmentPush>,

@@ -19,7 +19,9 @@ mod policy;
 mod progress;
 mod push;
 mod tree_walk;
+mod uplink_queue;
 mod upload;
+mod upload_progress;
 
 use std::sync::Arc;
 
@@ -43,15 +45,18 @@ pub use self::holder::{ReplicaReference, Sweep, VoteHolder};
 pub use self::memory_budget::{MemoryBudget, MemoryReservation, MemoryShare};
 use self::messages::{PingReply, PingRequest};
 use self::metrics::TrafficCounter;
-use self::monitor::{ActivityTable, Tolerance};
+use self::monitor::{ActivityTable, ContentCall, Tolerance};
+pub use self::policy::MAX_SHORT_BYTES;
 pub(crate) use self::policy::placement::Assignment;
 pub use self::policy::placement::Placement;
 use self::policy::placement::Planner;
 use self::progress::OpenRequests;
 use self::push::{PushBudget, PushSubscriptions, RecentTrees};
 pub use self::tree_walk::TreeWalk;
+use self::uplink_queue::UplinkQueue;
 use self::upload::RecentReceipts;
 pub use self::upload::{Upload, UploadAttempt, UploadOptions};
+pub use self::upload_progress::UploadProgress;
 
 /// Stores, serves and fetches encrypted content. Every peer runs one.
 pub struct BlockService {
@@ -70,6 +75,8 @@ pub struct BlockService {
     pub(crate) push_budget: Mutex<PushBudget>,
     pub(crate) recent_trees: RecentTrees,
     recent_receipts: RecentReceipts,
+    uplink_queue: UplinkQueue,
+    last_content_call: Mutex<ContentCall>,
     roster: Arc<RosterStore>,
     sent_bytes: TrafficCounter,
     received_bytes: TrafficCounter,
@@ -101,6 +108,8 @@ impl BlockService {
             push_budget: Mutex::default(),
             recent_trees: RecentTrees::default(),
             recent_receipts: RecentReceipts::default(),
+            uplink_queue: UplinkQueue::default(),
+            last_content_call: Mutex::default(),
             sent_bytes: TrafficCounter::default(),
             received_bytes: TrafficCounter::default(),
             late_receipts: Counter::default(),
@@ -109,6 +118,7 @@ impl BlockService {
             PingReply { has_impaired_disk: block_service.store.is_impaired() }
         });
         environment.serve(&block_service, Self::handle_store);
+        environment.serve(&block_service, Self::handle_renewal);
         environment.serve(&block_service, Self::handle_receipt);
         environment.serve(&block_service, Self::handle_fragment);
         environment.serve(&block_service, Self::handle_store_delta);
@@ -122,6 +132,7 @@ impl BlockService {
         environment.serve(&block_service, Self::handle_progress);
         environment.serve(&block_service, Self::handle_recent_tree);
         environment.serve_encoded(&block_service, Self::handle_fetch);
+        block_service.resume_incoming_uploads();
         block_service
     }
 

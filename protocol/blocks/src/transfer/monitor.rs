@@ -24,6 +24,20 @@ const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(3);
 /// A peer whose replies raise the ping timeout of [`Tolerance::High`] by this much is overloaded.
 const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Bounds the wait for a stuck holder. Content leaves in order, so it counts from the reply to the previous request.
+const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the wait of one request with content behind all earlier ones.
+const MAX_CONTENT_TIME: Duration = Duration::from_secs(3600);
+/// A request with fewer bytes may have overtaken earlier ones. So may one with a sixteenth of a small chunk size.
+const MIN_ORDERED_BYTES: usize = 16 << 10;
+
+/// When a request with content was sent, and when it was answered.
+#[derive(Clone, Copy, Default)]
+pub struct ContentCall {
+    sent_at: MonotonicTime,
+    answered_at: MonotonicTime,
+}
+
 /// How long a peer may be silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tolerance {
@@ -199,6 +213,45 @@ impl BlockService {
     ) -> Result<R::Reply, TransportError> {
         let failure = self.wait_until_unresponsive(peer, Tolerance::High);
         wait_for_reply(peer, self.call_peer(peer, request, timeout), failure).await
+    }
+
+    /// Sends `request` with `length` bytes of content, and waits for as long as `peer` answers pings and earlier content
+    /// arrives. A reply shows the latter if `is_progress` holds.
+    pub(crate) async fn call_with_content<R: Request>(
+        &self,
+        peer: PeerId,
+        request: R,
+        length: usize,
+        is_progress: fn(&R::Reply) -> bool,
+    ) -> Result<R::Reply, TransportError> {
+        // During an outage, each retry would otherwise queue the whole window again.
+        if self.is_suspect(peer, Tolerance::High) {
+            self.call_while_responsive(peer, PingRequest, CONTENT_TIMEOUT).await?;
+        }
+        let (environment, sent_at) = (&self.environment, self.environment.get_time());
+        let _transit = self.memory_budget.upload_progress.track_transit();
+        let stall = async {
+            let mut remaining = CONTENT_TIMEOUT;
+            while !remaining.is_zero() {
+                environment.sleep(remaining).await;
+                let predecessor = Some(*self.last_content_call.lock()).filter(|call| call.sent_at <= sent_at);
+                remaining = predecessor
+                    .map_or(Duration::ZERO, |call| environment.get_remaining_time(call.answered_at + CONTENT_TIMEOUT));
+            }
+        };
+        let reply = wait_for_reply(peer, self.call_while_responsive(peer, request, MAX_CONTENT_TIME), stall).await?;
+        if length >= MIN_ORDERED_BYTES.min(self.get_topology().roster.chunk_size as usize / 16) && is_progress(&reply) {
+            *self.last_content_call.lock() = ContentCall { sent_at, answered_at: environment.get_time() };
+        }
+        Ok(reply)
+    }
+
+    /// Pings `peer`, and returns whether it has answered anything within the timeout of [`Tolerance::High`].
+    pub(crate) async fn probe_peer(&self, peer: PeerId) -> bool {
+        let (since, timeout) = (self.environment.get_time(), self.compute_ping_timeout(peer, Tolerance::High));
+        self.activity.send_ping(&self.environment, peer, since.saturating_sub(MAX_PING_INTERVAL));
+        self.environment.sleep(timeout).await;
+        self.activity.get_activity(peer).last_reply_at > Some(since)
     }
 
     /// Returns the measured round-trip time to `peer`, or else an estimate.

@@ -72,6 +72,8 @@ pub struct Cluster {
     pub simulation: Simulation,
     pub liveness: Arc<ManualLiveness>,
     pub genesis: Genesis,
+    /// That of the peers that start from now on.
+    pub cache_quota: u64,
     peers_per_site: usize,
     directory: TempDir,
 }
@@ -102,6 +104,7 @@ impl Cluster {
             simulation: Simulation::new(1),
             liveness: Arc::default(),
             genesis: testing::create_test_genesis(&spec),
+            cache_quota: 1 << 30,
             peers_per_site,
             directory: TempDir::new().unwrap(),
         };
@@ -166,7 +169,7 @@ impl Cluster {
         environment.transport = Arc::new(LimitedTransport::new(environment.transport));
         self.liveness.boot_ids.lock().insert(peer, environment.boot_id);
         let roster = RosterStore::start(environment.clone(), &self.genesis, testing::derive_grant_seed(peer)).unwrap();
-        let options = ChunkStoreOptions { cache_quota: 1 << 30, memory_cache_bytes: 0 };
+        let options = ChunkStoreOptions { cache_quota: self.cache_quota, memory_cache_bytes: 0 };
         let store = ChunkStore::open_synchronous(&directory, environment.database.clone(), options).unwrap();
         let block_service = BlockService::start(environment.clone(), roster, store.clone(), self.liveness.clone());
         TestPeer { environment, block_service, store, directory }

@@ -107,11 +107,11 @@ fn only_the_fragments_of_a_paused_relay_are_sent_again() {
 fn long_export_is_not_repeated_because_holders_answer_each_other_late() {
     let cluster = start_cluster();
     set_site_uplink(&cluster, 0, 150_000, false);
-    let mut queueing_delay = Duration::ZERO;
+    let (world, mut idle_time) = (cluster.simulation.get_world(), Duration::ZERO);
     cluster.simulation.set_message_filter(move |message| match message.method {
         Method::SEND_FRAGMENT if message.source == WRITER => {
-            queueing_delay += Duration::from_millis(900);
-            Verdict::Delay(queueing_delay)
+            idle_time = idle_time.max(world.get_time()) + Duration::from_millis(900);
+            Verdict::Delay(idle_time - world.get_time())
         }
         Method::PING if message.source != WRITER && message.destination != WRITER => {
             Verdict::Delay(WAN_ROUND_TRIP * 10)

@@ -243,6 +243,45 @@ fn holders_that_fail_during_an_upload_are_replaced_or_topped_up() {
     }
 }
 
+/// Restarts every peer but `writer` without a cache, and has all evict what they may.
+fn restart_without_caches(cluster: &mut Cluster, writer: PeerId) {
+    cluster.cache_quota = 0;
+    for peer in (0..cluster.peers.len() as u32).map(PeerId).filter(|&peer| peer != writer) {
+        cluster.run(cluster.get_peer(peer).store.sync_cache_index()).unwrap();
+        cluster.restart_peer(peer);
+    }
+}
+
+fn count_cached_bytes(cluster: &Cluster) -> usize {
+    cluster.peers.iter().for_each(|peer| cluster.run(peer.store.reclaim_space()));
+    cluster.peers.iter().map(|peer| peer.store.get_usage().cached_bytes as usize).sum()
+}
+
+#[test]
+fn holders_keep_a_running_upload_across_restarts_and_release_an_abandoned_one() {
+    for is_abandoned in [false, true] {
+        let (mut cluster, writer) = (Cluster::start(3, 2, 1), PeerId(2));
+        cluster.cache_quota = 0;
+        cluster.restart_peer(writer);
+        let mut save = PendingSave::begin(cluster.get_peer(writer), None, LARGE_LENGTH);
+        cluster.run(save.add_bytes(LARGE_LENGTH)).unwrap();
+        cluster.run_for(TIMEOUT);
+        restart_without_caches(&mut cluster, writer);
+        cluster.run_for(Duration::from_secs(600));
+        assert!(count_cached_bytes(&cluster) >= 3 * LARGE_LENGTH);
+        if is_abandoned {
+            drop(save);
+            cluster.run_for(Duration::from_secs(130));
+            restart_without_caches(&mut cluster, writer);
+            assert!(count_cached_bytes(&cluster) < LARGE_LENGTH / 2);
+        } else {
+            cluster.assert_replicated(writer, &cluster.run(save.finish(cluster.get_peer(writer))).unwrap());
+            cluster.run_for(TIMEOUT);
+            assert!(cluster.peers.iter().all(|peer| peer.store.list_protected_uploads().is_empty()));
+        }
+    }
+}
+
 #[test]
 fn append_fails_if_the_chunks_of_its_base_are_lost() {
     let mut cluster = Cluster::start(2, 2, 1);

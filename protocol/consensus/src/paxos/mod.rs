@@ -38,7 +38,7 @@ pub use self::interface::{
     MAX_BATCHED_REQUESTS, MAX_VERSIONS_PER_READ, Step,
 };
 pub use self::messages::ReadOutcome;
-pub use self::proposer::{AdmissionError, Commit, Proposer, QueueWait, SavePermit};
+pub use self::proposer::{AdmissionError, Commit, Proposer, QueueWait, SaveAdmission};
 pub use self::reader::LogReader;
 pub(crate) use self::recovery::ReadinessSuspension;
 pub use self::recovery::Recovery;

@@ -124,6 +124,7 @@ declare_methods! {
     610 QUERY_PROGRESS: Members,
     615 FETCH_RECENT_TREE: Members,
     620 SEND_FRAGMENT: WritersAndServers,
+    621 RENEW_UPLOAD: WritersAndServers,
     630 STORE_DELTA: Writers,
     631 LIST_DELTA: Servers,
 

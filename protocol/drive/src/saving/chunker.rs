@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use futures::stream::Fuse;
 use futures::{StreamExt, TryStreamExt};
-use meshdrive_blocks::transfer::MemoryBudget;
+use meshdrive_blocks::transfer::{MemoryBudget, MemoryReservation};
 use meshdrive_core::encryption::TAG_LENGTH;
 use meshdrive_core::environment::Environment;
 use meshdrive_core::interface::{Body, DriveError, DriveResult, DriveStream, WriteMode};
@@ -49,6 +48,7 @@ pub(crate) struct Chunker {
 
 impl Chunker {
     /// Reads the first chunk, so that a small body has a known length and is complete before anything is committed.
+    /// If `budget` has no room for that at once, the chunk is left to [`Self::load_first_chunk`].
     pub async fn open(
         environment: Environment,
         body: Body,
@@ -71,6 +71,8 @@ impl Chunker {
                 part_lengths = VecDeque::new();
             }
         }
+        let memory =
+            budget.and_then(|budget| BodyMemory::new(&environment, budget, length, chunk_size as u64, timeout));
         let mut chunker = Self {
             environment,
             stream: stream.fuse(),
@@ -83,11 +85,21 @@ impl Chunker {
             remainder: Bytes::new(),
             first_chunk: None,
             hasher: None,
-            memory: budget.map(|budget| BodyMemory::new(budget, length, chunk_size as u64)),
+            memory,
         };
         chunker.check_limit(length.unwrap_or(0))?;
-        chunker.first_chunk = chunker.read_chunk().await?;
+        if chunker.memory.as_ref().is_none_or(BodyMemory::covers_first_chunk) {
+            chunker.load_first_chunk().await?;
+        }
         Ok(chunker)
+    }
+
+    /// Reads the first chunk, unless that has happened. The save must not wait for a shard again before its upload.
+    pub async fn load_first_chunk(&mut self) -> DriveResult<()> {
+        if self.received_length == 0 {
+            self.first_chunk = self.read_chunk().await?;
+        }
+        Ok(())
     }
 
     /// Returns the length of the body if it is known.
@@ -105,24 +117,9 @@ impl Chunker {
         self.first_chunk.as_deref().unwrap_or_default()
     }
 
-    /// Waits for `reply` from other peers. While `has_quorum` is false, it does not keep other saves from reading their bodies.
-    pub fn wait_for_quorum<T>(
-        &mut self,
-        has_quorum: impl Fn() -> bool,
-        reply: impl Future<Output = T>,
-    ) -> impl Future<Output = T> {
-        let reply = Box::pin(reply);
-        async move {
-            match &mut self.memory {
-                Some(memory) => memory.wait_for_quorum(&self.environment, has_quorum, reply).await,
-                None => reply.await,
-            }
-        }
-    }
-
-    /// Records that the whole body is with an upload that has its own share of the memory budget.
-    pub fn clear_buffered_bytes(&mut self) {
-        self.memory.iter_mut().for_each(BodyMemory::clear_buffered_bytes);
+    /// Returns the memory reservation of a body that has been read.
+    pub fn take_reservation(&mut self) -> Option<MemoryReservation> {
+        self.memory.take()?.into_reservation()
     }
 
     /// Hashes the body as it is read. Call it before the first [`Self::read_chunk`].
@@ -133,6 +130,7 @@ impl Chunker {
     /// Discards the rest of the body, and returns the digest of all of it if [`Self::start_digest`] was called.
     pub async fn finish_digest(&mut self) -> DriveResult<Option<BodyDigest>> {
         while self.read_chunk().await?.is_some() {}
+        self.memory = None;
         Ok(self.hasher.take().map(|hasher| BodyDigest { length: hasher.count(), hash: hasher.finalize().into() }))
     }
 
@@ -149,14 +147,16 @@ impl Chunker {
         let mut chunk = Vec::new();
         while chunk.len() < chunk_size && self.receive_bytes().await? {
             if chunk.is_empty() {
-                OptionFuture::from(self.memory.as_mut().map(BodyMemory::begin_chunk)).await;
+                if let Some(memory) = &mut self.memory {
+                    memory.begin_chunk().await?;
+                }
                 chunk.reserve_exact(self.length.unwrap_or(u64::MAX).min(chunk_size as u64) as usize + TAG_LENGTH);
             }
             chunk.extend_from_slice(&self.remainder.split_to(self.remainder.len().min(chunk_size - chunk.len())));
         }
         // A slow client has lost its exclusive period meanwhile.
         if let Some(memory) = self.memory.as_mut().filter(|_| !chunk.is_empty()) {
-            memory.wait_for_exclusive_period().await;
+            memory.wait_for_reservation().await?;
         }
         if let Some(hasher) = &mut self.hasher {
             hasher.update(&chunk);
@@ -169,7 +169,7 @@ impl Chunker {
         while self.remainder.is_empty() {
             let input = wait_for_client(&self.environment, self.timeout, self.stream.try_next());
             let input = match &mut self.memory {
-                Some(memory) => memory.wait_for_input(&self.environment, input).await,
+                Some(memory) => memory.wait_for_input(input).await,
                 None => input.await,
             };
             let Some(bytes) = input? else {
@@ -204,7 +204,11 @@ mod tests {
     use meshdrive_core::interface::DEFAULT_TIMEOUT;
     use meshdrive_simenv::Simulation;
 
+    use parking_lot::Mutex;
+
     use super::*;
+
+    const CHUNK_BYTES: usize = 1 << 20;
 
     fn read_chunks(body: Body) -> DriveResult<Vec<Vec<u8>>> {
         let simulation = Simulation::new(1);
@@ -240,7 +244,6 @@ mod tests {
 
     #[test]
     fn stalled_and_long_bodies_that_exceed_the_memory_budget_keep_no_other_body_waiting() {
-        const CHUNK_BYTES: usize = 1 << 20;
         let simulation = Simulation::new(1);
         let (environment, budget) = (simulation.start_peer(PeerId(0)), Arc::<MemoryBudget>::default());
         let read_body = |stream: DriveStream<Bytes>| {
@@ -271,24 +274,49 @@ mod tests {
         simulation.block_on(read).unwrap();
     }
 
-    #[test]
-    fn waiting_saves_give_up_an_exhausted_share_only_without_a_quorum() {
-        const CHUNK_BYTES: usize = 1 << 20;
-        for has_quorum in [true, false] {
-            let simulation = Simulation::new(1);
-            let (environment, budget) = (simulation.start_peer(PeerId(0)), Arc::<MemoryBudget>::default());
-            for _ in 0..60 {
-                let (body, budget) = (Bytes::from(vec![0; CHUNK_BYTES]).into(), Some(budget.clone()));
-                let save_environment = environment.clone();
-                environment.spawn(async move {
-                    let opening =
-                        Chunker::open(save_environment, body, &WriteMode::Replace, CHUNK_BYTES, Duration::MAX, budget);
-                    opening.await.unwrap().wait_for_quorum(|| has_quorum, std::future::pending::<()>()).await;
-                });
-            }
-            simulation.run_for(DEFAULT_TIMEOUT);
-            assert_eq!(budget.short_bodies.is_exhausted(), has_quorum);
+    /// Opens 100 bodies of one chunk that each wait for `shard_wait` and then keep their memory. Returns their outcomes.
+    fn open_waiting_bodies(
+        simulation: &Simulation,
+        budget: &Arc<MemoryBudget>,
+        shard_wait: Duration,
+    ) -> Arc<Mutex<Vec<DriveResult<Chunker>>>> {
+        let (environment, outcomes) = (simulation.start_peer(PeerId(0)), Arc::<Mutex<Vec<_>>>::default());
+        for _ in 0..100 {
+            let (body, budget) = (Bytes::from(vec![0; CHUNK_BYTES]).into(), Some(budget.clone()));
+            let (clock, outcomes) = (environment.clone(), outcomes.clone());
+            environment.spawn(async move {
+                let opening =
+                    Chunker::open(clock.clone(), body, &WriteMode::Replace, CHUNK_BYTES, DEFAULT_TIMEOUT, budget);
+                let mut chunker = opening.await.unwrap();
+                clock.sleep(shard_wait).await;
+                let outcome = chunker.load_first_chunk().await.map(|()| chunker);
+                outcomes.lock().push(outcome);
+            });
         }
+        outcomes
+    }
+
+    #[test]
+    fn saves_that_wait_for_a_shard_hold_no_share_for_which_others_wait() {
+        let (simulation, budget) = (Simulation::new(1), Arc::default());
+        open_waiting_bodies(&simulation, &budget, 2 * DEFAULT_TIMEOUT);
+        simulation.run_for(DEFAULT_TIMEOUT);
+        assert!(budget.first_chunks.is_exhausted());
+        assert!(budget.short_bodies.try_reserve_bytes(u64::MAX).is_some());
+    }
+
+    #[test]
+    fn wait_for_memory_ends_one_timeout_after_the_last_progress_of_any_upload() {
+        let (simulation, budget) = (Simulation::new(1), Arc::default());
+        let outcomes = open_waiting_bodies(&simulation, &budget, Duration::ZERO);
+        let count_failures = || outcomes.lock().iter().filter(|outcome| outcome.is_err()).count();
+        for _ in 0..5 {
+            simulation.run_for(DEFAULT_TIMEOUT * 9 / 10);
+            budget.upload_progress.record_progress(simulation.get_time());
+        }
+        assert_eq!(count_failures(), 0);
+        simulation.run_for(DEFAULT_TIMEOUT * 11 / 10);
+        assert!(outcomes.lock().len() == 100 && count_failures() > 0);
     }
 
     #[test]

@@ -13,15 +13,13 @@ mod staged_content;
 mod uploader;
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
-use meshdrive_consensus::paxos::Consensus;
+use meshdrive_consensus::paxos::{AdmissionError, Consensus, SaveAdmission};
 use meshdrive_core::environment::{Environment, MonotonicTime};
-use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
-use meshdrive_core::interface::{Body, Consistency, DriveError, DriveResult, FileReader, VersionInfo, WriteMode};
+use meshdrive_core::ids::{FileKey, PeerId};
+use meshdrive_core::interface::{Body, Consistency, DriveError, DriveResult, FileReader, WriteMode};
 use meshdrive_core::liveness::Liveness;
 use meshdrive_core::path::DrivePath;
 use meshdrive_metadata::gossip::{ReadPolicy, Visibility};
@@ -44,7 +42,6 @@ const MAX_CONCURRENT_SAVES: usize = 1024;
 const MAX_PREFETCHED_BYTES: u64 = 64 << 20;
 /// A file that was saved this recently is likely to have other writers.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(5);
-const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Saves files for this peer's clients, and commits the appends that other peers forward.
 pub struct FileSaver {
@@ -122,35 +119,13 @@ impl FileSaver {
         Ok((file_key, Body { stream: read_range(&reader, 0..length, timeout).await?, length: Some(length) }))
     }
 
-    /// Runs `save` of `file_key` with a permit of the save window. It gives that up if its shard has no live quorum,
-    /// because it then costs the servers nothing, and would block the saves to other shards.
-    async fn run_in_window(
-        &self,
-        file_key: FileKey,
-        timeout: Duration,
-        save: impl Future<Output = DriveResult<VersionInfo>> + Unpin,
-    ) -> DriveResult<VersionInfo> {
-        let permit = self.consensus.proposer.admit_save(timeout).await;
-        let permit = permit.map_err(|error| DriveError::Overloaded(error.to_string()))?;
-        let quorum_loss = async {
-            while self.has_live_quorum(file_key.directory) {
-                self.environment.sleep(QUORUM_CHECK_INTERVAL).await;
-            }
-        };
-        match select(save, pin!(quorum_loss)).await {
-            Either::Left((result, _)) => result.inspect(|_| permit.record_success()),
-            Either::Right(((), save)) => {
-                drop(permit);
-                save.await
-            }
-        }
-    }
-
-    /// Returns whether a quorum of the shard of `directory` is live.
-    fn has_live_quorum(&self, directory: DirectoryId) -> bool {
-        let roster = self.roster.get_roster();
-        let shard = roster.get_shard(roster.get_directory_shard(directory));
-        shard.is_none_or(|shard| shard.get_acceptor_set().has_quorum(|server| self.liveness.is_live(server)))
+    /// Waits until the window of saves admits one to `file_key`.
+    async fn admit_save(&self, file_key: FileKey, timeout: Duration) -> DriveResult<SaveAdmission<'_>> {
+        let shard = self.roster.get_roster().get_directory_shard(file_key.directory);
+        self.consensus.proposer.admit_save(shard, timeout).await.map_err(|error| match error {
+            AdmissionError::SilentShard(..) => DriveError::Unavailable(error.to_string()),
+            AdmissionError::Overload | AdmissionError::Timeout(_) => DriveError::Overloaded(error.to_string()),
+        })
     }
 
     async fn acquire_permit(&self, timeout: Duration) -> DriveResult<SemaphorePermit<'_>> {

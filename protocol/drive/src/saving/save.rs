@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 use meshdrive_blocks::transfer::UploadOptions;
-use meshdrive_consensus::paxos::QueueWait;
-use meshdrive_core::ids::{DirectoryId, FileKey, PeerId};
+use meshdrive_consensus::paxos::{QueueWait, SaveAdmission};
+use meshdrive_core::ids::{FileKey, PeerId};
 use meshdrive_core::interface::{Attributes, Body, DriveResult, VersionInfo, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use meshdrive_core::record::LogId;
@@ -63,12 +63,9 @@ impl FileSaver {
         let is_plain_append = mode == WriteMode::Append
             && (&options.base_etag, options.lease_epoch, &options.attributes) == (&None, None, &Attributes::default());
         let is_large = chunker.get_length().is_none_or(|length| length > EARLY_CHECK_BYTES);
-        // The resolution of each path begins in the root directory.
-        let has_root_quorum = || self.has_live_quorum(DirectoryId::ROOT);
-        let resolution = self.namespace.begin_early_write(path, base_rule, options);
-        let mut write = chunker.wait_for_quorum(has_root_quorum, resolution).await?;
+        let mut write = self.namespace.begin_early_write(path, base_rule, options).await?;
         if is_large {
-            chunker.wait_for_quorum(has_root_quorum, write.wait_for_directories()).await?;
+            write.wait_for_directories().await?;
         }
         if write.is_saved() {
             declare_body(&mut write, &mode, &mut chunker).await?;
@@ -82,14 +79,14 @@ impl FileSaver {
             && !write.has_proposed_parent()
         {
             write.set_body(&mode, BodyDigest::compute(body));
-            let directory = write.get_file_key().directory;
-            let append = self.append_across_moves(write, Bytes::copy_from_slice(body));
-            return chunker.wait_for_quorum(|| self.has_live_quorum(directory), append).await;
+            return self.append_across_moves(write, Bytes::copy_from_slice(body)).await;
         }
         // A large save is paced by its upload, and would hold a permit for too long.
-        let (needs_permit, file_key) = (chunker.peek_whole_body().is_some(), write.get_file_key());
-        let save = Box::pin(self.upload_and_commit(write, mode, chunker, is_large));
-        if needs_permit { self.run_in_window(file_key, timeout, save).await } else { save.await }
+        if chunker.peek_whole_body().is_none() {
+            return Box::pin(self.upload_and_commit(write, mode, chunker, is_large, None)).await;
+        }
+        let admission = self.admit_save(write.get_file_key(), timeout).await?;
+        admission.run_save(Box::pin(self.upload_and_commit(write, mode, chunker, is_large, Some(&admission)))).await
     }
 
     async fn upload_and_commit(
@@ -98,33 +95,36 @@ impl FileSaver {
         mode: WriteMode,
         mut chunker: Chunker,
         is_large: bool,
+        admission: Option<&SaveAdmission<'_>>,
     ) -> DriveResult<VersionInfo> {
-        let (timeout, directory) = (write.get_timeout(), write.get_file_key().directory);
-        let has_quorum = || self.has_live_quorum(directory);
+        let timeout = write.get_timeout();
         let is_small = chunker.get_length().is_some_and(|length| length <= MAX_SPECULATIVE_BYTES);
         let assumed_head = write.assume_new_file().filter(|_| is_small);
         let needs_lookup = assumed_head.is_some();
         let mut head = match assumed_head {
             Some(head) => head,
-            None => chunker.wait_for_quorum(has_quorum, write.predict_head()).await,
+            None => write.predict_head().await,
         };
         if is_large && self.needs_early_check(&write, &head, &mode, &mut chunker).await {
-            if let Some(earlier_commit) = chunker.wait_for_quorum(has_quorum, write.check_early()).await? {
+            if let Some(earlier_commit) = write.check_early().await? {
                 declare_body(&mut write, &mode, &mut chunker).await?;
                 return write.acknowledge_commit(&earlier_commit).await;
             }
             head = write.predict_head().await;
         }
         let lookup = OptionFuture::from(needs_lookup.then(|| write.predict_head()));
-        let mut content = join(lookup, self.stage_content(&write, head, mode.clone(), &mut chunker, true)).await.1?;
+        let staging = async {
+            let mut content = self.begin_staging(&write, head, mode.clone(), &mut chunker, true).await?;
+            content.hold_until_delivered(chunker.take_reservation());
+            admission.filter(|_| content.is_paced()).into_iter().for_each(SaveAdmission::leave_window);
+            content.wait_for_upload().await?;
+            DriveResult::Ok(content)
+        };
+        let mut content = join(lookup, Box::pin(staging)).await.1?;
         declare_body(&mut write, &mode, &mut chunker).await?;
-        if content.is_within_budget() {
-            chunker.clear_buffered_bytes();
-        }
         loop {
             let file_key = write.get_file_key();
-            let commit = self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing);
-            match chunker.wait_for_quorum(|| self.has_live_quorum(file_key.directory), commit).await {
+            match Box::pin(self.commit_content(&write, &mut content, timeout, QueueWait::WhileProgressing)).await {
                 Ok(saved) => return Ok(saved),
                 // It fails unless another write may have taken the name of a missing directory.
                 Err(error) => write.relocate_after(error).await?,
@@ -181,6 +181,21 @@ impl FileSaver {
         chunker: &mut Chunker,
         may_commit_fast: bool,
     ) -> DriveResult<StagedContent> {
+        let content = self.begin_staging(write, head, mode, chunker, may_commit_fast).await?;
+        content.wait_for_upload().await?;
+        Ok(content)
+    }
+
+    /// Like [`Self::stage_content`], but the result may still wait for the uplink.
+    async fn begin_staging(
+        &self,
+        write: &PendingWrite<'_>,
+        head: PredictedHead,
+        mode: WriteMode,
+        chunker: &mut Chunker,
+        may_commit_fast: bool,
+    ) -> DriveResult<StagedContent> {
+        chunker.load_first_chunk().await?;
         let is_contended = self.is_saved_within(&head, CONTENTION_PERIOD);
         let reference = self.choose_reference(write, &head, &mode, chunker).await;
         let head_slot = head.record.map_or(0, |record| record.slot);
@@ -203,16 +218,12 @@ impl FileSaver {
         let resumption = is_long
             .then(|| Resumption::begin(&self.environment, &self.active_uploads, options.file_key, roster.key_version));
         let body = self.uploader.upload_body(options, chunker, reference, resumption.flatten()).await?;
-        let mut content = StagedContent::new(body, mode);
+        let mut content = StagedContent::new(body, mode, is_contended);
         let key_version = self.roster.get_roster().key_version;
         content.start_build(base.as_ref(), key_version, head_slot);
-        if content.has_voters() {
-            return Ok(content);
-        }
-        if write.is_unconditional() {
+        if !content.has_voters() && write.is_unconditional() {
             content.follow_proposals(self.namespace.clone(), key_version, head_slot);
         }
-        content.wait_for_upload(is_contended).await;
         Ok(content)
     }
 

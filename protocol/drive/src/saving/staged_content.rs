@@ -1,12 +1,14 @@
 //! Combines an uploaded body with the base version that the commit finds.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::future::{BoxFuture, Either, OptionFuture, Shared, select};
 use futures::{FutureExt, StreamExt, stream};
+use meshdrive_blocks::transfer::MemoryReservation;
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::content_tree::{Edit, Tree, apply_edits, replace_chunks};
 use meshdrive_core::environment::{Environment, MonotonicTime};
@@ -21,8 +23,6 @@ use crate::saving::resumption::Resumption;
 use crate::saving::uploader::{BodyObjects, ReencryptedTree, UploadedBody, collect_receipts};
 use crate::task::Task;
 
-/// A build that replaces an unfinished one sends the body again, so a prediction does that only up to this length.
-const MAX_RESENT_BYTES: u64 = 256 << 10;
 /// A shorter upload runs beside the Prepare.
 const MAX_UPLOAD_TIME_IN_EXCLUSIVE_PERIOD: Duration = Duration::from_millis(30);
 
@@ -39,6 +39,8 @@ pub(crate) struct StagedContent {
     /// The task of [`Self::follow_proposals`].
     follower: Option<Task<()>>,
     has_voters: bool,
+    /// Whether the file is likely to have other writers.
+    is_contended: bool,
 }
 
 struct BuildState {
@@ -67,7 +69,7 @@ struct Build {
 }
 
 impl StagedContent {
-    pub fn new(body: UploadedBody, mode: WriteMode) -> Self {
+    pub fn new(body: UploadedBody, mode: WriteMode, is_contended: bool) -> Self {
         let environment = body.uploader.block_service.get_environment().clone();
         let reference_version = body.reference.as_ref().map(|(reference, _)| reference.key_version);
         let resumed_version = body.resumption.as_ref().and_then(|resumption| resumption.earlier_key_version);
@@ -80,7 +82,7 @@ impl StagedContent {
             proposed_slot: 0,
             build: None,
         };
-        Self { environment, state: Arc::new(Mutex::new(state)), follower: None, has_voters: false }
+        Self { environment, state: Arc::new(Mutex::new(state)), follower: None, has_voters: false, is_contended }
     }
 
     /// Starts to build the content for these inputs in the background, unless a usable build exists.
@@ -100,8 +102,7 @@ impl StagedContent {
     /// So the round trip for the new receipts overlaps the predecessor's Accept instead of following it.
     pub fn follow_proposals(&mut self, namespace: Arc<Namespace>, key_version: KeyVersion, mut head_slot: Slot) {
         let (state, body) = (self.state.clone(), self.state.lock().body.clone());
-        let is_long = body.options.length.is_none_or(|length| length > MAX_RESENT_BYTES);
-        let first_build = self.state.lock().build.clone().filter(|_| is_long);
+        let first_build = self.state.lock().build.clone().filter(|_| body.upload.is_costly_to_repeat());
         self.follower = Some(Task::spawn(&self.environment, async move {
             OptionFuture::from(first_build.map(|build| build.result)).await;
             while let Some((slot, base)) = namespace.predict_next_head(body.options.file_key, head_slot).await {
@@ -115,19 +116,28 @@ impl StagedContent {
         }));
     }
 
-    /// Waits until the Prepare should leave. From the promise on, the commit holds the log's exclusive period and other
-    /// writers wait, so the upload must be nearly done by then. For a file with other writers, `is_contended`, it must
-    /// be done.
-    pub async fn wait_for_upload(&self, is_contended: bool) {
+    /// Waits until the commit should begin: its timers must not run while the content waits for the uplink.
+    ///
+    /// From the promise on, a classic commit holds the log's exclusive period and other writers wait, so its upload must
+    /// be nearly done by then. For a file with other writers, it must be done.
+    pub async fn wait_for_upload(&self) -> DriveResult<()> {
         let (body, build) = {
             let state = self.state.lock();
             (state.body.clone(), state.build.clone())
         };
-        let upload_time = body.upload.wait_for_stream().await;
-        if let Some(build) = build.filter(|_| upload_time > MAX_UPLOAD_TIME_IN_EXCLUSIVE_PERIOD) {
-            let timeout = if is_contended { Duration::MAX } else { upload_time };
+        body.upload.flush_stream().await.map_err(convert_content_error)?;
+        let Some(build) = build else { return Ok(()) };
+        let upload_time = select(pin!(body.upload.wait_for_departure()), build.result.clone())
+            .map(|either| match either {
+                Either::Left((upload_time, _)) => upload_time,
+                Either::Right(_) => Duration::ZERO,
+            })
+            .await;
+        if !self.has_voters && upload_time > MAX_UPLOAD_TIME_IN_EXCLUSIVE_PERIOD {
+            let timeout = if self.is_contended { Duration::MAX } else { upload_time };
             self.environment.run_with_timeout(timeout, build.result).await.ok();
         }
+        Ok(())
     }
 
     /// Returns whether the content for the predicted base goes to the voters of a fast commit.
@@ -135,9 +145,15 @@ impl StagedContent {
         self.has_voters
     }
 
-    /// Returns whether the upload has its own share of the memory budget.
-    pub(super) fn is_within_budget(&self) -> bool {
-        self.state.lock().body.upload.is_within_budget()
+    /// Returns whether the content waits for the uplink.
+    pub(super) fn is_paced(&self) -> bool {
+        self.state.lock().body.upload.is_paced()
+    }
+
+    /// Keeps `reservation` while the upload is running. One that begins only in the commit would keep it too long.
+    pub(super) fn hold_until_delivered(&mut self, reservation: Option<MemoryReservation>) {
+        let state = self.state.lock();
+        state.body.upload.hold_until_delivered(reservation.filter(|_| state.build.is_some()));
     }
 
     /// Returns the last slot for which a commit has asked for the content, or 0.
@@ -212,12 +228,16 @@ impl BuildState {
                 base.map(|base| base.entry.manifest.key_version).into_iter().chain(self.first_key_version);
             let needs_new_keys = earlier_versions.any(|earlier_version| earlier_version < key_version);
             let (sender, voter_content) = oneshot::channel();
+            // The new build then finds the objects at the holders, and does not send them again.
+            let running_build =
+                previous_build.as_ref().filter(|_| !needs_new_keys && self.body.upload.is_costly_to_repeat());
+            let previous_result = OptionFuture::from(running_build.map(|build| build.result.clone()));
             let reencrypted_tree = previous_build
                 .filter(|build| (build.inputs.0, build.inputs.1) == (inputs.0, key_version))
                 .map_or_else(Arc::default, |build| build.reencrypted_tree);
             let (body, mode) = (self.body.clone(), self.mode.clone());
             let build = build_content(body, mode, base.cloned(), needs_new_keys, reencrypted_tree.clone(), sender);
-            let clock = environment.clone();
+            let (build, clock) = (previous_result.then(|_| build), environment.clone());
             let task = Task::spawn(environment, build.map(move |result| (result, clock.get_time())));
             let stop_error = (Err(DriveError::Unavailable("this peer is stopping".to_owned())), MonotonicTime::MAX);
             let result = task.map(|result| result.unwrap_or(stop_error)).boxed().shared();
@@ -232,12 +252,14 @@ impl ContentBuilder for StagedContent {
         let LogState { key_version, head_slot, .. } = *state;
         self.state.lock().proposed_slot = head_slot + 1;
         if let Some(voters) = &state.fast_voters {
-            let voter_content = self.state.lock().get_build(base, key_version, head_slot).voter_content.clone();
+            let Build { voter_content, result, .. } = self.state.lock().get_build(base, key_version, head_slot).clone();
+            // The outcome of a proposal whose upload has failed would stay unknown.
+            let has_failed = result.peek().is_some_and(|(result, _)| result.is_err());
             let names_voters = |prepared: &PreparedContent| {
                 let holders = prepared.content.iter().flat_map(|content| &content.holders);
                 holders.filter(|holder| holder.boot_id == BootId::NULL).map(|holder| &holder.peer).eq(voters)
             };
-            if let Some(prepared) = voter_content.await.ok().filter(names_voters) {
+            if let Some(prepared) = voter_content.await.ok().filter(|prepared| !has_failed && names_voters(prepared)) {
                 self.state.lock().first_key_version.get_or_insert(key_version);
                 return Ok(prepared);
             }
@@ -299,6 +321,7 @@ async fn build_content(
         };
         let source = Arc::new(BodyObjects { body: body.clone(), other_objects });
         let tree = uploader.encrypt_again(tree, source, options.clone()).await?;
+        upload.release_memory();
         return tree.collect_receipts().await.inspect(|_| _ = reencrypted_tree.set(tree));
     }
     let reused_content = base.as_ref().and_then(|base| base.entry.content.as_ref());

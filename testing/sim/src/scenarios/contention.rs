@@ -86,8 +86,8 @@ fn saves_that_wait_for_a_shard_without_a_quorum_block_no_other_shard() {
 
 #[test]
 fn large_saves_that_wait_for_a_shard_without_a_quorum_do_not_exhaust_the_memory_budget() {
-    // These bodies are one chunk, sent whole, and streamed.
-    for (save_count, length) in [(50, 1 << 20), (20, 3 << 20), (14, 5 << 20)] {
+    // These bodies fill the window of saves, are one chunk, are sent whole, and are streamed.
+    for (save_count, length) in [(400, 1000), (150, 1 << 20), (50, 3 << 20), (30, 5 << 20)] {
         save_beside_stalled_saves(1 << 20, save_count, length);
     }
 }

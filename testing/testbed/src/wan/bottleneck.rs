@@ -54,7 +54,8 @@ impl Bottleneck {
 
     pub(crate) fn enqueue_packet(&mut self, arrival: Instant, byte_count: usize) -> Verdict {
         let start = self.busy_until.map_or(arrival, |busy_until| busy_until.max(arrival));
-        if start - arrival > self.max_queue_delay.max(Duration::from_secs_f64(MIN_QUEUE_BYTES * self.seconds_per_byte)) {
+        if start - arrival > self.max_queue_delay.max(Duration::from_secs_f64(MIN_QUEUE_BYTES * self.seconds_per_byte))
+        {
             return Verdict::Overflow;
         }
         let Some(rate_share) = self.schedule.compute_rate_share(start - self.start) else { return Verdict::Lose };

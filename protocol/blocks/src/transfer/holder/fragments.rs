@@ -1,4 +1,4 @@
-//! Relays the fragments of another site's export, and assembles them.
+//! Relays the fragments of another site's export. Assembles them, and those of a streamed object.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,14 +10,17 @@ use futures::FutureExt;
 use futures::future::{Either, pending, select, select_all};
 use hashlink::LruCache;
 use meshdrive_core::codec::decode_request;
-use meshdrive_core::environment::wait_until;
+use meshdrive_core::environment::{Priority, StorageError, wait_until};
 use meshdrive_core::ids::{ObjectId, PeerId};
+use meshdrive_store::Protection;
 use parking_lot::Mutex;
 
 use crate::transfer::BlockService;
-use crate::transfer::messages::{AwaitedExport, ExportId, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT};
+use crate::transfer::messages::{
+    AwaitedExport, ExportId, FragmentPosition, FragmentRequest, MAX_FRAGMENT_COUNT, MAX_RELAY_COUNT,
+};
 use crate::transfer::monitor::Tolerance;
-use crate::transfer::policy::MAX_INLINE_BYTES;
+use crate::transfer::policy::MAX_MESSAGE_BYTES;
 
 /// Above this many bytes of incomplete exports the oldest is dropped. Its holder then fetches the objects.
 const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
@@ -25,8 +28,10 @@ const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
 const MAX_EXPORT_COUNT: usize = 1024;
 /// The fragments of a push are dropped if it is incomplete after this time. Nobody sends the missing ones again.
 const PUSH_LIFETIME: Duration = Duration::from_secs(30);
-/// Twice the length of the longest export's fragments.
-const MAX_FRAGMENT_BYTES: usize = 2 * MAX_INLINE_BYTES / MAX_FRAGMENT_COUNT;
+/// The objects of an export cannot be evicted for this long, since the request for the receipt may follow them.
+const REQUEST_DELAY: Duration = Duration::from_secs(5);
+/// The fragments of one export or object together have at most this many bytes.
+const MAX_IMPORT_BYTES: usize = 8 * MAX_MESSAGE_BYTES;
 
 enum Import {
     Incomplete(Vec<Option<Bytes>>),
@@ -60,60 +65,102 @@ impl Default for Imports {
     }
 }
 
+impl Imports {
+    fn find_stored_ids(&self, id: ExportId) -> Option<Vec<ObjectId>> {
+        match self.table.lock().imports.peek(&id)? {
+            Import::Stored(ids) => Some(ids.clone()),
+            Import::Incomplete(_) | Import::Storing => None,
+        }
+    }
+}
+
 impl ImportTable {
     fn remove_import(&mut self, export_id: ExportId) {
         self.incomplete_bytes -= self.imports.remove(&export_id).map_or(0, |import| import.count_bytes());
     }
 
-    /// Adds the fragment of `request`. Returns all fragments if it was the last one missing.
-    fn add_fragment(&mut self, request: &FragmentRequest) -> Option<Vec<Bytes>> {
+    /// Adds a fragment. Returns all fragments if it was the last one missing.
+    fn add_fragment(&mut self, position: FragmentPosition, bytes: &Bytes) -> Option<Vec<Bytes>> {
         while self.incomplete_bytes > MAX_INCOMPLETE_BYTES || self.imports.len() > MAX_EXPORT_COUNT {
             self.incomplete_bytes -= self.imports.remove_lru()?.1.count_bytes();
         }
-        let create_import = || Import::Incomplete(vec![None; request.count.into()]);
-        let import = self.imports.entry(request.export_id).or_insert_with(create_import);
+        let create_import = || Import::Incomplete(vec![None; position.count.into()]);
+        let import = self.imports.entry(position.id).or_insert_with(create_import);
         let Import::Incomplete(fragments) = import else { return None };
-        *fragments.get_mut(usize::from(request.index)).filter(|slot| slot.is_none())? = Some(request.bytes.clone());
-        self.incomplete_bytes += request.bytes.len();
+        *fragments.get_mut(usize::from(position.index)).filter(|slot| slot.is_none())? = Some(bytes.clone());
+        self.incomplete_bytes += bytes.len();
         let fragments = fragments.iter().cloned().collect::<Option<_>>()?;
         self.incomplete_bytes -= std::mem::replace(import, Import::Storing).count_bytes();
         Some(fragments)
     }
 }
 
+fn is_bounded(position: FragmentPosition, bytes: &Bytes) -> bool {
+    let count = usize::from(position.count);
+    count <= MAX_FRAGMENT_COUNT && count * bytes.len() <= MAX_IMPORT_BYTES
+}
+
 impl BlockService {
     pub(crate) async fn handle_fragment(self: Arc<Self>, sender: PeerId, mut request: FragmentRequest) {
         let topology = self.get_topology();
-        let is_bounded = request.bytes.len() <= MAX_FRAGMENT_BYTES && usize::from(request.count) <= MAX_FRAGMENT_COUNT;
-        if !is_bounded || !topology.is_server(self.environment.peer_id) {
+        if !is_bounded(request.position, &request.bytes) || !topology.is_server(self.environment.peer_id) {
             return;
         }
         let receivers = std::mem::take(&mut request.receivers);
         let push = request.push.take_if(|push| !push.gateways.is_empty());
+        if request.push.is_none() {
+            // The transport drops bulk notifications behind a queue, and the holders need this one.
+            request.priority = request.priority.max(Priority::LongInteractive);
+        }
         self.send_fragment(receivers, &request);
-        let Imports { table, completions } = &self.holder.imports;
+        let (table, export_id) = (&self.holder.imports.table, request.position.id);
         if let Some(push) = push {
             self.push_fragment(push, &request);
         } else if request.push.is_some() {
             self.charge_pushed_fragment(&request);
-            if !table.lock().imports.contains_key(&request.export_id) {
-                let (block_service, export_id) = (self.clone(), request.export_id);
+            if !table.lock().imports.contains_key(&export_id) {
+                let block_service = self.clone();
                 let expiry = self.environment.sleep(PUSH_LIFETIME);
                 self.environment
                     .spawn(expiry.map(move |()| block_service.holder.imports.table.lock().remove_import(export_id)));
             }
         }
-        let Some(fragments) = table.lock().add_fragment(&request) else { return };
+        let Some(fragments) = table.lock().add_fragment(request.position, &request.bytes) else { return };
         // After an error the holder fetches the objects for its receipt, and reports what fails then.
         let objects = decode_request(&fragments.concat()).unwrap_or_default();
         if let Some(push) = request.push {
             return self.accept_push(sender, push.plan, objects).await;
         }
-        let ids = self.receive_objects(sender, objects, None).await.unwrap_or_default();
-        if let Some(import @ Import::Storing) = table.lock().imports.peek_mut(&request.export_id) {
+        let protection = self.store.protect([]);
+        let ids = self.receive_objects(sender, objects, Some(&protection)).await.unwrap_or_default();
+        self.environment.spawn(self.environment.sleep(REQUEST_DELAY).map(move |()| drop(protection)));
+        self.finish_import(export_id, ids);
+    }
+
+    /// Adds a fragment of a streamed object, and stores the object if it is complete. Returns its ID once it is stored.
+    pub(super) async fn receive_object_fragment(
+        &self,
+        sender: PeerId,
+        position: FragmentPosition,
+        bytes: &Bytes,
+        protection: Option<&Protection>,
+    ) -> Result<Vec<ObjectId>, StorageError> {
+        let table = &self.holder.imports.table;
+        let fragments = is_bounded(position, bytes).then(|| table.lock().add_fragment(position, bytes));
+        let Some(fragments) = fragments.flatten() else {
+            // The transport may repeat a request, and discard the first reply.
+            return Ok(self.holder.imports.find_stored_ids(position.id).unwrap_or_default());
+        };
+        let result = self.receive_objects(sender, vec![fragments.concat().into()], protection).await;
+        self.finish_import(position.id, result.clone().unwrap_or_default());
+        result
+    }
+
+    fn finish_import(&self, id: ExportId, ids: Vec<ObjectId>) {
+        if let Some(import @ Import::Storing) = self.holder.imports.table.lock().imports.peek_mut(&id) {
             *import = Import::Stored(ids);
         }
-        completions.notify(usize::MAX);
+        self.holder.imports.completions.notify(usize::MAX);
     }
 
     pub(crate) fn send_fragment(&self, mut receivers: Vec<PeerId>, request: &FragmentRequest) {
@@ -128,11 +175,8 @@ impl BlockService {
 
     /// Waits until the objects of `export` are stored, and returns their IDs. Fails with a relay that is unresponsive.
     pub(super) async fn wait_for_import(&self, export: &AwaitedExport) -> Result<Vec<ObjectId>, PeerId> {
-        let Imports { table, completions } = &self.holder.imports;
-        let import = wait_until(completions, || match table.lock().imports.peek(&export.id)? {
-            Import::Stored(ids) => Some(ids.clone()),
-            Import::Incomplete(_) | Import::Storing => None,
-        });
+        let imports = &self.holder.imports;
+        let import = wait_until(&imports.completions, || imports.find_stored_ids(export.id));
         let topology = self.get_topology();
         // At a slow site, a late answer is more often caused by its own link.
         let tolerance = if topology.is_well_connected(topology.local_peer) { Tolerance::Low } else { Tolerance::High };

@@ -4,12 +4,14 @@ mod acquire;
 mod chain;
 mod deltas;
 mod fragments;
+mod incoming_uploads;
 mod receipts;
 mod references;
 mod retention;
 mod sweep;
 mod votes;
 
+pub use incoming_uploads::RENEWAL_INTERVAL;
 use meshdrive_core::disk_mutex::DiskMutex;
 use parking_lot::Mutex;
 pub use references::ReplicaReference;
@@ -22,8 +24,7 @@ pub struct HolderState {
     reference_tracker: DiskMutex<references::ReferenceTracker>,
     /// Held by a sweep, and by the release of a replica reference.
     sweep_lock: tokio::sync::Mutex<()>,
-    last_sent_chunk: Mutex<chain::SentChunk>,
-    uploads: Mutex<chain::IncomingUploads>,
+    uploads: Mutex<incoming_uploads::IncomingUploads>,
     pending_receipts: Mutex<receipts::PendingReceipts>,
     arrivals: votes::Arrivals,
     imports: fragments::Imports,

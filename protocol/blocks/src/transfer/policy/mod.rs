@@ -9,6 +9,8 @@ mod tests;
 pub mod tracker;
 pub mod window;
 
+/// The most bytes of a *short* save. It overtakes longer ones, and needs no memory reservation.
+pub const MAX_SHORT_BYTES: usize = 128 << 10;
 /// The most object bytes in one message: 1 MiB of content, with its authentication tags and index pages.
 pub const MAX_MESSAGE_BYTES: usize = (1 << 20) + (1 << 17);
 

@@ -82,6 +82,7 @@ impl SourceSelector<'_> {
         holders.extend(origin.placement.delta_holders.iter().filter(is_other));
         holders.extend(origin.writer);
         holders.retain(|&peer| peer != topology.local_peer);
+        let get_site = |peer| topology.roster.get_peer(peer).map(|peer| peer.site);
         holders.sort_by_cached_key(|&peer| {
             let is_writer = Some(peer) == origin.writer;
             let health = if is_writer { Health::Responsive } else { get_health(peer) };
@@ -93,7 +94,18 @@ impl SourceSelector<'_> {
                 Pattern::Tree => Some(compute_rendezvous_weight(&topology.local_site, &peer)),
                 Pattern::Forest => origin.root.map(|_| compute_rendezvous_weight(&(topology.local_site, id), &peer)),
             };
-            (health, is_writer, !tree_holders.contains(&peer), !has_stripe(peer), distance, slowness, spread)
+            // The upload has already sent a copy over that uplink, and may still be filling it.
+            let is_behind_writer = !topology.is_local(peer) && origin.writer.map(get_site) == Some(get_site(peer));
+            (
+                health,
+                is_writer,
+                is_behind_writer,
+                !tree_holders.contains(&peer),
+                !has_stripe(peer),
+                distance,
+                slowness,
+                spread,
+            )
         });
         holders
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshdrive_core::content::TreeRoot;
 use meshdrive_core::content_tree::ContentError;
+use meshdrive_core::environment::Priority;
 use meshdrive_core::ids::{ObjectId, PeerId};
 
 pub use self::budget::PushBudget;
@@ -86,20 +87,23 @@ impl BlockService {
     /// Sends `fragment`, which this server relays, to one of the gateways of `push`, which passes it to the others.
     /// The gateways take turns, so each sends about one copy, and all have the objects one hop after the holders.
     pub(crate) fn push_fragment(&self, push: FragmentPush, fragment: &FragmentRequest) {
-        let FragmentRequest { export_id, index, count, ref bytes, .. } = *fragment;
+        let FragmentRequest { position, ref bytes, .. } = *fragment;
         let FragmentPush { gateways: mut receivers, plan } = push;
-        if self.has_push_capacity(bytes.len() * usize::from(count))
+        if self.has_push_capacity(bytes.len() * usize::from(position.count))
             && !self.push_budget.lock().is_exhausted(self.environment.get_time())
         {
-            let gateway = receivers.swap_remove(usize::from(index) % receivers.len());
+            let gateway = receivers.swap_remove(usize::from(position.index) % receivers.len());
             let (push, bytes) = (Some(FragmentPush { gateways: Vec::new(), plan }), bytes.clone());
-            self.send_fragment(vec![gateway], &FragmentRequest { export_id, index, count, receivers, push, bytes });
+            self.send_fragment(
+                vec![gateway],
+                &FragmentRequest { position, priority: Priority::Bulk, receivers, push, bytes },
+            );
         }
     }
 
     /// Charges each fragment by itself, so that the budget also covers pushes that stay incomplete.
     pub(crate) fn charge_pushed_fragment(&self, fragment: &FragmentRequest) {
-        self.charge_push_budget(fragment.bytes.len(), 1.0 / f64::from(fragment.count.max(1)));
+        self.charge_push_budget(fragment.bytes.len(), 1.0 / f64::from(fragment.position.count.max(1)));
     }
 
     fn has_push_capacity(&self, length: usize) -> bool {

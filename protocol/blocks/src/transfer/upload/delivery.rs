@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshdrive_core::content::TreeRoot;
-use meshdrive_core::environment::UplinkState;
+use meshdrive_core::environment::{Priority, UplinkState};
 use meshdrive_core::ids::{ObjectId, PeerId};
 use meshdrive_core::topology::Health;
 
-use super::export::Export;
+use super::export::{Export, FragmentState};
+use super::schedule::{MIN_WAN_ROUND_TRIP_TIME, Schedule};
 use super::{Upload, UploadOptions};
-use crate::transfer::messages::{
-    AwaitedExport, ExportId, FragmentPush, FragmentRequest, MAX_RELAY_COUNT, PushPlan, ReceiptRequest,
-};
+use crate::transfer::messages::{AwaitedExport, FragmentPush, MAX_RELAY_COUNT, PushPlan, ReceiptRequest};
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::MAX_MESSAGE_BYTES;
@@ -23,8 +22,6 @@ use crate::transfer::policy::broadcast::{BroadcastPlan, PushEdge, select_subtree
 use crate::transfer::policy::placement::{Assignment, Placement, is_in_share};
 use crate::transfer::policy::sources::Origin;
 
-/// Between sites that are closer than this, a push to all of them costs more than the round trip that it saves.
-const MIN_PUSH_ROUND_TRIP_TIME: Duration = Duration::from_millis(5);
 /// Three more copies that each take this long cost as much time as the extra hop of an export.
 const MAX_DIRECT_COPY_TIME: Duration = Duration::from_millis(10);
 /// The same at a slow site, whose bytes may be metered.
@@ -57,7 +54,10 @@ pub struct Delivery<'a> {
     /// Every server that may have some of the tree's objects.
     sources: Placement,
     uplink: UplinkState,
-    export: Option<Export>,
+    pub schedule: Schedule,
+    pub export: Option<Export>,
+    /// The planned push, until the first requests have taken it along.
+    edges: Option<Vec<PushEdge>>,
     completes_tree: bool,
 }
 
@@ -80,7 +80,9 @@ impl<'a> Delivery<'a> {
             objects,
             sources,
             uplink: upload.block_service.get_uplink_state(),
+            schedule: upload.get_schedule(),
             export: None,
+            edges: None,
             completes_tree,
         }
     }
@@ -100,8 +102,9 @@ impl<'a> Delivery<'a> {
         let (topology, length) = (self.upload.block_service.get_topology(), self.get_length());
         let is_well_connected = topology.is_well_connected(topology.local_peer);
         let max_time = if is_well_connected { MAX_DIRECT_COPY_TIME } else { MAX_SLOW_DIRECT_COPY_TIME };
-        length <= MAX_NEGLIGIBLE_BYTES
-            || (!self.uplink.is_busy && self.uplink.compute_transfer_time(length) <= max_time)
+        let has_capacity =
+            !self.schedule.is_import && !self.uplink.is_busy && self.uplink.compute_transfer_time(length) <= max_time;
+        has_capacity || (length <= MAX_NEGLIGIBLE_BYTES && !self.schedule.queue.is_backlogged)
     }
 
     /// Records that the server of `assignment` has its share.
@@ -114,12 +117,6 @@ impl<'a> Delivery<'a> {
         if self.export.take_if(|export| export.receivers.contains(&peer)).is_some() {
             log.exported_ids.extend(self.objects.iter().map(|(object, _)| object.id));
         }
-    }
-
-    /// Records that the fragment `index` of the export `export_id` has reached `relay`.
-    pub fn record_relayed_fragment(&mut self, export_id: ExportId, index: u8, relay: PeerId) {
-        let export = self.export.as_mut().filter(|export| export.id == export_id);
-        export.into_iter().for_each(|export| export.record_acknowledgement(index, relay));
     }
 
     /// Records that `peer` is still working on its receipt. If the export is complete, it fetches what it lacks.
@@ -161,14 +158,26 @@ impl<'a> Delivery<'a> {
         self.export.as_ref().is_some_and(|export| export.receivers.contains(&peer))
     }
 
-    /// Returns whether `peer` can be asked now. During an export, a new remote holder would fetch a second copy.
-    pub fn is_ready_for(&self, peer: PeerId) -> bool {
-        self.export.is_none() || self.is_receiver(peer) || self.upload.block_service.get_topology().is_local(peer)
+    /// Returns whether the export, if there is one, is so far on its way that requests for receipts may follow it.
+    pub fn has_departed(&self) -> bool {
+        let awaits_acknowledgements = self.schedule.awaits_acknowledgements();
+        let state = if awaits_acknowledgements { FragmentState::Acknowledged } else { FragmentState::Sent };
+        self.export.as_ref().is_none_or(|export| export.has_reached(state))
     }
 
-    /// Returns a request for each of `assignments`, to be sent in that order. With `pushes_to_sites`, their servers
-    /// also pass the objects on to every well-connected site.
-    pub fn build_requests(&mut self, assignments: &[Assignment], pushes_to_sites: bool) -> Vec<ReceiptRequest> {
+    /// Returns whether `peer` can be asked now. During an export, a new remote holder would fetch a second copy.
+    ///
+    /// Behind a slow uplink, a holder of this site waits until the export has arrived. Its vote would otherwise stand
+    /// alone for so long that the slot is completed, and the others would fetch from it. Its receipt is still in time.
+    pub fn is_ready_for(&self, peer: PeerId) -> bool {
+        let (Some(export), topology) = (&self.export, self.upload.block_service.get_topology()) else { return true };
+        let is_fast = topology.is_well_connected(topology.local_peer) && !self.schedule.queue.is_paced;
+        export.receivers.contains(&peer) || (topology.is_local(peer) && (is_fast || export.is_complete()))
+    }
+
+    /// Begins an export if the servers of `assignments` need one. With `pushes_to_sites`, they will also pass the
+    /// objects on to every well-connected site.
+    pub fn plan_requests(&mut self, assignments: &[Assignment], pushes_to_sites: bool) {
         self.add_sources(assignments);
         let topology = self.upload.block_service.get_topology();
         let lacking = assignments.iter().filter(|&&assignment| !self.list_undelivered(assignment).is_empty());
@@ -177,7 +186,10 @@ impl<'a> Delivery<'a> {
         if self.export.is_none() && !self.is_direct() {
             self.export = self.begin_export(&remote);
         }
-        let mut edges = pushes_to_sites.then(|| self.plan_push(&local, &remote)).flatten();
+        if !pushes_to_sites {
+            return;
+        }
+        let mut edges = self.plan_push(&local, &remote);
         let (length, plan, block_service) =
             (self.get_length(), self.build_push_plan(Vec::new()), &self.upload.block_service);
         if let Some((export, edges)) = self.export.as_mut().zip(edges.as_mut()) {
@@ -191,12 +203,13 @@ impl<'a> Delivery<'a> {
             }
             export.edges = Some(edges.clone());
         }
-        assignments.iter().map(|&assignment| self.build_request(assignment, edges.as_deref())).collect()
+        self.edges = edges;
     }
 
-    /// Returns the fragments that are due, each with its relay.
-    pub fn take_fragment_requests(&mut self) -> Vec<(PeerId, FragmentRequest)> {
-        self.export.as_mut().map(Export::take_requests).unwrap_or_default()
+    /// Returns a request for each of `assignments`, which [`Self::plan_requests`] has seen.
+    pub fn build_requests(&mut self, assignments: &[Assignment]) -> Vec<ReceiptRequest> {
+        let edges = self.edges.take();
+        assignments.iter().map(|&assignment| self.build_request(assignment, edges.as_deref())).collect()
     }
 
     fn begin_export(&self, receivers: &[PeerId]) -> Option<Export> {
@@ -205,7 +218,12 @@ impl<'a> Delivery<'a> {
         let objects: Vec<Bytes> = unexported.map(|(_, bytes)| bytes.clone()).collect();
         (!objects.is_empty() && !receivers.is_empty()).then(|| {
             let id = self.upload.block_service.environment.generate_u64();
-            Export::new(id, &objects, &self.choose_relays(receivers), receivers.to_vec())
+            let max_length = self.upload.block_service.get_max_fragment_length();
+            let mut export = Export::new(id, &objects, max_length, &self.choose_relays(receivers), receivers.to_vec());
+            if self.schedule.queue.is_backlogged {
+                export.priority = Priority::Bulk;
+            }
+            export
         })
     }
 
@@ -231,7 +249,7 @@ impl<'a> Delivery<'a> {
     /// Plans the push from the holders at this site, `local`, and those at other sites, `remote`.
     fn plan_push(&self, local: &[PeerId], remote: &[PeerId]) -> Option<Vec<PushEdge>> {
         let (block_service, topology) = (&self.upload.block_service, self.upload.block_service.get_topology());
-        if remote.iter().all(|&server| block_service.get_round_trip_time(server) < MIN_PUSH_ROUND_TRIP_TIME) {
+        if remote.iter().all(|&server| block_service.get_round_trip_time(server) < MIN_WAN_ROUND_TRIP_TIME) {
             return None;
         }
         let mut plan = BroadcastPlan::new(&topology, self.get_length());
@@ -244,7 +262,7 @@ impl<'a> Delivery<'a> {
             }
         }
         let broadcast_time = self.uplink.compute_transfer_time(self.get_length() * topology.roster.sites.len());
-        let may_send = !self.uplink.is_busy && broadcast_time <= MAX_LOCAL_PUSH_TIME;
+        let may_send = !self.uplink.is_busy && !self.schedule.is_import && broadcast_time <= MAX_LOCAL_PUSH_TIME;
         local.iter().for_each(|&server| if may_send { plan.add_seed(server) } else { plan.add_leaf(server) });
         let UploadOptions { file_key, voters, .. } = &self.upload.options;
         plan.add_gateways(*file_key, voters, &|server| block_service.get_health(server, Tolerance::Low));
@@ -281,5 +299,14 @@ impl<'a> Delivery<'a> {
         let delivered = &self.upload.deliveries.lock().acknowledged;
         let is_needed = |object: TreeRoot| is_in_share(object, stripes) && !delivered.contains(&(peer, object.id));
         self.objects.iter().filter(|(object, _)| is_needed(*object)).cloned().collect()
+    }
+}
+
+impl Drop for Delivery<'_> {
+    /// A later attempt need not repeat an export that has arrived, even if no receipt has.
+    fn drop(&mut self) {
+        if self.export.as_ref().is_some_and(Export::is_complete) {
+            self.upload.deliveries.lock().exported_ids.extend(self.objects.iter().map(|(object, _)| object.id));
+        }
     }
 }

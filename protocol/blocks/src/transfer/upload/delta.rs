@@ -4,7 +4,7 @@ use bytes::Bytes;
 use meshdrive_core::content::{Content, Holder, StripeSet};
 use meshdrive_core::content_tree::Tree;
 
-use super::{Mode, Upload, select_reachable};
+use super::Upload;
 use crate::transfer::messages::{MAX_REQUEST_ITEMS, StoreDeltaRequest};
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
@@ -31,7 +31,7 @@ impl Upload {
 
     /// Returns whether the objects so far are few enough to be sent as a delta.
     pub fn may_send_delta(&self) -> bool {
-        matches!(*self.mode.lock(), Mode::Inline { length, .. } if self.is_delta_faster(length))
+        self.get_stream().is_none() && self.is_delta_faster(self.get_inline_length())
     }
 
     /// Sends the new objects of `tree` to the voters, and returns the content for a fast proposal.
@@ -39,10 +39,8 @@ impl Upload {
     /// Returns `None` if they are too long, or if `base`, the previous version, has too few valid holders.
     async fn send_delta(&self, tree: &Tree, base: &Content) -> Option<Content> {
         let (block_service, file_key, root) = (&self.block_service, self.options.file_key, tree.root);
-        let objects = match &*self.mode.lock() {
-            Mode::Inline { objects, .. } => select_reachable(objects, root).ok()?,
-            Mode::Streamed(_) => return None,
-        };
+        self.get_stream().is_none().then_some(())?;
+        let objects = self.load_inline_objects(root).await.ok()?;
         let (ids, objects): (Vec<_>, Vec<Bytes>) =
             objects.into_iter().map(|(object, bytes)| (object.id, bytes)).unzip();
         (ids.len() <= MAX_REQUEST_ITEMS && self.is_delta_faster(sum_lengths(&objects))).then_some(())?;
@@ -61,7 +59,8 @@ impl Upload {
     fn is_delta_faster(&self, length: usize) -> bool {
         let (topology, voter_count) = (self.block_service.get_topology(), self.options.voters.len());
         let upload_time = self.block_service.get_uplink_state().compute_transfer_time(length * voter_count);
-        voter_count > 0
+        self.may_use_voters()
+            && !self.get_schedule().queue.is_backlogged
             && length <= MAX_DELTA_BYTES
             && upload_time <= topology.estimate_backbone_round_trip_time(topology.local_peer)
     }

@@ -9,19 +9,22 @@ mod delivery;
 mod delta;
 mod export;
 mod receipts;
+mod schedule;
 mod stream;
 mod verification;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use event_listener::Event;
 use futures::future::OptionFuture;
 use meshdrive_core::content::{Content, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, ObjectSink, Tree, list_children};
 use meshdrive_core::encryption::SecretKey;
+use meshdrive_core::environment::wait_until;
 use meshdrive_core::ids::{FileKey, PathHash, PeerId, Signature};
 use meshdrive_core::topology::Health;
 use meshdrive_store::Protection;
@@ -29,6 +32,7 @@ use parking_lot::Mutex;
 
 use self::delivery::DeliveryLog;
 use self::receipts::ReceiptCollector;
+use self::schedule::Schedule;
 use self::stream::UploadStream;
 pub use self::verification::RecentReceipts;
 use crate::transfer::BlockService;
@@ -36,7 +40,8 @@ use crate::transfer::memory_budget::MemoryReservation;
 use crate::transfer::messages::MAX_REQUEST_ITEMS;
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::placement::{Placement, is_behind_slow_link};
-use crate::transfer::policy::{MAX_MESSAGE_BYTES, is_inline_length};
+use crate::transfer::policy::{MAX_MESSAGE_BYTES, MAX_SHORT_BYTES, is_inline_length};
+use crate::transfer::uplink_queue::PendingBytes;
 
 /// The pause before servers that failed are tried again, when no others are left.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +54,9 @@ const MAX_HOLDER_COPY_TIME: Duration = Duration::from_millis(120);
 const MAX_VOTER_TREE_BYTES: u64 = 4 << 20;
 /// The most new bytes that an acceptor with an impaired disk is sent for a fast commit.
 const MAX_IMPAIRED_VOTER_BYTES: u64 = 1 << 20;
+
+/// On an uplink with spare capacity, this many bytes are sent again if that saves a round trip.
+const MAX_REPEATED_BYTES: usize = 256 << 10;
 
 /// What an inline upload of more than one message may need: its objects, their export and a copy for the LAN.
 const LONG_INLINE_MEMORY_BYTES: u64 = 12 << 20;
@@ -82,7 +90,11 @@ pub struct UploadAttempt {
 }
 
 enum Mode {
-    Inline { objects: BTreeMap<TreeRoot, Bytes>, length: usize },
+    /// An object is `None` once only the store has it.
+    Inline {
+        objects: BTreeMap<TreeRoot, Option<Bytes>>,
+        length: usize,
+    },
     Streamed(Arc<UploadStream>),
 }
 
@@ -97,6 +109,13 @@ pub struct Upload {
     inline_reservation: Mutex<Option<MemoryReservation>>,
     /// The last tree of which the voters were sent only the delta.
     delta_root: Mutex<Option<TreeRoot>>,
+    schedule: OnceLock<Schedule>,
+    pending_bytes: Mutex<Option<PendingBytes>>,
+    /// See [`Upload::hold_until_delivered`]. It is `None` after the first collection of receipts.
+    body_reservations: Mutex<Option<Vec<MemoryReservation>>>,
+    /// Set when the first requests for receipts leave.
+    has_departed: OnceLock<()>,
+    departures: Event,
 }
 
 impl BlockService {
@@ -139,6 +158,11 @@ impl BlockService {
             deliveries: Mutex::default(),
             inline_reservation: Mutex::default(),
             delta_root: Mutex::default(),
+            schedule: OnceLock::new(),
+            pending_bytes: Mutex::default(),
+            body_reservations: Mutex::new(Some(Vec::new())),
+            has_departed: OnceLock::new(),
+            departures: Event::new(),
         }
     }
 }
@@ -175,12 +199,82 @@ impl Upload {
     /// Returns the voters if a tree of `size` bytes goes to each of them with the requests for receipts.
     pub fn get_voters(&self, size: u64) -> Option<&[PeerId]> {
         let is_small = size <= MAX_VOTER_TREE_BYTES && matches!(*self.mode.lock(), Mode::Inline { .. });
-        Some(&self.options.voters[..]).filter(|voters| is_small && !voters.is_empty())
+        Some(&self.options.voters[..]).filter(|_| is_small && self.may_use_voters())
     }
 
-    /// Returns whether the memory budget covers the objects that this upload holds.
-    pub fn is_within_budget(&self) -> bool {
-        self.get_stream().is_some() || self.inline_reservation.lock().is_some()
+    /// An import is committed in two round trips if one would send it to a slow site, whose bytes may be metered.
+    fn may_use_voters(&self) -> bool {
+        let (topology, voters) = (self.block_service.get_topology(), &self.options.voters);
+        let has_slow_voter = voters.iter().any(|&voter| is_behind_slow_link(&topology, voter));
+        !(voters.is_empty() || (has_slow_voter && self.get_schedule().is_import))
+    }
+
+    /// Decides on the first call, which must follow the body's last chunk.
+    fn get_schedule(&self) -> Schedule {
+        *self.schedule.get_or_init(|| {
+            let (schedule, pending_bytes) = Schedule::decide(&self.block_service, self.get_inline_length());
+            *self.pending_bytes.lock() = pending_bytes;
+            schedule
+        })
+    }
+
+    fn get_inline_length(&self) -> usize {
+        if let Mode::Inline { length, .. } = *self.mode.lock() { length } else { 0 }
+    }
+
+    /// Returns whether the objects wait for the uplink. Call it after the body's last chunk.
+    pub fn is_paced(&self) -> bool {
+        self.get_stream().is_some() || self.get_schedule().queue.is_paced
+    }
+
+    /// Returns whether a second collection of receipts should wait for the first, instead of sending the objects again.
+    pub fn is_costly_to_repeat(&self) -> bool {
+        self.is_paced() || self.get_inline_length() > MAX_REPEATED_BYTES
+    }
+
+    fn record_departure(&self) {
+        if self.has_departed.set(()).is_ok() {
+            self.departures.notify(usize::MAX);
+        }
+    }
+
+    /// Keeps `reservation`, which covers the body, until the objects have left this peer's memory.
+    pub fn hold_until_delivered(&self, reservation: Option<MemoryReservation>) {
+        self.body_reservations.lock().iter_mut().zip([reservation]).for_each(|(held, added)| held.extend(added));
+    }
+
+    /// Records that the objects are no longer on their way. All but a short upload then keep them only in the store, since
+    /// the commit may wait long.
+    pub fn release_memory(&self) {
+        drop(self.pending_bytes.lock().take());
+        if let Mode::Inline { objects, length } = &mut *self.mode.lock()
+            && *length > MAX_SHORT_BYTES
+        {
+            objects.values_mut().for_each(|bytes| *bytes = None);
+        }
+        drop((self.body_reservations.lock().take(), self.inline_reservation.lock().take()));
+    }
+
+    /// Returns the objects of an inline upload that belong to the tree `root`. The others are pages of earlier attempts.
+    async fn load_inline_objects(&self, root: TreeRoot) -> Result<Vec<(TreeRoot, Bytes)>, ContentError> {
+        let (mut reachable, mut stack) = (Vec::new(), vec![root]);
+        while let Some(object) = stack.pop() {
+            let entry = match &*self.mode.lock() {
+                Mode::Inline { objects, .. } => objects.get(&object).cloned(),
+                Mode::Streamed(_) => None,
+            };
+            let bytes = match entry {
+                Some(None) => self.block_service.store.get(object.id).await,
+                entry => entry.flatten(),
+            };
+            // The holders fetch an object that is damaged here from each other.
+            let Some(bytes) = bytes else { continue };
+            if object.height > 0 {
+                stack.extend(list_children(&bytes)?);
+            }
+            reachable.push((object, bytes));
+        }
+        Ok(reachable)
     }
 
     /// Makes this upload one `attempt` of a resumable save.
@@ -207,11 +301,22 @@ impl Upload {
         tree: &Tree,
         base: Option<&Content>,
     ) -> Result<(Content, Vec<Signature>), ContentError> {
-        let (stream, objects) = match &*self.mode.lock() {
-            Mode::Inline { objects, .. } => (None, select_reachable(objects, tree.root)?),
-            Mode::Streamed(stream) => (Some(stream.clone()), Vec::new()),
-        };
-        let placement = match stream {
+        let result = self.send_and_collect(tree, base).await;
+        if result.is_ok() {
+            self.get_stream().inspect(|stream| stream.notify_receivers(true));
+            self.block_service.memory_budget.upload_progress.record_progress(self.block_service.environment.get_time());
+        }
+        self.release_memory();
+        result
+    }
+
+    async fn send_and_collect(
+        &self,
+        tree: &Tree,
+        base: Option<&Content>,
+    ) -> Result<(Content, Vec<Signature>), ContentError> {
+        let objects = self.load_inline_objects(tree.root).await?;
+        let placement = match self.get_stream() {
             Some(stream) => Some(stream.flush().await?),
             None => None,
         };
@@ -225,16 +330,21 @@ impl Upload {
         ReceiptCollector::new(self, tree, base.as_ref(), placement, objects).collect().await
     }
 
-    /// Waits until a streamed upload has reached its holders. Returns how long this site's uplink then still needs,
-    /// at least, for the objects that travel with the requests for receipts.
-    pub async fn wait_for_stream(&self) -> Duration {
-        let stream = match &*self.mode.lock() {
-            Mode::Streamed(stream) => stream.clone(),
-            Mode::Inline { length, .. } => return self.block_service.get_uplink_state().compute_transfer_time(*length),
-        };
-        // The collection of the receipts reports an error.
-        stream.flush().await.ok();
-        Duration::ZERO
+    /// Waits until a streamed upload has reached its holders.
+    pub async fn flush_stream(&self) -> Result<(), ContentError> {
+        let Some(stream) = self.get_stream() else { return Ok(()) };
+        stream.flush().await.map(drop)
+    }
+
+    /// Waits until no object of an inline upload waits for the uplink any longer, so that a commit may begin. That needs
+    /// a call of [`Self::collect_receipts`]. Returns how long the uplink then still needs, at least.
+    pub async fn wait_for_departure(&self) -> Duration {
+        let transfer_time = self.block_service.get_uplink_state().compute_transfer_time(self.get_inline_length());
+        let arrival_time = self.block_service.environment.get_time() + transfer_time;
+        if self.get_schedule().queue.is_paced {
+            wait_until(&self.departures, || self.has_departed.get().copied()).await;
+        }
+        self.block_service.environment.get_remaining_time(arrival_time)
     }
 
     /// Returns whether an upload of `length` bytes stays inline. Above one message, that needs free memory.
@@ -259,13 +369,16 @@ impl Upload {
             Mode::Streamed(stream) => stream.clone(),
             Mode::Inline { objects, length } => {
                 *length += bytes.len();
-                if objects.len() < MAX_REQUEST_ITEMS && self.admit_inline(*length as u64) {
-                    objects.insert(object, bytes);
+                // A later attempt adds only index pages, and the holders have the rest.
+                let is_delivered = self.body_reservations.lock().is_none();
+                if is_delivered || (objects.len() < MAX_REQUEST_ITEMS && self.admit_inline(*length as u64)) {
+                    objects.insert(object, Some(bytes));
                     return Ok(None);
                 }
                 let stream =
                     UploadStream::start(&self.block_service, &self.options, self.attempt, self.protection.clone())?;
-                std::mem::take(objects).into_iter().for_each(|(object, bytes)| stream.send_object(object, bytes));
+                let buffered = std::mem::take(objects).into_iter().filter_map(|(object, bytes)| Some((object, bytes?)));
+                buffered.for_each(|(object, bytes)| stream.send_object(object, bytes));
                 *mode = Mode::Streamed(stream.clone());
                 stream
             }
@@ -281,21 +394,4 @@ impl Drop for Upload {
             stream.close();
         }
     }
-}
-
-/// Returns those of `objects` that belong to the tree `root`. The others are pages of earlier attempts.
-fn select_reachable(
-    objects: &BTreeMap<TreeRoot, Bytes>,
-    root: TreeRoot,
-) -> Result<Vec<(TreeRoot, Bytes)>, ContentError> {
-    let (mut reachable, mut stack) = (Vec::new(), vec![root]);
-    while let Some(object) = stack.pop() {
-        if let Some(bytes) = objects.get(&object) {
-            if object.height > 0 {
-                stack.extend(list_children(bytes)?);
-            }
-            reachable.push((object, bytes.clone()));
-        }
-    }
-    Ok(reachable)
 }

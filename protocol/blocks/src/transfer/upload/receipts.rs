@@ -1,5 +1,7 @@
 //! Collects receipts until every stripe has a valid set of holders.
 
+mod fragments;
+
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
@@ -11,24 +13,21 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use meshdrive_core::content::{Content, Holder, REPLICA_COUNT, TreeRoot};
 use meshdrive_core::content_tree::{ContentError, Tree};
-use meshdrive_core::environment::{MonotonicTime, Request, Senders, StorageError, TransportError};
+use meshdrive_core::environment::{MonotonicTime, Senders, StorageError, TransportError};
 use meshdrive_core::ids::{BootId, PeerId, Signature};
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 
+use self::fragments::{FragmentEvent, FragmentProgress};
 use super::delivery::Delivery;
 use super::{RETRY_INTERVAL, Upload};
 use crate::transfer::BlockService;
-use crate::transfer::messages::{ExportId, MAX_FRAGMENT_COUNT, ReceiptReply, ReceiptRequest};
+use crate::transfer::messages::{ReceiptReply, ReceiptRequest};
 use crate::transfer::metrics::sum_lengths;
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::placement::{Assignment, Placement, Planner};
 
 /// Extra servers that an eager save asks from the start, so that 2 failures cost no round trip.
 const SPARE_COUNT: usize = 2;
-/// A writer's saves are eager up to this rate. Above it the writer is importing, and throughput matters more.
-const EAGER_SAVES_PER_SECOND: f64 = 100.0;
-/// The same limit in bytes.
-const EAGER_BYTES_PER_SECOND: f64 = 8e6;
 /// An export of more than this replaces a relay only when that has clearly failed, or the other holders report it.
 const MAX_HEDGED_EXPORT_BYTES: usize = 16 << 10;
 /// A server answers soon after a request has arrived. So objects sent to one that only answers pings are in transit,
@@ -41,8 +40,6 @@ const MAX_IDLE_TRANSIT_TIMEOUT: Duration = Duration::from_secs(60);
 const RESEND_DELAY: Duration = Duration::from_secs(4);
 /// Its objects add their transfer time at this rate.
 const SLOWEST_BYTES_PER_SECOND: f64 = 4e3;
-/// Acknowledged fragments count as progress up to this number, so that a save does not repeat its export for ever.
-const MAX_PROGRESS_FRAGMENT_COUNT: usize = 3 * MAX_FRAGMENT_COUNT;
 
 enum Event<'a> {
     Replied(Assignment, Result<ReceiptReply, TransportError>),
@@ -50,8 +47,7 @@ enum Event<'a> {
     Unresponsive(PeerId, BoxFuture<'a, Event<'a>>),
     /// The server answers pings, but not its request. That goes on beside its repetition.
     Overdue(PeerId, BoxFuture<'a, Event<'a>>),
-    /// The relay has answered the request with the given fragment of the given export.
-    Relayed(PeerId, (ExportId, u8), Result<(), TransportError>),
+    Fragment(FragmentEvent),
     RetryDue(PeerId),
 }
 
@@ -79,7 +75,7 @@ pub struct ReceiptCollector<'a> {
     /// How often a server could not obtain the objects. After a few, no attempt extends the deadline.
     stall_count: usize,
     exclusion_count: usize,
-    relayed_count: usize,
+    fragment_progress: FragmentProgress,
     receipts: Vec<Receipt>,
     events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
     is_eager: bool,
@@ -108,8 +104,7 @@ impl<'a> ReceiptCollector<'a> {
         upload.get_stream().iter().for_each(|stream| delivery.add_sources(&stream.state.lock().receivers.assignments));
         let voters =
             upload.get_voters(tree.size).filter(|_| *upload.delta_root.lock() != Some(tree.root)).unwrap_or_default();
-        let length = delivery.get_length();
-        let cost = Duration::from_secs_f64((length as f64 / EAGER_BYTES_PER_SECOND).max(1.0 / EAGER_SAVES_PER_SECOND));
+        let is_eager = is_small && delivery.schedule.is_eager;
         Self {
             block_service,
             upload,
@@ -126,10 +121,10 @@ impl<'a> ReceiptCollector<'a> {
             excluded: BTreeSet::new(),
             stall_count: 0,
             exclusion_count: 0,
-            relayed_count: 0,
+            fragment_progress: FragmentProgress::default(),
             receipts: Vec::new(),
             events: FuturesUnordered::new(),
-            is_eager: is_small && block_service.eager_save_budget.lock().try_acquire(cost, now),
+            is_eager,
             deadline: now + upload.options.timeout,
             storage_error: None,
             last_failure: None,
@@ -192,9 +187,11 @@ impl<'a> ReceiptCollector<'a> {
                 planner.add_local_spare(&mut self.placement, &self.excluded);
             }
             self.send_requests(false);
-            let timeout = block_service.environment.get_remaining_time(self.deadline + self.get_transit_allowance());
-            match block_service.environment.run_with_timeout(timeout, self.events.next()).await {
+            let event = block_service.environment.run_with_timeout(self.get_remaining_time(), self.events.next()).await;
+            self.adopt_queue_progress();
+            match event {
                 Ok(Some(event)) => self.handle_event(event),
+                Err(_) if !self.get_remaining_time().is_zero() => {}
                 Ok(None) | Err(_) => return Some(Err(self.build_error(planner.describe_shortage(&signed)))),
             }
         }
@@ -223,10 +220,17 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     /// A save that has met more failures than it has spares gets no allowance, so that a site that is cut off fails in time.
+    fn is_healthy(&self) -> bool {
+        self.exclusion_count <= SPARE_COUNT && !self.fragment_progress.is_link_down
+    }
+
+    fn get_remaining_time(&self) -> Duration {
+        self.block_service.environment.get_remaining_time(self.deadline + self.get_transit_allowance())
+    }
+
     fn get_transit_allowance(&self) -> Duration {
-        let is_healthy = self.exclusion_count <= SPARE_COUNT;
         let is_in_transit = !self.in_transit.is_empty() || self.delivery.is_exporting();
-        if !(is_in_transit && is_healthy) {
+        if !(is_in_transit && self.is_healthy()) {
             return Duration::ZERO;
         }
         if self.block_service.get_uplink_state().is_busy {
@@ -269,20 +273,7 @@ impl<'a> ReceiptCollector<'a> {
                 }
                 self.events.push(reply);
             }
-            Event::Relayed(relay, (export_id, index), Ok(())) => {
-                self.relayed_count += 1;
-                if self.relayed_count <= MAX_PROGRESS_FRAGMENT_COUNT {
-                    // This site is not cut off, so the failures so far were those of other sites.
-                    self.exclusion_count = 0;
-                    self.extend_deadline();
-                }
-                self.delivery.record_relayed_fragment(export_id, index, relay);
-            }
-            Event::Relayed(relay, _, Err(error)) => {
-                if self.delivery.is_relay(relay) {
-                    self.handle_failure(relay, error.to_string());
-                }
-            }
+            Event::Fragment(event) => self.handle_fragment_event(event),
             Event::RetryDue(peer) => {
                 self.excluded.remove(&peer);
             }
@@ -365,20 +356,20 @@ impl<'a> ReceiptCollector<'a> {
     fn send_requests(&mut self, pushes_to_sites: bool) {
         let mut assignments = self.placement.assignments.clone();
         assignments.retain(|assignment| self.requested.get_stripes(assignment.peer) != assignment.stripes);
-        assignments.retain(|assignment| self.delivery.is_ready_for(assignment.peer));
         // The uplink sends one copy at a time. Those with the longest way go first, and the spares last.
         let (topology, required_count) = (
             self.block_service.get_topology(),
             assignments.len().min(if self.has_voters { FAST_QUORUM_SIZE } else { REPLICA_COUNT }),
         );
         assignments[..required_count].sort_by_key(|assignment| topology.is_local(assignment.peer));
-        let requests = self.delivery.build_requests(&assignments, pushes_to_sites);
-        for (relay, request) in self.delivery.take_fragment_requests() {
-            self.block_service.record_sent(relay, std::slice::from_ref(&request.bytes));
-            let fragment = (request.export_id, request.index);
-            let reply = self.start_call(relay, request);
-            self.events.push(reply.map(move |result| Event::Relayed(relay, fragment, result)).boxed());
+        self.delivery.plan_requests(&assignments, pushes_to_sites);
+        self.send_fragments();
+        if !self.delivery.has_departed() {
+            return self.watch_relays();
         }
+        self.upload.record_departure();
+        assignments.retain(|assignment| self.delivery.is_ready_for(assignment.peer));
+        let requests = self.delivery.build_requests(&assignments);
         for (request, assignment) in requests.into_iter().zip(assignments) {
             self.requested.add_stripes(assignment.peer, assignment.stripes);
             self.in_transit.extend((!request.objects.is_empty()).then_some(assignment.peer));
@@ -388,10 +379,13 @@ impl<'a> ReceiptCollector<'a> {
     }
 
     /// The call runs in its own task, because a spare must still receive and push the objects after others have won.
-    fn start_call<R: Request>(&self, peer: PeerId, request: R) -> BoxFuture<'a, Result<R::Reply, TransportError>> {
-        let timeout = self.upload.options.timeout + self.get_transit_allowance();
-        let (caller, (sender, receiver)) = (self.upload.block_service.clone(), oneshot::channel());
-        let mut call = async move { drop(sender.send(caller.call_peer(peer, request, timeout).await)) }.boxed();
+    fn start_call<T: Send + 'static>(
+        &self,
+        peer: PeerId,
+        call: impl Future<Output = Result<T, TransportError>> + Send + 'static,
+    ) -> BoxFuture<'a, Result<T, TransportError>> {
+        let (sender, receiver) = oneshot::channel();
+        let mut call = async move { drop(sender.send(call.await)) }.boxed();
         // Tasks start in any order, so the first poll, which queues the request, happens here.
         if (&mut call).now_or_never().is_none() {
             self.block_service.environment.spawn(call);
@@ -403,8 +397,14 @@ impl<'a> ReceiptCollector<'a> {
     fn send_request(&mut self, assignment: Assignment, request: ReceiptRequest) {
         let (block_service, tolerance, peer) = (self.block_service, self.get_tolerance(), assignment.peer);
         let transfer_time = Duration::from_secs_f64(sum_lengths(&request.objects) as f64 / SLOWEST_BYTES_PER_SECOND);
-        let reply = self.start_call(peer, request).map(move |result| Event::Replied(assignment, result)).boxed();
+        let transit =
+            (!request.objects.is_empty()).then(|| block_service.memory_budget.upload_progress.track_transit());
+        let (caller, timeout) =
+            (self.upload.block_service.clone(), self.upload.options.timeout + self.get_transit_allowance());
+        let call = async move { caller.call_peer(peer, request, timeout).await };
+        let reply = self.start_call(peer, call).map(move |result| Event::Replied(assignment, result)).boxed();
         self.events.push(Box::pin(async move {
+            let _transit = transit;
             let overdue = pin!(async {
                 block_service.environment.sleep(RESEND_DELAY + transfer_time).await;
                 while block_service.get_uplink_state().is_busy {

@@ -1,16 +1,17 @@
 //! A streamed upload: each object leaves the writer once, and failed holders are replaced on the way.
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use event_listener::Event;
 use futures::StreamExt;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use meshdrive_core::content::{REPLICA_COUNT, StripeSet, TreeRoot};
 use meshdrive_core::content_tree::ContentError;
-use meshdrive_core::environment::{MonotonicTime, wait_until};
+use meshdrive_core::environment::{Environment, MonotonicTime, wait_until};
 use meshdrive_core::ids::{ObjectId, PeerId};
 use meshdrive_store::Protection;
 use parking_lot::Mutex;
@@ -18,12 +19,16 @@ use parking_lot::Mutex;
 use super::{RETRY_INTERVAL, UploadAttempt, UploadOptions};
 use crate::transfer::BlockService;
 use crate::transfer::download::Fetcher;
-use crate::transfer::messages::{StoreFailure, UploadId};
+use crate::transfer::holder::RENEWAL_INTERVAL;
+use crate::transfer::messages::{
+    FragmentPosition, RenewUploadRequest, StoreFailure, StoreReply, StoreRequest, UploadId,
+};
 use crate::transfer::monitor::Tolerance;
 use crate::transfer::policy::is_long_transfer;
 use crate::transfer::policy::placement::{Placement, Planner};
 use crate::transfer::policy::sources::Origin;
 use crate::transfer::policy::window::Window;
+use crate::transfer::uplink_queue::{SizeClass, UplinkPermit};
 
 /// The most unacknowledged bytes of one upload.
 const MAX_WINDOW_BYTES: u64 = 24 << 20;
@@ -107,7 +112,27 @@ impl UploadStream {
         if is_announced {
             block_service.environment.spawn(stream.clone().announce_chunks());
         }
+        block_service
+            .environment
+            .spawn(Self::renew_protections(block_service.environment.clone(), Arc::downgrade(&stream)));
         Ok(stream)
+    }
+
+    /// Has every receiver keep its objects until the upload is closed.
+    async fn renew_protections(environment: Environment, stream: Weak<Self>) {
+        loop {
+            environment.sleep(RENEWAL_INTERVAL).await;
+            let Some(stream) = stream.upgrade().filter(|stream| !stream.state.lock().is_closed) else { return };
+            stream.notify_receivers(false);
+        }
+    }
+
+    /// Renews the protection of the objects at every server that has received any, or ends it if `is_complete`.
+    pub fn notify_receivers(&self, is_complete: bool) {
+        let (receivers, upload_id) = (self.state.lock().receivers.clone(), self.attempt.id);
+        self.block_service
+            .environment
+            .notify(receivers.iterate_peers(), &RenewUploadRequest { upload_id, is_complete });
     }
 
     /// Starts to send `object`, as soon as the peer's memory budget allows.
@@ -195,8 +220,8 @@ impl UploadStream {
             if self.attempt.is_resumed && self.is_exported(id, &chain).await {
                 return Ok(());
             }
-            let failures = self.block_service.send_along_chain(self.attempt.id, &chain, bytes.clone()).await;
-            if failures.is_empty() || self.state.lock().is_closed {
+            let StoreReply { is_stored, failures } = self.send_in_fragments(&chain, &bytes).await;
+            if (is_stored && failures.is_empty()) || self.state.lock().is_closed {
                 return Ok(());
             }
             // An attempt may spend longer than the timeout behind other objects, so that time does not count.
@@ -205,7 +230,7 @@ impl UploadStream {
             let timeout = self.options.timeout + if is_overloaded { OVERLOAD_ALLOWANCE } else { Duration::ZERO };
             let deadline = failure_time.max(self.state.lock().last_success_time) + timeout;
             match self.replace_servers(&failures) {
-                Ok(()) if failures.len() < chain.len() => return Ok(()),
+                Ok(()) if is_stored => return Ok(()),
                 Ok(()) if environment.get_time() < deadline => {}
                 Ok(()) => return Err(build_unreachable_error()),
                 Err(shortage) => {
@@ -221,6 +246,47 @@ impl UploadStream {
         }
     }
 
+    /// Sends `object` along `chain` as the uplink's window admits it: whole on a fast link, and otherwise in fragments.
+    async fn send_in_fragments(&self, chain: &[PeerId], object: &Bytes) -> StoreReply {
+        let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
+        let leaves_site = chain.iter().any(|&peer| !topology.is_local(peer));
+        let _pending_bytes = leaves_site.then(|| block_service.add_pending_bytes(SizeClass::Long, object.len()));
+        let count = if leaves_site { object.len().div_ceil(block_service.get_max_fragment_length()) } else { 1 };
+        let id = (count > 1).then(|| block_service.environment.generate_u64());
+        let fragments = object.chunks(object.len().div_ceil(count));
+        let count = fragments.len() as u8;
+        let mut replies = Vec::new();
+        for (index, bytes) in (0..).zip(fragments) {
+            let (position, bytes) = (id.map(|id| FragmentPosition { id, index, count }), object.slice_ref(bytes));
+            let permit = leaves_site.then(|| block_service.request_uplink(SizeClass::Long, bytes.len()));
+            let request = StoreRequest { upload_id: self.attempt.id, chain: chain.to_vec(), position, bytes };
+            replies.push(async move { self.send_fragment(request, OptionFuture::from(permit).await).await });
+        }
+        join_all(replies).await.into_iter().collect()
+    }
+
+    async fn send_fragment(&self, mut request: StoreRequest, permit: Option<UplinkPermit>) -> StoreReply {
+        let (block_service, topology) = (&self.block_service, self.block_service.get_topology());
+        {
+            // A server may have been replaced, or the upload dropped, while the fragment was waiting.
+            let state = self.state.lock();
+            request.chain.retain(|&peer| !state.is_closed && state.placement.get_stripes(peer).0 != 0);
+        }
+        let remote = Vec::from_iter(request.chain.iter().copied().filter(|&peer| !topology.is_local(peer)));
+        // At a site that is cut off, each fragment would otherwise occupy the window until a ping has timed out.
+        let reply = if remote.is_empty() || remote.iter().any(|&peer| block_service.liveness.is_live(peer)) {
+            block_service.send_along_chain(&request).await
+        } else {
+            let failures = remote.iter().map(|&peer| StoreFailure { peer, error: None }).collect();
+            StoreReply { is_stored: false, failures }
+        };
+        let has_arrived = remote.iter().any(|&peer| reply.failures.iter().all(|failure| failure.peer != peer));
+        permit.filter(|_| has_arrived).into_iter().for_each(UplinkPermit::record_acknowledgement);
+        // The caller reports a shortage of servers.
+        self.replace_servers(&reply.failures).ok();
+        reply
+    }
+
     /// Returns whether the holders in `chain` can get `id` from each other, without this site's uplink.
     async fn is_exported(&self, id: ObjectId, chain: &[PeerId]) -> bool {
         let topology = self.block_service.get_topology();
@@ -232,6 +298,9 @@ impl UploadStream {
     }
 
     fn replace_servers(&self, failures: &[StoreFailure]) -> Result<(), ContentError> {
+        if failures.is_empty() {
+            return Ok(());
+        }
         let mut state = self.state.lock();
         let mut placement = state.placement.clone();
         for failure in failures {

@@ -98,6 +98,7 @@ impl Proposer {
         let queueing_delay = self.environment.get_time().saturating_sub(start_time + group.network_round_trip);
         self.client.queueing_delay.add_sample(queueing_delay);
         self.save_window.add_sample(queueing_delay);
+        self.silent_shards.record_answer(group.shard, self.environment.get_time());
     }
 
     /// Returns whether this peer has so many commits in progress that throughput matters more than latency.

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use meshdrive_core::environment::Environment;
+use meshdrive_core::ids::ShardId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -37,6 +38,9 @@ pub enum AdmissionError {
     /// No admitted save has succeeded for the timeout.
     #[error("the servers had no capacity for this save within {0:?}")]
     Timeout(Duration),
+    /// Many saves already wait for the shard, and none has had an answer for the timeout.
+    #[error("no quorum of shard {0} has answered within {1:?}")]
+    SilentShard(ShardId, Duration),
 }
 
 pub struct SaveWindow {
@@ -75,14 +79,19 @@ impl SaveWindow {
         SavePermit(self)
     }
 
-    async fn admit_save(&self, environment: &Environment, timeout: Duration) -> Result<SavePermit<'_>, AdmissionError> {
+    pub(super) async fn admit_save(
+        &self,
+        environment: &Environment,
+        timeout: Duration,
+    ) -> Result<SavePermit<'_>, AdmissionError> {
         if let Ok(permit) = self.permits.try_acquire() {
             permit.forget();
             return Ok(SavePermit(self));
         }
         self.backlog.lock().record_arrival(environment.get_time());
         scopeguard::defer!(self.backlog.lock().length -= 1);
-        let (mut success_count, mut deadline) = (self.backlog.lock().success_count, environment.get_time() + timeout);
+        let (mut progress_count, mut deadline) =
+            (self.backlog.lock().count_progress(), environment.get_time() + timeout);
         let mut permit = pin!(self.acquire_permit());
         loop {
             let wait_time = environment.get_remaining_time(deadline).min(MAX_OVERLOAD_WAIT);
@@ -93,12 +102,22 @@ impl SaveWindow {
             if backlog.decide_refusal(now) {
                 self.state.lock().overload_sample_count = OVERLOAD_SAMPLE_COUNT;
                 return Err(AdmissionError::Overload);
-            } else if backlog.success_count > success_count {
-                (success_count, deadline) = (backlog.success_count, now + timeout);
+            } else if backlog.count_progress() > progress_count {
+                (progress_count, deadline) = (backlog.count_progress(), now + timeout);
             } else if now >= deadline {
                 return Err(AdmissionError::Timeout(timeout));
             }
         }
+    }
+
+    /// Records that an admitted save has succeeded, which restarts the timeouts of the waiting ones.
+    pub(super) fn record_success(&self) {
+        self.backlog.lock().success_count += 1;
+    }
+
+    /// Records that a save goes on without its permit, which restarts those timeouts too.
+    pub(super) fn record_release(&self) {
+        self.backlog.lock().release_count += 1;
     }
 
     pub fn add_sample(&self, queueing_delay: Duration) {
@@ -129,13 +148,6 @@ impl SaveWindow {
     }
 }
 
-impl SavePermit<'_> {
-    /// Records that the save has succeeded, which restarts the timeouts of the waiting ones.
-    pub fn record_success(&self) {
-        self.0.backlog.lock().success_count += 1;
-    }
-}
-
 impl Drop for SavePermit<'_> {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
@@ -148,14 +160,6 @@ impl Drop for SavePermit<'_> {
 }
 
 impl Proposer {
-    /// Waits, in order of arrival, until the servers have capacity for another small save of this peer.
-    ///
-    /// The caller holds the permit from before its upload until after its commit. `timeout` is the longest wait
-    /// during which no other save succeeds.
-    pub async fn admit_save(&self, timeout: Duration) -> Result<SavePermit<'_>, AdmissionError> {
-        self.save_window.admit_save(&self.environment, timeout).await
-    }
-
     /// Returns how many saves the current overload has refused, or 0 if there has been none for some seconds.
     pub fn count_recent_refusals(&self) -> u64 {
         self.save_window.backlog.lock().count_recent_refusals(self.environment.get_time())

@@ -25,6 +25,8 @@ pub(super) struct Backlog {
     pub length: usize,
     /// The admitted saves that have succeeded.
     pub success_count: u64,
+    /// The admitted saves that have gone on without their permits.
+    pub release_count: u64,
     /// The time, `length` and `success_count` at the start of the current period.
     period_start: (MonotonicTime, usize, u64),
     growth_period_count: u32,
@@ -35,6 +37,11 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
+    /// Returns a number that grows while the queue advances for another cause than failures.
+    pub fn count_progress(&self) -> u64 {
+        self.success_count + self.release_count
+    }
+
     /// Adds a save to the queue.
     pub fn record_arrival(&mut self, now: MonotonicTime) {
         let (start_time, start_length, start_success_count) = self.period_start;

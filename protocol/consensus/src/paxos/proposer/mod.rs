@@ -14,6 +14,7 @@ mod locks;
 mod prepare;
 mod renew;
 mod replication;
+mod silent_shards;
 
 use std::sync::Arc;
 
@@ -23,11 +24,13 @@ use meshdrive_core::record::LogId;
 use meshdrive_core::roster::FAST_QUORUM_SIZE;
 use meshdrive_roster::RosterStore;
 
+pub use self::admission::AdmissionError;
 use self::admission::SaveWindow;
-pub use self::admission::{AdmissionError, SavePermit};
 pub use self::commit::Commit;
 use self::locks::LogLocks;
 pub use self::locks::QueueWait;
+pub use self::silent_shards::SaveAdmission;
+use self::silent_shards::SilentShards;
 use crate::paxos::client::AcceptorClient;
 use crate::paxos::client::batcher::{RequestBatcher, create_request_batcher};
 use crate::paxos::events::EventSender;
@@ -51,6 +54,7 @@ pub struct Proposer {
     is_suspect: ServerPredicate,
     metrics: Metrics,
     save_window: SaveWindow,
+    silent_shards: SilentShards,
     commit_locks: Arc<LogLocks>,
     cutover_requests: Arc<RequestBatcher<AwaitCutover>>,
 }
@@ -78,6 +82,7 @@ impl Proposer {
             is_suspect,
             metrics,
             save_window,
+            silent_shards: SilentShards::default(),
             commit_locks,
             cutover_requests,
         }

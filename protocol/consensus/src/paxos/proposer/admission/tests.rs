@@ -21,13 +21,13 @@ fn run_saves(
     let run_save = async |index| {
         environment.sleep(interval * index).await;
         let arrival_time = environment.get_time();
-        let permit = window.admit_save(environment, TIMEOUT).await?;
+        let _permit = window.admit_save(environment, TIMEOUT).await?;
         let now = environment.get_time();
         let end_time = now.max(*busy_until.lock()) + service_time;
         *busy_until.lock() = end_time;
         environment.sleep(end_time - now + ROUND_TRIP).await;
         window.add_sample(end_time - now);
-        permit.record_success();
+        window.record_success();
         Ok(environment.get_time() - arrival_time)
     };
     let results = simulation.block_on(join_all((0..save_count).map(run_save)));
