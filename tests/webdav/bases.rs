@@ -146,25 +146,49 @@ async fn no_part_of_a_shapefile_is_moved_while_another_one_would_be_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the colleague's save is only in the history")]
-async fn save_whose_base_is_newer_than_a_restored_snapshot_keeps_the_colleagues_version() {
+async fn conflict_copy_of_a_shapefile_has_every_part_from_before_the_first_request() {
     let drive = TestDrive::start_fleet().await;
-    let (editor, laptop) = (drive.create_client("editor"), drive.get_laptop());
-    let sequence_path = laptop.data_directory.join("webdav-sequence");
-    laptop.snapshot_disk().unwrap();
-    let sequence = std::fs::read(&sequence_path).unwrap();
-    laptop.start().unwrap();
-    laptop.wait_until_ready().await.unwrap();
-    drive.append_as_colleague("plan", "first").await;
-    editor.expect_status(200, "GET plan", &[], "").await;
-    drive.append_as_colleague("plan", " ben").await;
-    laptop.restore_disk().unwrap();
-    std::fs::write(sequence_path, sequence).unwrap();
-    laptop.start().unwrap();
-    laptop.wait_until_ready().await.unwrap();
-    let is_refused = editor.send_request("PUT plan", &[], "ana first").await.status == 412;
-    assert!(
-        is_refused || !list_conflict_copies(&drive).await.is_empty(),
-        "the colleague's save is only in the history"
-    );
+    let editor = drive.create_client("editor");
+    let extensions = ["shx", "shp", "dbf"];
+    for (stem, is_removed_first) in [("roads", false), ("sites", true)] {
+        for (text, changed_extensions) in [("first", &extensions[..]), (" ben", &extensions[1..])] {
+            for extension in changed_extensions {
+                drive.append_as_colleague(&format!("{stem}.{extension}"), text).await;
+            }
+            for extension in extensions {
+                editor.expect_status(200, &format!("GET {stem}.{extension}"), &[], "").await;
+            }
+        }
+        for extension in extensions.iter().filter(|_| is_removed_first) {
+            editor.expect_status(204, &format!("DELETE {stem}.{extension}"), &[], "").await;
+        }
+        for extension in extensions {
+            let status = if is_removed_first { 201 } else { 204 };
+            editor.expect_status(status, &format!("PUT {stem}.{extension}"), &[], "first ana").await;
+        }
+    }
+    let mut contents = Vec::new();
+    for name in list_conflict_copies(&drive).await {
+        contents.push(format!("{}: {}", &name[name.len() - 3..], drive.read_latest(&name).await.unwrap().1));
+    }
+    assert_eq!(contents, [["dbf: first ben", "shp: first ben", "shx: first"]; 2].concat());
+}
+
+#[tokio::test]
+async fn directory_that_another_program_of_the_user_has_replaced_leaves_no_copy() {
+    let drive = TestDrive::start_fleet().await;
+    let (editor, explorer) = (drive.create_client("editor"), drive.create_client("explorer"));
+    for (client, status, request_line, body) in [
+        (&editor, 201, "MKCOL job", ""),
+        (&editor, 201, "PUT job/plan", "a b"),
+        (&editor, 200, "GET job/plan", ""),
+        (&explorer, 201, "MKCOL next", ""),
+        (&explorer, 201, "PUT next/plan", "c d"),
+        (&explorer, 204, "MOVE next", ""),
+        (&editor, 200, "GET job/plan", ""),
+        (&editor, 204, "PUT job/plan", "e f"),
+    ] {
+        client.expect_status(status, request_line, &[("destination", "/dav/job")], body).await;
+    }
+    assert_eq!(drive.get_laptop().client.list_directory("job").collect_pages().await.unwrap().len(), 1);
 }

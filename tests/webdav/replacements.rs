@@ -51,7 +51,8 @@ async fn file_and_directory_replace_each_other() {
     }
     client.expect_status(201, "MKCOL target/inner", &[], "").await;
     client.expect_status(201, "PUT target/inner/old", &[], "new").await;
-    assert_eq!(list_latest(&drive, "").await, ["target"]);
+    // The client has had a file at that path, and has not read the colleague's that it moved there.
+    assert_eq!(list_latest(&drive, "").await, ["target", "target (version 5 by user-0)"]);
 }
 
 #[tokio::test]

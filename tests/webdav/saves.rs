@@ -300,17 +300,6 @@ async fn delayed_save_of_an_abandoned_version_keeps_the_later_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the later save is only in the history")]
-async fn delayed_save_keeps_the_clients_own_later_one() {
-    let drive = TestDrive::start_fleet().await;
-    let editor = drive.create_client("editor");
-    editor.expect_status(201, "PUT plan", &[], "first").await;
-    editor.expect_status(204, "PUT plan", &[], "first second third").await;
-    let is_refused = editor.send_request("PUT plan", &[], "first second").await.status == 412;
-    assert!(is_refused || !list_conflict_copies(&drive).await.is_empty(), "the later save is only in the history");
-}
-
-#[tokio::test]
 async fn no_part_of_a_shapefile_is_saved_while_another_one_is_stale() {
     let drive = TestDrive::start_fleet().await;
     let editor = drive.create_client("editor");

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use axum::http::{HeaderMap, header};
 use jiff::Timestamp;
-use meshdrive_client::{Bases, FileBases};
+use meshdrive_client::{BaseEtag, Bases, FileBases};
 use meshdrive_core::codec::{hash_value, truncate_hash};
 use meshdrive_core::encryption::SecretKey;
 use meshdrive_core::environment::{Database, Table};
@@ -148,6 +148,33 @@ impl BaseStore {
         convert_host_row(&self.load_host_row(client, path, file_id))
     }
 
+    /// Returns the version that the user has had last at `path` or of the file with `file_id`, with the ID of its file.
+    pub(crate) fn find_last_version(
+        &self,
+        client: &Client,
+        path: &DrivePath,
+        file_id: Option<FileId>,
+    ) -> Option<String> {
+        let file_row = file_id
+            .and_then(|file_id| self.table.get_row(&DrivePath::ROOT, &build_file_suffix(file_id, client.user_id)));
+        file_row.into_iter().chain(self.table.get_row(path, &client.user_id)).find_map(|row: Row| {
+            let bases = FileBases { user: row.bases, ..FileBases::default() };
+            bases.qualify_etags(&row.file_id.unwrap_or_default().to_string()).user.get_last_etag().cloned()
+        })
+    }
+
+    /// Returns whether `version` belongs to another file, and is the last one of it that the user has removed.
+    pub(crate) fn is_removed_by_user(&self, client: &Client, version: BaseEtag) -> bool {
+        let load_row =
+            |file_id| self.table.get_row::<Row>(&DrivePath::ROOT, &build_file_suffix(file_id, client.user_id));
+        version.other_file_id.and_then(load_row).is_some_and(|row| row.bases.has_removed(version.etag))
+    }
+
+    /// Returns whether the user has had a file of the directory with `directory_id`.
+    pub(crate) fn has_had_member(&self, client: &Client, directory_id: &str) -> bool {
+        self.table.get_row::<()>(&DrivePath::ROOT, &build_directory_suffix(directory_id, client)).is_some()
+    }
+
     fn load_host_row(&self, client: &Client, path: &DrivePath, file_id: Option<FileId>) -> Row {
         self.select_row(self.table.get_row(path, &client.host_id), client.host_id, file_id)
     }
@@ -208,6 +235,7 @@ impl BaseStore {
         if new_bases == old_bases && !is_new_path() {
             return false;
         }
+        let has_user_base = new_bases[0].bases.user.get_last_etag().is_some();
         let user_row = Row { bases: new_bases[0].bases.user.clone(), ..Row::default() };
         let [program_row, host_row] =
             new_bases.map(|ClientBases { bases, is_reported_missing, pending_save, last_save }| Row {
@@ -224,6 +252,13 @@ impl BaseStore {
             if let Some(file_id) = file_id {
                 self.table.put_row(&DrivePath::ROOT, &build_file_suffix(file_id, id), &row);
             }
+        }
+        if let Some(file_id) = file_id.filter(|_| has_user_base) {
+            self.table.put_row(
+                &DrivePath::ROOT,
+                &build_directory_suffix(&file_id.get_directory().to_string(), client),
+                &(),
+            );
         }
         self.table.delete_row(path, &client.version_1_id);
         client.version_2_ids.iter().for_each(|id| self.table.delete_row(path, id));
@@ -262,6 +297,10 @@ fn convert_host_row(row: &Row) -> ClientBases {
 /// The rows by file ID belong to the root, which has no others.
 fn build_file_suffix(file_id: FileId, reader_id: [u8; 9]) -> [u8; 11] {
     truncate_hash(hash_value("webdav file row", &(file_id, reader_id)))
+}
+
+fn build_directory_suffix(directory_id: &str, client: &Client) -> [u8; 11] {
+    truncate_hash(hash_value("webdav directory row", &(directory_id, client.user_id)))
 }
 
 #[cfg(test)]

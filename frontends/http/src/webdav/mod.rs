@@ -9,14 +9,16 @@ mod conditions;
 mod errors;
 mod if_header;
 mod lease;
+mod lineage;
 mod locks;
 mod methods;
 mod path_table;
 mod properties;
 mod rclone;
-mod renamed_bases;
+
 mod request;
 mod saving;
+mod shapefile_saves;
 mod urls;
 mod xml;
 
@@ -39,6 +41,7 @@ use self::path_table::PathTable;
 use self::properties::DEAD_PROPERTIES;
 use self::rclone::RcloneViews;
 use self::request::{DavRequest, parse_request};
+use self::shapefile_saves::ShapefileSaves;
 use crate::api::WEBDAV_PREFIX;
 
 const SEQUENCE_FILE: &str = "webdav-sequence";
@@ -50,6 +53,7 @@ struct WebDav {
     bases: BaseStore,
     dead_properties: PathTable,
     rclone_views: RcloneViews,
+    shapefile_saves: ShapefileSaves,
 }
 
 /// Builds the routes under `/dav`. They check no token: [`crate::api::ApiServer`] adds that for TCP.
@@ -67,6 +71,7 @@ pub fn create_router(
         bases: BaseStore::open(database.clone(), key.clone(), data_directory.join(SEQUENCE_FILE)),
         dead_properties: PathTable::open(database, DEAD_PROPERTIES, key),
         rclone_views: RcloneViews::new(),
+        shapefile_saves: ShapefileSaves::new(),
         drive,
     };
     let add_route = |router: Router<_>, suffix| router.route(&format!("{WEBDAV_PREFIX}{suffix}"), any(handle_request));

@@ -2,9 +2,9 @@
 
 use jiff::Timestamp;
 use meshdrive_client::shapefile::{FIRST_INDEX_PART, MAIN_PART, PartName, RECORD_PART_COUNT};
-use meshdrive_client::{Evidence, FileBases, Likelihood, OlderVersion, SavePlan, plan_save};
+use meshdrive_client::{Bases, Evidence, FileBases, Likelihood, OlderVersion, SavePlan};
 use meshdrive_core::interface::{
-    Body, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, ReadOptions, VersionInfo, WriteOptions,
+    BaseKind, Body, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -29,8 +29,8 @@ impl WebDav {
     ) -> DriveResult<VersionInfo> {
         let mut has_conflict_copy = false;
         let save = async {
-            let plan = self.plan_save(request, target, &mut body).await?;
-            has_conflict_copy = !plan.copies.is_empty();
+            let plan = self.plan_save(request, target, None, &mut body).await?;
+            has_conflict_copy = plan.base == BaseKind::Doubtful;
             // A client's time has whole seconds. The nanoseconds identify the save.
             let now = Timestamp::now();
             let modified_ns = match options.attributes.modified_ns {
@@ -42,7 +42,9 @@ impl WebDav {
             self.bases.update_bases(&request.client, &target.path, target.get_file_id(), |known| {
                 known.pending_save = Some(pending_save.clone());
             });
-            plan.write_file(&*self.drive, &target.path, body, options).await
+            let saved = plan.write_file(&*self.drive, &target.path, body, options).await?;
+            self.shapefile_saves.record_save(request, &plan, &saved);
+            Ok(saved)
         };
         let saved = save.await.inspect_err(|error| self.record_refusal(request, error))?;
         self.update_durably(request, &saved, |known| {
@@ -71,37 +73,69 @@ impl WebDav {
         self.bases.get_bases(&request.client, &resource.path, resource.get_file_id())
     }
 
-    /// Decides a save of `body` as the file `target`.
+    /// Decides a save of `body` as the file `target`. `source` is the path from which it is moved, if any.
     pub(crate) async fn plan_save(
         &self,
         request: &DavRequest,
         target: &Resource,
+        source: Option<&DrivePath>,
         body: &mut Body,
     ) -> DriveResult<SavePlan> {
         self.check_shapefile_lease(&target.path).await?;
-        let evidence = self.gather_evidence(request, target).await?;
-        plan_save(&*self.drive, &target.path, evidence, body, DEFAULT_TIMEOUT).await
+        let mut evidence = self.gather_evidence(request, target, source).await?;
+        evidence.compare_contents(&*self.drive, &target.path, body, DEFAULT_TIMEOUT).await?;
+        self.plan_part_save(request, &target.path, evidence).await
     }
 
-    async fn gather_evidence(&self, request: &DavRequest, target: &Resource) -> DriveResult<Evidence> {
+    async fn gather_evidence(
+        &self,
+        request: &DavRequest,
+        target: &Resource,
+        source: Option<&DrivePath>,
+    ) -> DriveResult<Evidence> {
         if target.is_etag_asserted {
             return Ok(Evidence::for_named_base());
         }
         self.check_other_parts(request, target).await?;
         let mut known = self.load_traced_bases(request, target).await?;
-        // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
-        known.bases.ignore_other_programs_saves();
         let (path, current) = (&target.path, target.info.as_ref());
         if current.is_none() && !known.is_reported_missing && known.bases.program.get_last_etag().is_some() {
             return Err(DriveError::StaleVersion(None));
         }
+        let replaced = match current {
+            // The user has neither had nor removed a file at this path.
+            None if known.bases.user == Bases::default() => None,
+            None => self.get_lineage().find_last_file(path).await?,
+            Some(current) => Some(current.clone()),
+        };
+        match (&replaced, source) {
+            (None, _) if known.bases.user.get_last_etag().is_some() => {
+                return self.gather_succession_evidence(request, path).await;
+            }
+            (Some(replaced), Some(source))
+                if known.bases.user.get_last_etag().is_none() && self.is_earlier_backup(replaced, source).await? => {}
+            (Some(replaced), _) => self.add_distant_base(request, replaced, &mut known.bases).await?,
+            (None, _) => {}
+        }
+        // Unlike the processes on one mount, two clients share no lock files, and may be on different machines.
+        known.bases.ignore_other_programs_saves();
         let mut evidence = known.bases.gather_evidence(&*self.drive, path, current, DEFAULT_TIMEOUT).await?;
         evidence.check_refusal()?;
+        self.exclude_own_replacements(request, target, &mut evidence);
         evidence.add_doubt(self.gather_host_evidence(request, target).await?);
         if let Some(current) = current {
             evidence.add_doubt(Evidence::new(current.clone(), self.find_unrecorded_base(&known, current).await?));
         }
         Ok(evidence)
+    }
+
+    /// A version that the user has removed with its directory lacks no colleague's change, if the user has also saved the
+    /// file that has taken its place.
+    fn exclude_own_replacements(&self, request: &DavRequest, target: &Resource, evidence: &mut Evidence) {
+        let user_bases = self.bases.get_bases(&request.client, &target.path, target.get_file_id()).bases;
+        if target.get_etag().is_some_and(|etag| user_bases.user.has_saved_last(etag)) {
+            evidence.older_versions.retain(|version| !self.bases.is_removed_by_user(&request.client, version.etag));
+        }
     }
 
     /// Describes what the client's machine has read, if another one uses the same user name and program. That refuses

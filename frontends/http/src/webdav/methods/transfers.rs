@@ -3,6 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::{Bases, FileBases, Likelihood, OlderVersion};
 use meshdrive_core::interface::{
     Attributes, Body, DEFAULT_TIMEOUT, DriveError, DriveResult, MoveRequest, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -58,6 +59,9 @@ impl WebDav {
             destination.info = None;
             saved
         } else {
+            if source.is_directory() && source.path.fold() != destination.path.fold() {
+                self.copy_displaced_files(request, &source.path, &destination.path).await?;
+            }
             let move_request = self.build_move_request(request, &source, &destination);
             let result = match is_new_file(&source, &destination) {
                 true => self.move_file(request, &source, &destination, move_request).await,
@@ -98,11 +102,24 @@ impl WebDav {
             self.dead_properties.delete_row(&destination.path, &[]);
         }
         let (moved, source_bases) = (source.get_existing()?, self.load_bases(request, source).bases);
+        let is_new_file = is_new_file(source, destination);
+        // A move is no read, so the user has the new version only if they had the moved one.
+        let is_current = !is_new_file || self.has_only_newest_content(&source_bases, moved).await;
         self.move_local_state(request, source, Some(&destination.path)).await;
         if !source.is_directory() {
             self.update_durably(request, saved, |known| {
                 known.is_reported_missing = false;
-                if is_new_file(source, destination) {
+                if !is_current && source_bases.user.get_last_etag().is_none() {
+                    // Whatever the user has had of the destination stays a cause for a copy, but none for a refusal.
+                    let user =
+                        known.bases.user.get_last_etag().map(|etag| Bases::for_unread_save(etag)).unwrap_or_default();
+                    known.bases = FileBases { user, program: Bases::default() };
+                } else if !is_current {
+                    known.bases.record_stale_move(
+                        source_bases.qualify_etags(&moved.file_id.to_string()),
+                        &saved.etag.to_string(),
+                    );
+                } else if is_new_file {
                     record_last_save(known, destination.info.as_ref(), saved);
                     known.bases.record_move(&source_bases, Some(&saved.etag.to_string()), &saved.etag.to_string());
                 } else {
@@ -115,6 +132,13 @@ impl WebDav {
         Ok(())
     }
 
+    async fn has_only_newest_content(&self, bases: &FileBases, current: &VersionInfo) -> bool {
+        let evidence = bases.gather_evidence(&*self.drive, &current.path, Some(current), DEFAULT_TIMEOUT).await;
+        let is_unlikely = |version: &OlderVersion| version.likelihood < Likelihood::Possible;
+        bases.user.get_last_etag().is_some()
+            && evidence.is_ok_and(|evidence| evidence.older_versions.iter().all(is_unlikely))
+    }
+
     async fn move_file(
         &self,
         request: &DavRequest,
@@ -123,8 +147,12 @@ impl WebDav {
         move_request: MoveRequest,
     ) -> DriveResult<VersionInfo> {
         let moved = source.get_existing()?;
-        let plan = self.plan_save(request, destination, &mut self.create_body(&source.path, moved)).await?;
-        plan.move_file(&*self.drive, &move_request, moved, WriteOptions::default()).await
+        let plan = self
+            .plan_save(request, destination, Some(&source.path), &mut self.create_body(&source.path, moved))
+            .await?;
+        let saved = plan.move_file(&*self.drive, &move_request, moved, WriteOptions::default()).await?;
+        self.shapefile_saves.record_save(request, &plan, &saved);
+        Ok(saved)
     }
 
     pub(super) async fn copy_file(
@@ -146,7 +174,7 @@ impl WebDav {
     }
 
     /// Returns the content of the version `info`, which is fetched only if the body is read.
-    fn create_body(&self, path: &DrivePath, info: &VersionInfo) -> Body {
+    pub(crate) fn create_body(&self, path: &DrivePath, info: &VersionInfo) -> Body {
         let (drive, path, size) = (self.drive.clone(), path.clone(), info.size);
         let options = ReadOptions { version: Some(info.version), ..ReadOptions::default() };
         let open = async move { drive.open_file(&path, options).await?.stream_range(0..size, DEFAULT_TIMEOUT).await };
@@ -172,7 +200,7 @@ impl WebDav {
         self.locks.follow_moves(&path).await;
         let source = self.find_resource_at_least(&request.path, request.get_min_version()).await?;
         let mut resources = [source, self.find_resource(&path).await?];
-        resources[0].get_existing()?;
+        resources[0].get_existing().inspect_err(|error| self.record_lookup_error(request, error))?;
         self.check_conditions(request, &mut resources).await?;
         let [source, mut destination] = resources;
         if is_move {

@@ -1,0 +1,202 @@
+//! Finds what a user has had of a file under another ID: before a rename, or in a directory that was replaced.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_client::trees::stream_history;
+use meshdrive_client::{Bases, ConflictCopy, Evidence, FileBases, Lineage, SaveDecision, Trace, decide_save};
+use meshdrive_core::interface::{
+    DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, MoveTracing, ReadOptions, VersionInfo,
+};
+use meshdrive_core::path::DrivePath;
+
+use crate::webdav::WebDav;
+use crate::webdav::base_store::ClientBases;
+use crate::webdav::conditions::Resource;
+use crate::webdav::request::DavRequest;
+
+/// A rename is found if the file has had fewer versions since the client read it.
+const MAX_TRACED_VERSIONS: usize = 1000;
+/// Each comparison holds up to 24 MiB.
+const MAX_CONCURRENT_COMPARISONS: usize = 4;
+
+/// Returns the directories above `path`, innermost first and without the root.
+fn list_ancestors(path: &DrivePath) -> Vec<DrivePath> {
+    let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent).filter(|parent| !parent.is_root());
+    std::iter::successors(get_parent(path), get_parent).collect()
+}
+
+/// Returns the path that `path` has if the directory `ancestor` above it is at `other`.
+fn rebase_path(path: &DrivePath, ancestor: &DrivePath, other: &DrivePath) -> Option<DrivePath> {
+    let mut names = path.iterate_names().skip(ancestor.iterate_names().count());
+    names.try_fold(other.clone(), |parent, name| parent.join(name)).ok()
+}
+
+impl WebDav {
+    pub(crate) fn get_lineage(&self) -> Lineage<'_> {
+        Lineage { drive: &*self.drive, timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// As [`Self::load_bases`]. Until the program saves the file under this name, its earlier names count too.
+    pub(crate) async fn load_traced_bases(&self, request: &DavRequest, file: &Resource) -> DriveResult<ClientBases> {
+        let known = self.load_bases(request, file);
+        let Some(current) = file.info.as_ref().filter(|_| known.last_save.is_none()) else { return Ok(known) };
+        let Some(earlier) = self.find_renamed_bases(request, current).await? else { return Ok(known) };
+        // They are stored, because a save may begin with the removal of the file.
+        self.bases.update_bases(&request.client, &file.path, Some(current.file_id), |known| {
+            known.bases.inherit_bases(earlier.clone(), &current.file_id.to_string());
+        });
+        let mut known = self.load_bases(request, file);
+        // The program may have read the file under both names.
+        if let Some(etag) = earlier.program.get_first_etag() {
+            known.bases.program.record_read(etag);
+        }
+        Ok(known)
+    }
+
+    /// Returns the bases for the last earlier name of `current` under which the user has known a version of that file.
+    async fn find_renamed_bases(&self, request: &DavRequest, current: &VersionInfo) -> DriveResult<Option<FileBases>> {
+        let options = ReadOptions { moves: MoveTracing::Follow, newest_first: true, ..ReadOptions::default() };
+        let mut history = stream_history(&*self.drive, current.path.clone(), options).take(MAX_TRACED_VERSIONS);
+        loop {
+            let version = match history.try_next().await {
+                Ok(Some(version)) => version,
+                Ok(None) | Err(DriveError::NotFound { .. }) => return Ok(None),
+                Err(error) => return Err(error),
+            };
+            if version.file_id != current.file_id {
+                let bases = self.bases.get_bases(&request.client, &version.path, Some(version.file_id)).bases;
+                // A reader that has gone on to a later file at that name, as after a save with a backup, has left this one.
+                if [&bases.user, &bases.program]
+                    .iter()
+                    .any(|reader| reader.get_last_etag() == Some(&version.etag.to_string()))
+                {
+                    return Ok(Some(bases.qualify_etags(&version.file_id.to_string())));
+                }
+            } else if version.deleted {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Gives a user with no base of `replaced` the one from [`Self::find_distant_base`]. It can cause a copy, and no refusal.
+    pub(crate) async fn add_distant_base(
+        &self,
+        request: &DavRequest,
+        replaced: &VersionInfo,
+        bases: &mut FileBases,
+    ) -> DriveResult<()> {
+        if bases.user.get_last_etag().is_none()
+            && let Some(etag) = self.find_distant_base(request, replaced).await?
+        {
+            bases.inherit_bases(FileBases { user: Bases::for_unread_save(&etag), program: Bases::default() }, "none");
+        }
+        Ok(())
+    }
+
+    /// Returns whether `replaced` was renamed from `source`, and not changed since. A backup or a rotation then replaces it.
+    pub(crate) async fn is_earlier_backup(&self, replaced: &VersionInfo, source: &DrivePath) -> DriveResult<bool> {
+        let versions = self.get_lineage().read_page(replaced, MoveTracing::Link, None).await?.versions;
+        let origin = versions
+            .iter()
+            .find(|version| version.etag == replaced.etag)
+            .and_then(|version| version.moved_from.as_ref());
+        Ok(origin.is_some_and(|origin| origin.fold() == source.fold()))
+    }
+
+    /// Returns a version that the user has had at any earlier path of `replaced` or of a directory above it.
+    async fn find_distant_base(&self, request: &DavRequest, replaced: &VersionInfo) -> DriveResult<Option<String>> {
+        let (lineage, ancestors) = (self.get_lineage(), list_ancestors(&replaced.path));
+        let trace_directory = async |path: &DrivePath| match lineage.find_last_entry(path).await? {
+            Some(directory) => lineage.trace_entry(&directory).await,
+            None => Ok(Trace { versions: Vec::new(), is_complete: true }),
+        };
+        let directory_traces = try_join_all(ancestors.iter().map(trace_directory));
+        let (trace, directory_traces) = futures::try_join!(lineage.trace_entry(replaced), directory_traces)?;
+        let mut files =
+            BTreeSet::from_iter(trace.versions.iter().map(|version| (version.path.clone(), Some(version.file_id))));
+        let paths = BTreeSet::from_iter(files.iter().map(|(path, _)| path.clone()));
+        for (ancestor, trace) in ancestors.iter().zip(&directory_traces) {
+            for other in BTreeSet::from_iter(trace.versions.iter().map(|version| &version.path)) {
+                let members = paths.iter().filter(|path| path.starts_with(ancestor));
+                files.extend(members.filter_map(|path| Some((rebase_path(path, ancestor, other)?, None))));
+            }
+        }
+        let etag =
+            files.iter().find_map(|(path, file_id)| self.bases.find_last_version(&request.client, path, *file_id));
+        let is_complete = directory_traces.iter().chain([&trace]).all(|trace| trace.is_complete);
+        // The file may have had another name in a directory that this one has replaced.
+        let directory_ids =
+            directory_traces.iter().take(1).flat_map(|trace| &trace.versions).flat_map(|version| &version.directory_id);
+        let own_id = replaced.file_id.get_directory().to_string();
+        let has_had_member =
+            directory_ids.filter(|id| **id != own_id).any(|id| self.bases.has_had_member(&request.client, id));
+        Ok(etag.or((has_had_member || !is_complete).then(|| Etag::UNMATCHED.to_string())))
+    }
+
+    /// Describes the creation of a file at `path`, in a directory that has taken the place of another one.
+    pub(crate) async fn gather_succession_evidence(
+        &self,
+        request: &DavRequest,
+        path: &DrivePath,
+    ) -> DriveResult<Evidence> {
+        for ancestor in list_ancestors(path) {
+            if let Some(displaced) = self.get_lineage().find_displaced_directory(&ancestor).await?
+                && let Some(displaced_path) = rebase_path(path, &ancestor, &displaced)
+            {
+                return self.describe_displaced_file(request, &displaced_path).await;
+            }
+        }
+        Ok(Evidence::default())
+    }
+
+    /// Describes a save that succeeds the last file at `path`. A refusal would come too late for that file.
+    async fn describe_displaced_file(&self, request: &DavRequest, path: &DrivePath) -> DriveResult<Evidence> {
+        let Some(replaced) = self.get_lineage().find_last_file(path).await? else { return Ok(Evidence::default()) };
+        let file = Resource::new(path, Some(replaced));
+        let (mut bases, replaced) = (self.load_traced_bases(request, &file).await?.bases, file.get_existing()?);
+        self.add_distant_base(request, replaced, &mut bases).await?;
+        let mut evidence = bases.gather_evidence(&*self.drive, path, Some(replaced), DEFAULT_TIMEOUT).await?;
+        for version in &mut evidence.older_versions {
+            version.etag.other_file_id.get_or_insert(replaced.file_id);
+        }
+        Ok(Evidence { is_refusable: false, ..evidence })
+    }
+
+    /// Saves below the directory `from` the conflict copies that its move to the free path `to` needs, as in
+    /// `rm -r job; mv new job`. They arrive together with the directory.
+    pub(crate) async fn copy_displaced_files(
+        &self,
+        request: &DavRequest,
+        from: &DrivePath,
+        to: &DrivePath,
+    ) -> DriveResult<()> {
+        let displaced = self.get_lineage().find_displaced_directory(to).await?;
+        let Some(displaced) = displaced.filter(|displaced| displaced.fold() != from.fold()) else { return Ok(()) };
+        let copy_file = async |path: DrivePath, displaced_path: DrivePath| {
+            let mut evidence = self.describe_displaced_file(request, &displaced_path).await?;
+            let Some(replaced) = evidence.replaced.clone().filter(|_| !evidence.older_versions.is_empty()) else {
+                return Ok(());
+            };
+            let Some(file) = self.find_resource(&path).await?.info.filter(|file| file.kind == FileKind::File) else {
+                return Ok(());
+            };
+            evidence
+                .compare_contents(&*self.drive, &path, &mut self.create_body(&path, &file), DEFAULT_TIMEOUT)
+                .await?;
+            if decide_save(&evidence) != SaveDecision::SaveWithCopy {
+                return Ok(());
+            }
+            match ConflictCopy::save_version(&*self.drive, &VersionInfo { path, ..replaced }, DEFAULT_TIMEOUT).await {
+                // Its content has expired.
+                Err(DriveError::NotFound { .. }) => Ok(()),
+                result => result.map(drop),
+            }
+        };
+        let files = self.get_lineage().pair_displaced_files(from, &displaced).await?;
+        let copies =
+            Vec::from_iter(files.into_iter().map(|(file, displaced_path)| copy_file(file.path, displaced_path)));
+        stream::iter(copies).buffer_unordered(MAX_CONCURRENT_COMPARISONS).boxed().try_collect().await
+    }
+}
