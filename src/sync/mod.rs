@@ -45,6 +45,10 @@ pub struct Part {
     pub remote_path: DrivePath,
     pub lease_epoch: Option<u64>,
     pub ancestor: Ancestor,
+    /// The file that the user has removed from this path, if the local one is to be compared with it.
+    pub removed_record: Option<Record>,
+    /// For a deleted file, the part at the path from which the user had renamed it.
+    pub successor: Option<Box<Part>>,
 }
 
 impl Part {

@@ -29,7 +29,7 @@ pub enum Change {
     RefusedEdit { kept_path: String },
     RefusedDeletion,
     OutdatedLog { kept_path: String },
-    SavedCopy { copy_path: DrivePath },
+    SavedCopy { copy_path: DrivePath, is_precaution: bool },
 }
 
 impl Change {
@@ -56,7 +56,7 @@ impl Notice {
             Change::RefusedEdit { .. }
                 | Change::RefusedDeletion
                 | Change::OutdatedLog { .. }
-                | Change::SavedCopy { .. }
+                | Change::SavedCopy { is_precaution: false, .. }
         )
     }
 
@@ -77,7 +77,10 @@ impl Notice {
             Change::OutdatedLog { kept_path } => {
                 format!("conflict: {path} is older than its database, so it is not applied; it is kept as {kept_path}")
             }
-            Change::SavedCopy { copy_path } => {
+            Change::SavedCopy { copy_path, is_precaution: true } => {
+                format!("kept {copy_path}, since it is unknown whether your save of {path} has a colleague's changes")
+            }
+            Change::SavedCopy { copy_path, .. } => {
                 format!("conflict: your edit of {path} lacks a colleague's changes, which are kept as {copy_path}")
             }
         };

@@ -148,7 +148,6 @@ impl Client for SimulatedSync {
 }
 
 #[test]
-#[should_panic(expected = "EditSurvives")]
 fn generated_saves_lose_no_edit() {
     check_schedules::<SimulatedSync>(0..100);
 }

@@ -35,9 +35,12 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS removed_files (key TEXT PRIMARY KEY, versions TEXT NOT NULL, time INTEGER NOT NULL);
     DELETE FROM removed_files WHERE time < unixepoch('now', '-30 days');
     CREATE TABLE IF NOT EXISTS removed_records (key TEXT PRIMARY KEY, record TEXT NOT NULL, time INTEGER NOT NULL);
+    CREATE INDEX IF NOT EXISTS removed_identities ON removed_records (record -> '$.stamp.identity');
     DELETE FROM removed_records WHERE time < unixepoch('now', '-30 days');
     CREATE TABLE IF NOT EXISTS revoked_locks (id INTEGER PRIMARY KEY, times TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS root_state (id INTEGER PRIMARY KEY, state TEXT NOT NULL)";
+/// Above the number of statements in this file.
+const STATEMENT_CACHE_CAPACITY: usize = 32;
 pub const PROCESS_LOCK_NAME: &str = "process.lock";
 const ANSWER_FILE_NAME: &str = "answer";
 const TEMPORARY_DIRECTORY_NAME: &str = "temporary";
@@ -116,6 +119,7 @@ impl Store {
             result => result.with_context(describe_failure)?,
         }
         let connection = open_local_database(&directory.join("state.sqlite"), SCHEMA).with_context(describe_failure)?;
+        connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
         let store = Self { directory: directory.to_owned(), connection: connection.into(), _lock_file: lock_file };
         // An answer to an earlier process does not apply to what this one finds.
         store.take_answer();
@@ -129,27 +133,30 @@ impl Store {
         Ok(TempDir::new_in(parent)?)
     }
 
-    /// Returns the versions that were at `key` before a colleague deleted or renamed them. No record has them.
+    /// Returns the versions that were at `key` before they were deleted or renamed.
     pub fn load_removed_versions(&self, key: &str) -> Result<Vec<ReplacedVersion>> {
         self.load_value("SELECT versions FROM removed_files WHERE key = ?", [key])
     }
 
     pub fn save_removed_versions(&self, files: &[(&Key, Vec<ReplacedVersion>)]) -> Result<()> {
-        if files.is_empty() {
+        self.save_rows("REPLACE INTO removed_files VALUES (?, ?, unixepoch())", files)
+    }
+
+    /// Runs `statement` with each key of `rows` and its value as JSON, in one transaction.
+    fn save_rows(&self, statement: &str, rows: &[(&Key, impl Serialize)]) -> Result<()> {
+        if rows.is_empty() {
             return Ok(());
         }
         let mut connection = self.connection.lock();
         let transaction = connection.transaction()?;
-        for (key, versions) in files {
-            let values = params![key, serde_json::to_string(versions)?];
-            transaction.prepare_cached("REPLACE INTO removed_files VALUES (?, ?, unixepoch())")?.execute(values)?;
+        for (key, value) in rows {
+            transaction.prepare_cached(statement)?.execute(params![key, serde_json::to_string(value)?])?;
         }
         Ok(transaction.commit()?)
     }
 
-    pub fn clear_removed_versions(&self, key: &str) -> Result<()> {
-        self.connection.lock().prepare_cached("DELETE FROM removed_files WHERE key = ?")?.execute([key])?;
-        Ok(())
+    pub fn take_removed_versions(&self, key: &str) -> Result<Vec<ReplacedVersion>> {
+        self.load_value("DELETE FROM removed_files WHERE key = ? RETURNING versions", [key])
     }
 
     /// Returns the record of a file that the user was about to delete or rename away from `key`.
@@ -157,13 +164,14 @@ impl Store {
         self.load_value("SELECT record FROM removed_records WHERE key = ?", [key])
     }
 
-    pub fn save_removed_record(&self, key: &str, record: &Record) -> Result<()> {
-        let values = params![key, serde_json::to_string(record)?];
-        self.connection
-            .lock()
-            .prepare_cached("REPLACE INTO removed_records VALUES (?, ?, unixepoch())")?
-            .execute(values)?;
-        Ok(())
+    /// Returns each such record of the local file with `identity`, with its key.
+    pub fn find_removed_records(&self, identity: Identity) -> Result<Vec<(Key, Record)>> {
+        let query = "SELECT key, record FROM removed_records WHERE record -> '$.stamp.identity' = ?";
+        self.query_records(query, [serde_json::to_string(&identity)?])
+    }
+
+    pub fn save_removed_records(&self, records: &[(&Key, &Record)]) -> Result<()> {
+        self.save_rows("REPLACE INTO removed_records VALUES (?, ?, unixepoch())", records)
     }
 
     pub fn clear_removed_record(&self, key: &str) -> Result<()> {
@@ -179,7 +187,7 @@ impl Store {
 
     /// Returns the JSON value that `query` selects, or the default if there is no row.
     fn load_value<T: Default + DeserializeOwned>(&self, query: &str, values: impl rusqlite::Params) -> Result<T> {
-        let text = self.connection.lock().query_row(query, values, |row| row.get::<_, String>(0));
+        let text = self.connection.lock().prepare_cached(query)?.query_row(values, |row| row.get::<_, String>(0));
         Ok(text.optional()?.map(|text| serde_json::from_str(&text)).transpose()?.unwrap_or_default())
     }
 
@@ -213,10 +221,14 @@ impl Store {
     }
 
     pub fn load_records(&self) -> Result<Vec<(Key, Record)>> {
+        self.query_records("SELECT key, record FROM records", [])
+    }
+
+    fn query_records(&self, query: &str, values: impl rusqlite::Params) -> Result<Vec<(Key, Record)>> {
         let connection = self.connection.lock();
-        let mut statement = connection.prepare("SELECT key, record FROM records")?;
+        let mut statement = connection.prepare_cached(query)?;
         statement
-            .query_and_then([], |row| Ok((row.get(0)?, serde_json::from_str(row.get_ref(1)?.as_str()?)?)))?
+            .query_and_then(values, |row| Ok((row.get(0)?, serde_json::from_str(row.get_ref(1)?.as_str()?)?)))?
             .collect()
     }
 

@@ -90,16 +90,21 @@ async fn correction_of_a_colleagues_only_new_row_leaves_no_copy() {
     take_turn(&ana, "UPDATE points SET level = 1").await.expect("the correction left a conflict copy");
 }
 
+/// The stale database has the same bytes as a current one with one commit, so no rule can treat them differently.
 #[tokio::test]
-#[should_panic(expected = "the colleague's value is only in the history")]
-async fn older_database_that_is_copied_back_and_then_updated_leaves_a_copy() {
-    let (_fleet, ana, ben) = launch_drive().await.unwrap();
-    take_turn(&ana, &format!("{CREATE_TABLE}; INSERT INTO points VALUES (1, 'a', 0)")).await.unwrap();
-    ana.run_script("cp work/db copy").await.unwrap();
-    take_turn(&ben, "UPDATE points SET level = 'by ben'").await.unwrap();
-    ana.run_script(&format!("{SYNC}; cksum work/db; cp copy work/db")).await.unwrap();
-    execute_sql(&ana, "work/db", "UPDATE points SET level = 1; UPDATE points SET level = 2").unwrap();
-    ana.run_failing_script(SYNC, 3).await.expect("the colleague's value is only in the history");
+async fn older_database_that_equals_a_current_edit_is_saved_as_inferred() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    take_turn(&ana, &format!("{CREATE_TABLE}; INSERT INTO points VALUES (1, 'a', 1), (2, 'b', 1)")).await?;
+    ana.run_script("cp work/db copy").await?;
+    take_turn(&ben, "UPDATE points SET level = 7 WHERE id = 1").await?;
+    ana.run_script(&format!("{SYNC}; cp work/db current; cp copy work/db")).await?;
+    execute_sql(&ana, "work/db", "UPDATE points SET level = 8 WHERE id = 1; UPDATE points SET level = 9 WHERE id = 1")?;
+    execute_sql(&ana, "current", "UPDATE points SET level = 9 WHERE id = 1")?;
+    ana.run_script(&format!("cmp work/db current; {SYNC}")).await?;
+    let log = "meshdrive --json log --consistency latest north/db | tail -n 1";
+    assert_eq!(ana.collect_field(log, "base").await?, ["inferred"]);
+    assert_eq!(ana.collect_field(log, "replaced_member").await?, ["user-1"]);
+    Ok(())
 }
 
 #[tokio::test]

@@ -172,6 +172,7 @@ async fn unreadable_directory_fails_without_further_scans_until_it_is_readable()
         &["work/private: Permission denied"],
     );
     let process = ana.spawn_command(&format!("{prefix} meshdrive sync work north"))?;
+    wait_for_status(&ana, "north is running").await?;
     wait_for_status(&ana, "failed .*private: Permission denied").await?;
     // Each new watcher has a new thread.
     let find_watcher =

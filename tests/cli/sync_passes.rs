@@ -86,6 +86,8 @@ async fn stale_changes_are_refused_and_kept() -> Result<()> {
     assert_same_trees(&ana, &ben).await?;
     let contents = ana.run_script("cd work; cat plan.dwg edited same plan?*.dwg deleted* kind?*").await?;
     assert_eq!(contents, "ana\nana\nboth\nben\nben\nben\n");
+    let conflicts = "meshdrive --json conflicts --consistency latest jobs/north | grep plan";
+    assert_contains(&ana.run_script(conflicts).await?, &["\"member\":\"user-1\"", "\"other_member\":\"user-0\""]);
     ben.run_script(SYNC).await.map(drop)
 }
 
@@ -354,12 +356,15 @@ async fn gzip_file_leaves_a_copy_only_after_a_stale_save() -> Result<()> {
     edit_and_sync(&ben, "(zcat < points-2000; echo checked) | gzip > new; mv new points-2000").await.map(drop)
 }
 
-/// Expected failure: the stale save should leave a conflict copy, but contents in an unknown encoding cannot be compared.
+/// After a read of the newest version, such a save looks like an edit of it.
 #[tokio::test]
-async fn known_issue_stale_save_in_an_unknown_encoding_leaves_no_copy() -> Result<()> {
+async fn save_in_an_unknown_encoding_records_whose_version_it_has_replaced() -> Result<()> {
     let (_fleet, ana, ben) = launch_drive().await?;
     let has_copy = has_copy_after_stale_save(&ana, &ben, "gzip | tail -c +2", 2000).await?;
-    assert!(!has_copy || !has_access_times(&ana).await?, "the known issue is fixed; expect the copy here");
+    assert_eq!(has_copy, !has_access_times(&ana).await?);
+    let log = "meshdrive --json log --consistency latest jobs/north/points-2000 | tail -n 1";
+    assert_eq!(ana.collect_field(log, "base").await?, [if has_copy { "doubtful" } else { "inferred" }]);
+    assert_eq!(ana.collect_field(log, "replaced_member").await?, ["user-1"]);
     Ok(())
 }
 

@@ -133,7 +133,7 @@ async fn stale_creation_after_a_saved_removal_leaves_a_copy() -> Result<()> {
         "cp restored work; (echo by ana; seq 20) | tee work/deleted work/renamed work/rotated; gzip work/a.bak";
     ana.run_failing_script(&format!("{script}; {SYNC}"), 3).await?;
     let copies = ana.run_script("cd work; grep -l 'by ben' *'(version'*").await?;
-    assert_eq!(copies, "deleted (version 2 by user-1)\n");
+    assert_eq!(copies, "deleted (version 2 by user-1)\nrenamed (version 2 by user-1)\n");
     Ok(())
 }
 
@@ -183,14 +183,59 @@ async fn deletion_of_two_hard_links_is_no_conflict() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the colleague's version is only in the history")]
-async fn stale_creation_after_a_rename_and_its_deletion_leaves_a_copy() {
-    let (_fleet, ana, ben) = launch_drive().await.unwrap();
-    ana.run_script(&format!("mkdir work; seq 20 | tee work/plan work/other; {SYNC}")).await.unwrap();
-    ben.run_script("echo by ben | meshdrive append north/plan").await.unwrap();
-    ana.run_script(&format!("{SYNC}; mv work/plan work/plan.bak; {SYNC}")).await.unwrap();
-    let script = format!("(echo by ana; seq 20) > work/plan; rm work/plan.bak; {SYNC}");
-    ana.run_failing_script(&script, 3).await.expect("the colleague's version is only in the history");
+async fn stale_save_in_several_passes_leaves_a_copy_when_the_colleagues_version_is_deleted() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    // The steps of each script are separated by a pass. The last one completes the save.
+    let scripts: [&[&str]; 6] = [
+        &["mv job/plan plan.bak", "cp ../edit job/plan; rm plan.bak"],
+        &["mv job/plan plan.bak", "cp ../edit job/plan", "rm plan.bak"],
+        &["mv job/plan plan.bak", "rm plan.bak", "cp ../edit job/plan"],
+        &["cp ../edit new", "rm job/plan", "mv new job/plan"],
+        &["mkdir new; cp ../edit new/plan", "mv job old", "mv new job", "rm -r old"],
+        &["mkdir new; cp ../edit new/plan", "rm -r job", "mv new job"],
+    ];
+    for (index, steps) in scripts.into_iter().enumerate() {
+        let sync = format!("meshdrive --timeout 60s sync --once work-{index} north-{index}");
+        ana.run_script(&format!(
+            "mkdir -p work-{index}/job; echo 1 > work-{index}/other; seq 20 > work-{index}/job/plan; {sync}"
+        ))
+        .await?;
+        ben.run_script(&format!("echo by ben | meshdrive append north-{index}/job/plan")).await?;
+        ana.run_script(&format!("{sync}; (echo by ana; seq 20) > edit")).await?;
+        for (step_index, step) in steps.iter().enumerate() {
+            let expected_code = if step_index + 1 == steps.len() { 3 } else { 0 };
+            ana.run_failing_script(&format!("(cd work-{index}; {step}); {sync}"), expected_code).await?;
+        }
+        let output =
+            ana.run_script(&format!("cd work-{index}; grep -q 'by ana' job/plan; grep -rl 'by ben' *")).await?;
+        assert!(output.starts_with("job/plan (version ") && output.lines().count() == 1, "{steps:?}: {output}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn incomparable_save_by_rename_keeps_the_colleagues_version_and_succeeds() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    let save_file = format!("head -c 999 /dev/urandom > work/new; mv work/new work/plan; {SYNC}");
+    ana.run_script(&format!("mkdir work; {save_file}")).await?;
+    ben.run_script(&format!("{SYNC}; {save_file}")).await?;
+    assert_contains(
+        &ana.run_script(&format!("{SYNC}; {save_file}")).await?,
+        &["kept north/plan (version 2 by user-1)"],
+    );
+    ana.run_script(&format!("cmp work/plan?* {}", ben.get_path("work/plan").display())).await.map(drop)
+}
+
+#[tokio::test]
+async fn rotation_and_reuse_of_a_renamed_files_path_leave_no_copy() -> Result<()> {
+    let (_fleet, ana, ben) = launch_drive().await?;
+    ana.run_script(&format!("mkdir work; seq 20 > work/log; seq 30 > work/form; {SYNC}")).await?;
+    ben.run_script("for name in log form; do echo by ben | meshdrive append north/$name; done").await?;
+    for step in ["true", "mv log log.1; mv form filled", "echo new > log; echo by ana >> filled", "echo new > form"] {
+        ana.run_script(&format!("(cd work; {step}); {SYNC}")).await?;
+    }
+    assert_eq!(list_drive_files(&ben).await?, "filled\nform\nlog\nlog.1\n");
+    Ok(())
 }
 
 #[tokio::test]

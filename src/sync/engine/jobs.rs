@@ -16,9 +16,9 @@ use crate::sync::ancestors::Ancestor;
 use crate::sync::delays::RetryPolicy;
 use crate::sync::executor::{Effects, Interruption, recover_database};
 use crate::sync::lease_holders::is_copy_of_marked_file;
-use crate::sync::local_entries::{is_missing, read_accessed_ns};
+use crate::sync::local_entries::is_missing;
 use crate::sync::model::keys::Key;
-use crate::sync::model::{Action, Kind, Node, Update, add_replaced_version};
+use crate::sync::model::{Action, Update};
 use crate::sync::remote::wait_for_recovery;
 use crate::sync::scanner::Depth;
 
@@ -46,14 +46,16 @@ pub struct Jobs {
     pub tasks: JoinSet<(Action, Result<Effects>)>,
     /// The keys of the queued and the running jobs.
     pub busy_keys: BTreeSet<Key>,
+    /// The new files whose running pushes compare them with no removed file.
+    pub uncompared_keys: BTreeSet<Key>,
     /// Has a task while new jobs wait for the end of an outage.
     pub recovery: JoinSet<()>,
 }
 
 impl Jobs {
     pub fn new(max_count: usize) -> Self {
-        let (queue, tasks, busy_keys, recovery) = Default::default();
-        Self { max_count, queue, tasks, busy_keys, recovery }
+        let (queue, tasks, busy_keys, uncompared_keys, recovery) = Default::default();
+        Self { max_count, queue, tasks, busy_keys, uncompared_keys, recovery }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -101,17 +103,20 @@ impl Engine {
         let is_in_use = |key: &Key| self.locked_keys.contains(key) || self.held_leases.has_writer_below(key);
         let changes_local_files = matches!(action, Action::Pull(_) | Action::MoveLocal(_) | Action::RenameConflict(_));
         ensure!(!changes_local_files || !action.get_keys().iter().any(is_in_use), Interruption::OpenFile);
-        let create_part = |key: &Key| {
-            Ok(Part {
-                key: key.clone(),
-                node: self.tree.get_node(key).clone(),
-                local_path: self.roots.get_local_path(&self.tree, key),
-                remote_path: self.roots.get_remote_path(&self.tree, key)?,
-                lease_epoch: self.held_leases.get_epoch(key),
-                ancestor: Ancestor::find(&self.roots, &self.tree, key, self.root_entry_id)?,
-            })
-        };
-        action.get_keys().iter().map(create_part).collect()
+        action.get_keys().iter().map(|key| self.create_part(key)).collect()
+    }
+
+    pub(super) fn create_part(&self, key: &Key) -> Result<Part> {
+        Ok(Part {
+            key: key.clone(),
+            node: self.tree.get_node(key).clone(),
+            local_path: self.roots.get_local_path(&self.tree, key),
+            remote_path: self.roots.get_remote_path(&self.tree, key)?,
+            lease_epoch: self.held_leases.get_epoch(key),
+            ancestor: Ancestor::find(&self.roots, &self.tree, key, self.root_entry_id)?,
+            removed_record: None,
+            successor: None,
+        })
     }
 
     pub(super) fn start_jobs(&mut self) -> Result<()> {
@@ -120,62 +125,22 @@ impl Engine {
         while self.jobs.tasks.len() < self.jobs.max_count
             && !self.is_waiting_for_drive()
             && self.next_scan_time.is_some()
-            && let Some(Job { action, parts }) = self.jobs.queue.pop_front()
+            && let Some(Job { action, mut parts }) = self.jobs.queue.pop_front()
         {
             if let Action::RecoverDatabase(_) = action {
                 // On this thread, so that no scan opens its files.
                 self.finish_job((action, recover_database(&parts)))?;
                 continue;
             }
-            self.record_removed_files(&action)?;
-            self.forget_renamed_files(&action)?;
+            self.record_departures(&action)?;
+            if let Action::Push(_) = action {
+                self.link_parts(&mut parts)?;
+            }
             let executor = self.executor.clone();
             self.jobs.tasks.spawn(async move {
                 let result = executor.perform_action(&action, &parts).await;
                 (action, result)
             });
-        }
-        Ok(())
-    }
-
-    /// Stores the versions that `action` takes from their paths. An editor may save one there again, over a new file.
-    fn record_removed_files(&self, action: &Action) -> Result<()> {
-        let keys = match action {
-            Action::Pull(keys) => Vec::from_iter(keys.iter().filter(|key| self.tree.get_node(key).remote.is_none())),
-            Action::MoveLocal([from, to]) if from != to => {
-                self.tree.iterate_descendants(from).map(|(key, _)| key).chain([from]).collect()
-            }
-            _ => return Ok(()),
-        };
-        let mut files = Vec::new();
-        for key in keys {
-            let Some(record) =
-                self.tree.get_node(key).record.as_ref().filter(|record| record.remote.kind == Kind::File)
-            else {
-                continue;
-            };
-            let base = record.describe_base(read_accessed_ns(&self.roots.get_local_path(&self.tree, key)));
-            let mut versions = self.executor.store.load_removed_versions(key)?;
-            for version in record.replaced_versions.iter().cloned().chain([base]) {
-                add_replaced_version(&mut versions, version);
-            }
-            files.push((key, versions));
-        }
-        self.executor.store.save_removed_versions(&files)
-    }
-
-    /// A new file needs no conflict copy of the one that the user has removed from its path, if that has another name now.
-    fn forget_renamed_files(&self, action: &Action) -> Result<()> {
-        let Action::Push(keys) = action else { return Ok(()) };
-        for key in keys.iter().filter(|key| self.tree.get_node(key).match_kind(Kind::File) == [true, false, false]) {
-            let Some(record) = self.executor.store.load_removed_record(key)? else { continue };
-            let is_renamed = |(other_key, node): (&Key, &Node)| {
-                other_key != key
-                    && node.local.as_ref().is_some_and(|local| local.stamp.identity == record.stamp.identity)
-            };
-            if self.tree.iterate_descendants("").any(is_renamed) {
-                self.executor.store.clear_removed_record(key)?;
-            }
         }
         Ok(())
     }
@@ -189,10 +154,11 @@ impl Engine {
 
     pub(super) fn finish_job(&mut self, (action, result): (Action, Result<Effects>)) -> Result<()> {
         let error = match result {
-            Ok(Effects { updates, notices, created_paths }) => {
+            Ok(Effects { updates, notices, created_paths, renamed_files }) => {
                 self.delays.failures.remove(&action.get_keys()[0]);
                 for mut update in updates {
                     if let Update::Record(key, Some(record)) = &mut update {
+                        self.inherit_versions(&action, key, record)?;
                         record.is_marked_read_only |= is_copy_of_marked_file(&self.tree, key, record);
                         if !key.contains('/') {
                             self.root_entry_id.get_or_insert(record.remote.file_id);
@@ -202,6 +168,9 @@ impl Engine {
                         self.executor.store.move_sent_intents(from, to)?;
                     }
                     self.tree.apply_update(update);
+                }
+                for (key, file_id) in renamed_files {
+                    self.follow_rename(&key, file_id)?;
                 }
                 for notice in notices {
                     self.outage = None;
@@ -222,6 +191,7 @@ impl Engine {
         };
         for key in action.get_keys() {
             self.jobs.busy_keys.remove(key);
+            self.jobs.uncompared_keys.remove(key);
             self.scanner.refresh_key(&mut self.tree, key);
         }
         if let Some(error) = error {

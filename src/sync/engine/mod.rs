@@ -1,6 +1,7 @@
 //! The loop that observes, plans and starts jobs. Only its thread touches the tree.
 
 mod jobs;
+mod lineage;
 mod observations;
 mod pauses;
 mod status;
@@ -293,6 +294,7 @@ impl Engine {
                 self.unsaved_rename_keys.extend(keys);
             }
             self.apply_pauses(&mut plan)?;
+            self.replace_doubtful_moves(&mut plan.actions)?;
             self.queue_jobs(plan.actions);
         }
         self.plan_times = [now, Instant::now() + now.elapsed() * PLAN_PAUSE_FACTOR];

@@ -34,6 +34,16 @@ impl Executor {
         if remote.kind != Kind::File || remote.file_id == record.remote.file_id {
             return Ok(None);
         }
+        let destination = self.find_destination(from, record).await?;
+        if destination == Destination::File(remote.file_id) {
+            return Ok(None);
+        }
+        let update = Update::Record(from.key.clone(), Some(Record { destination, ..record.clone() }));
+        Ok(Some(Effects { updates: vec![update], ..Effects::default() }))
+    }
+
+    /// Returns where the file of `record` is now, which has left the path of `part`.
+    pub(super) async fn find_destination(&self, part: &Part, record: &Record) -> Result<Destination> {
         let file_key = record.remote.file_id.0;
         let options = ReadOptions {
             consistency: Consistency::Latest,
@@ -43,13 +53,7 @@ impl Executor {
             ..ReadOptions::default()
         };
         let page = PageRequest { cursor: Some(format_history_cursor(file_key, record.remote.version)), limit: None };
-        let history = allow_missing(self.drive.list_history(&from.remote_path, page, options).await)?;
-        let destination =
-            history.map_or(Destination::Deleted, |history| trace_renames(record.remote.file_id, &history.versions));
-        if destination == Destination::File(remote.file_id) {
-            return Ok(None);
-        }
-        let update = Update::Record(from.key.clone(), Some(Record { destination, ..record.clone() }));
-        Ok(Some(Effects { updates: vec![update], ..Effects::default() }))
+        let history = allow_missing(self.drive.list_history(&part.remote_path, page, options).await)?;
+        Ok(history.map_or(Destination::Deleted, |history| trace_renames(record.remote.file_id, &history.versions)))
     }
 }

@@ -133,7 +133,12 @@ impl Executor {
             change: Change::FetchedRename { from: from.remote_path.clone() },
             path: to.spell_path(&remote.name),
         };
-        Ok(Effects { updates: move_records(&from.key, &to.key, record), notices: vec![notice], created_paths })
+        Ok(Effects {
+            updates: move_records(&from.key, &to.key, record),
+            notices: vec![notice],
+            created_paths,
+            ..Effects::default()
+        })
     }
 
     pub(super) fn rename_conflict(&self, part: &Part) -> Result<Effects> {
@@ -141,7 +146,7 @@ impl Executor {
         let kept_path = part.get_conflict_path(&self.find_conflict_label(slice::from_ref(part)));
         rename_no_replace(&part.local_path, &kept_path)?;
         let notices = vec![Notice::new(Change::from_kept_path(&kept_path), part)];
-        Ok(Effects { updates: Vec::new(), notices, created_paths: vec![kept_path] })
+        Ok(Effects { notices, created_paths: vec![kept_path], ..Effects::default() })
     }
 
     pub(super) async fn create_directory(&self, part: &Part) -> Result<Effects> {

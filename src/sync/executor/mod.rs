@@ -1,15 +1,13 @@
 //! Performs actions. Each checks that both sides are still as the planner saw them.
 
-mod conflict_copies;
-mod databases;
 mod destinations;
 mod directories;
 mod entries;
+mod evidence;
 mod pull;
 mod push;
-mod removals;
 mod replacement;
-mod reversion;
+mod rows;
 mod stored_logs;
 mod units;
 
@@ -20,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 pub use entries::recover_local_move;
-use meshdrive_core::interface::{Consistency, Drive, ReadOptions, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{Consistency, Drive, FileId, ReadOptions, VersionInfo, WriteOptions};
 pub use units::recover_database;
 
 use super::Part;
@@ -28,6 +26,7 @@ use super::peer::PeerControl;
 use super::report::Notice;
 use super::store::Store;
 use crate::session::allow_missing;
+use crate::sync::model::keys::Key;
 use crate::sync::model::{Action, Update};
 use crate::transfer::secrets::Secrets;
 
@@ -63,6 +62,8 @@ pub struct Effects {
     pub notices: Vec<Notice>,
     /// The local entries that it has created beside its parts.
     pub created_paths: Vec<PathBuf>,
+    /// The files that it has deleted here, with the file to which a colleague's renames lead.
+    pub renamed_files: Vec<(Key, FileId)>,
 }
 
 pub struct Executor {
@@ -78,10 +79,7 @@ impl Executor {
     /// Performs `action`, which has one of `parts` for each of its keys.
     pub async fn perform_action(&self, action: &Action, parts: &[Part]) -> Result<Effects> {
         match action {
-            Action::Push(_) => {
-                self.store_removed_records(parts)?;
-                self.push_unit(parts).await
-            }
+            Action::Push(_) => self.push_unit(parts).await,
             Action::Pull(_) => self.pull_unit(parts).await,
             Action::MoveRemote(_) => self.move_remote_entry(&parts[0], &parts[1]).await,
             Action::MoveLocal(_) => self.move_local_entry(&parts[0], &parts[1]).await,

@@ -14,8 +14,8 @@ use super::{Effects, Executor, run_blocking};
 use crate::sync::Part;
 use crate::sync::local_entries::{is_database, is_executable, set_executable_bits};
 use crate::sync::model::{
-    ContentHash, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage, add_replaced_version,
-    resolve_pull,
+    ContentHash, Destination, Kind, PartContents, Record, ReplacedVersion, Resolution, Update, VersionUsage,
+    add_replaced_version, resolve_pull,
 };
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::IntentKind;
@@ -125,6 +125,13 @@ impl Executor {
             return Ok(effects);
         }
         let (mut effects, mut replacements) = (Effects::default(), Vec::new());
+        for part in parts.iter().filter(|part| part.node.remote.is_none()) {
+            if let Some(record) = &part.node.record
+                && let Destination::File(file_id) = self.find_destination(part, record).await?
+            {
+                effects.renamed_files.push((part.key.clone(), file_id));
+            }
+        }
         let (main_version, mut outdated_sidecars) = (downloads[0].version.clone(), Vec::new());
         for (index, Download { part, version, contents, file, .. }) in downloads.iter_mut().enumerate() {
             if resolution == Resolution::Rebase || contents.local == contents.remote {

@@ -4,21 +4,28 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use meshdrive_client::shapefile::{HEADER_BYTES, PART_COUNT, PartHeaders, RECORD_PART_COUNT, find_mismatch};
-use meshdrive_client::{ConflictCopy, retry_write};
+use meshdrive_client::{SavePlan, retry_write};
+use meshdrive_core::conflicts::Conflict;
 use meshdrive_core::interface::{
-    Attributes, Consistency, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
+    Attributes, BaseKind, Consistency, DriveError, DriveResult, FileSetPart, PartChange, ReadOptions, VersionInfo,
+    WriteMode, WriteOptions,
 };
 use meshdrive_platform::{sync_directory, sync_file};
 
 use super::units::{Sharing, check_local_parts, read_local_file};
 use super::{Effects, Executor, run_blocking};
+use crate::session::allow_missing;
 use crate::sync::Part;
-use crate::sync::local_entries::{compute_age, is_executable, read_accessed_ns, read_prefix, set_executable_bits};
+use crate::sync::local_entries::{
+    compute_age, is_executable, read_accessed_ns, read_prefix, read_stamp, reset_access_time, set_executable_bits,
+};
 use crate::sync::model::keys::{join_key, split_key};
-use crate::sync::model::{ContentHash, Record, ReplacedVersion, Stamp, Update, supersede_versions};
+use crate::sync::model::names::is_conflict_key;
+use crate::sync::model::{BaseReading, ContentHash, Record, Stamp, Update, supersede_versions};
 use crate::sync::report::{Change, Notice};
 use crate::sync::store::IntentKind;
 use crate::transfer::batch::acquire_transfer_slot;
@@ -37,7 +44,9 @@ pub(super) struct Snapshot<'a> {
     pub content: Option<LocalContent>,
     hash: Option<ContentHash>,
     /// The access time before this read.
-    pub accessed_ns: Option<i64>,
+    accessed_ns: Option<i64>,
+    /// The mark of a new file that is a refused edit.
+    conflict: Option<Box<Conflict>>,
     /// Until then, a further write could leave the same stamp.
     ambiguity_end: Option<tokio::time::Instant>,
 }
@@ -45,18 +54,35 @@ pub(super) struct Snapshot<'a> {
 impl<'a> Snapshot<'a> {
     async fn read(part: &'a Part) -> Result<Self> {
         let Some(stamp) = part.get_local_file().map(|local| local.stamp) else {
-            return Ok(Self { part, content: None, hash: None, accessed_ns: None, ambiguity_end: None });
+            return Ok(Self {
+                part,
+                content: None,
+                hash: None,
+                accessed_ns: None,
+                conflict: None,
+                ambiguity_end: None,
+            });
         };
         let time_step = if stamp.modified_ns % COARSE_TIME_UNIT_NS == 0 { COARSE_TIME_STEP } else { FINE_TIME_STEP };
         let ambiguity_end =
             time_step.checked_sub(compute_age(stamp.modified_ns)).map(|time| tokio::time::Instant::now() + time);
         let accessed_ns = read_accessed_ns(&part.local_path);
         let (content, hash) = read_local_file(part, &stamp).await?;
-        Ok(Self { part, content: Some(content), hash: Some(hash), accessed_ns, ambiguity_end })
+        Ok(Self { part, content: Some(content), hash: Some(hash), accessed_ns, conflict: None, ambiguity_end })
     }
 
     pub fn has_new_content(&self) -> bool {
         self.hash != self.part.node.record.as_ref().map(|record| record.hash)
+    }
+
+    /// Returns whether the content differs from that of the version which it succeeds, at this path or in the history.
+    pub fn has_other_content(&self) -> bool {
+        self.hash != self.part.get_predecessor().map(|record| record.hash)
+    }
+
+    pub fn get_base_reading(&self) -> BaseReading {
+        let states = self.part.get_predecessor().zip(self.part.get_local_file());
+        states.map_or(BaseReading::Unknown, |(record, local)| record.assess_reading(&local.stamp, self.accessed_ns))
     }
 
     /// Returns the update with which the next plan counts an overwrite that has kept the size and the time.
@@ -80,7 +106,7 @@ impl<'a> Snapshot<'a> {
             .filter(|mode| *mode != record.remote.mode)
     }
 
-    fn create_file_set_part(&self) -> FileSetPart {
+    fn create_file_set_part(&self, base: BaseKind) -> FileSetPart {
         let (change, attributes, body) = match &self.content {
             None => (PartChange::Delete, Attributes::default(), Bytes::new().into()),
             Some(content) if self.has_new_content() => {
@@ -92,8 +118,10 @@ impl<'a> Snapshot<'a> {
                 Bytes::new().into(),
             ),
         };
-        let (path, attributes) =
-            (self.part.remote_path.clone(), Attributes { mode: self.get_new_mode(), ..attributes });
+        let (path, attributes) = (
+            self.part.remote_path.clone(),
+            Attributes { mode: self.get_new_mode(), base: Some(base), conflict: self.conflict.clone(), ..attributes },
+        );
         FileSetPart {
             path,
             base_etag: self.part.get_remote_etag(),
@@ -105,26 +133,28 @@ impl<'a> Snapshot<'a> {
     }
 
     /// Returns the record of the part, after it was saved as `version` or found unchanged.
-    async fn create_record(
-        &self,
-        version: Option<&VersionInfo>,
-        replaced_versions: Vec<ReplacedVersion>,
-    ) -> Option<Record> {
-        let (stamp, hash) = (self.part.get_local_file()?.stamp, self.hash?);
+    async fn create_record(&self, version: Option<&VersionInfo>, has_copy: bool) -> Option<Record> {
+        let (mut stamp, hash) = (self.part.get_local_file()?.stamp, self.hash?);
         let record = match version {
             Some(version) => self.part.rebase_record(version.clone().into()),
             None => self.part.node.record.clone()?,
         };
         let is_dirty = self.detect_hidden_write(&stamp).await;
-        Some(Record {
-            stamp,
-            hash,
-            is_dirty,
-            overwritten_stamp: None,
-            unread_accessed_ns: None,
-            replaced_versions,
-            ..record
-        })
+        let (versions, is_unread) = (self.part.list_older_versions(), self.get_base_reading() == BaseReading::Never);
+        // An append keeps the colleague's changes, and leaves them as unread as they were.
+        let replaced_versions = match self.has_other_content() {
+            true if has_copy => Vec::new(),
+            true if !is_unread => supersede_versions(&versions),
+            _ => versions,
+        };
+        let path = &self.part.local_path;
+        let is_unchanged = read_stamp(path).is_ok_and(|current| current == stamp);
+        let unread_accessed_ns =
+            (is_unread && is_unchanged && !replaced_versions.is_empty()).then(|| reset_access_time(path)).flatten();
+        if unread_accessed_ns.is_some() {
+            stamp = read_stamp(path).ok().filter(|current| current.has_same_write(&stamp)).unwrap_or(stamp);
+        }
+        Some(Record { stamp, hash, is_dirty, overwritten_stamp: None, unread_accessed_ns, replaced_versions, ..record })
     }
 
     async fn detect_hidden_write(&self, stamp: &Stamp) -> bool {
@@ -156,7 +186,10 @@ impl Executor {
     }
 
     async fn read_and_save(&self, parts: &[Part]) -> Result<Effects> {
-        let snapshots = futures::future::try_join_all(parts.iter().map(Snapshot::read)).await?;
+        let mut snapshots = try_join_all(parts.iter().map(Snapshot::read)).await?;
+        for snapshot in &mut snapshots {
+            snapshot.conflict = self.describe_refused_edit(snapshot.part).await?;
+        }
         // The hashes are now known to be of one state without a writer, and each body fails unless it has its hash.
         check_local_parts(parts, Sharing::Readers)?;
         let updates = Vec::from_iter(snapshots.iter().filter_map(Snapshot::record_hidden_overwrite));
@@ -183,26 +216,38 @@ impl Executor {
         if !changed.is_empty() && changed.iter().all(|snapshot| snapshot.part.node.remote.is_none()) {
             self.confirm_ancestor(&parts[0]).await?;
         }
-        let copies = self.plan_conflict_copies(parts, &changed).await?;
+        // The deletion of a renamed file completes the save of the file that has its former path.
+        let is_deletion = parts.iter().all(|part| part.node.local.is_none());
+        let successors =
+            Vec::from_iter(parts.iter().filter(|_| is_deletion).filter_map(|part| part.successor.as_deref().cloned()));
+        let successor_snapshots = try_join_all(successors.iter().map(Snapshot::read)).await?;
+        let (saved_parts, (plan, is_precaution)) = match successors.is_empty() {
+            true => (parts, self.plan_save(parts, &changed).await?),
+            false => (&successors[..], self.plan_save(&successors, &Vec::from_iter(&successor_snapshots)).await?),
+        };
         // It fails after a rename, which must not leave a save without its record.
         run_blocking(parts, sync_parts).await?;
-        let versions = self.save_snapshots(&changed, &copies).await?;
+        let versions = self.save_snapshots(&changed, &plan).await?;
         let mut effects = Effects::default();
         for copy in &versions[changed.len()..] {
-            let key = join_key(split_key(&parts[0].key).0, copy.path.iterate_names().next_back().unwrap_or_default());
+            let key =
+                join_key(split_key(&saved_parts[0].key).0, copy.path.iterate_names().next_back().unwrap_or_default());
             effects.updates.push(Update::Version(key, copy.clone()));
-            effects.notices.push(Notice::new(Change::SavedCopy { copy_path: copy.path.clone() }, &parts[0]));
+            effects
+                .notices
+                .push(Notice::new(Change::SavedCopy { copy_path: copy.path.clone(), is_precaution }, &saved_parts[0]));
+        }
+        for part in saved_parts.iter().filter(|part| part.removed_record.is_some()) {
+            self.store.clear_removed_record(&part.key)?;
         }
         for snapshot in &snapshots {
             let part = snapshot.part;
             let version =
                 changed.iter().zip(&versions).find(|(other, _)| other.part.key == part.key).map(|(_, version)| version);
-            let mut replaced_versions = self.list_replaced_versions(part)?;
-            if snapshot.has_new_content() {
-                replaced_versions = if copies.is_empty() { supersede_versions(&replaced_versions) } else { Vec::new() };
-                self.store.clear_removed_versions(&part.key)?;
+            if snapshot.has_new_content() && snapshot.hash.is_some() {
+                self.store.take_removed_versions(&part.key)?;
             }
-            let record = snapshot.create_record(version, replaced_versions).await;
+            let record = snapshot.create_record(version, !plan.copies.is_empty()).await;
             effects.updates.push(Update::Record(part.key.clone(), record));
             effects.updates.extend(version.map(|version| part.create_observation(Some(version.clone()))));
             if is_changed(&snapshot) {
@@ -213,6 +258,18 @@ impl Executor {
             }
         }
         Ok(effects)
+    }
+
+    /// Returns the mark for `part`, if it is a new file with the name of this member's refused edit.
+    async fn describe_refused_edit(&self, part: &Part) -> Result<Option<Box<Conflict>>> {
+        let is_new = part.node.record.is_none() && part.get_local_file().is_some() && is_conflict_key(&part.key);
+        let Some(mut conflict) = Conflict::parse_name(part.get_name(), |member| is_new && member == self.member) else {
+            return Ok(None);
+        };
+        let options = ReadOptions { deleted: true, timeout: self.timeout, ..ReadOptions::default() };
+        let original = allow_missing(self.drive.get_info(&part.spell_path(&conflict.original_name), options).await)?;
+        conflict.other_member = original.map(|version| version.member).filter(|member| !member.is_empty());
+        Ok(Some(Box::new(conflict)))
     }
 
     /// Fails if the `.shp`, `.shx` and `.dbf` in `parts` would replace a state in which they agree by one in which they
@@ -243,7 +300,7 @@ impl Executor {
     }
 
     /// Records the contents as sent, so that a version with an unknown outcome is recognized later, and saves them.
-    async fn save_snapshots(&self, snapshots: &[&Snapshot<'_>], copies: &[ConflictCopy]) -> Result<Vec<VersionInfo>> {
+    async fn save_snapshots(&self, snapshots: &[&Snapshot<'_>], plan: &SavePlan) -> Result<Vec<VersionInfo>> {
         if snapshots.is_empty() {
             return Ok(Vec::new());
         }
@@ -254,7 +311,7 @@ impl Executor {
             }
         }
         let options = WriteOptions { timeout: self.timeout, ..WriteOptions::default() };
-        let error = match retry_write(options, |options| self.write_snapshots(snapshots, copies, options)).await {
+        let error = match retry_write(options, |options| self.write_snapshots(snapshots, plan, options)).await {
             Ok(versions) => return Ok(versions),
             Err(error) => error,
         };
@@ -267,11 +324,11 @@ impl Executor {
     async fn write_snapshots(
         &self,
         snapshots: &[&Snapshot<'_>],
-        copies: &[ConflictCopy],
+        plan: &SavePlan,
         options: WriteOptions,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let mut parts = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.create_file_set_part()));
-        for copy in copies {
+        let mut parts = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.create_file_set_part(plan.base)));
+        for copy in &plan.copies {
             parts.push(copy.create_part());
         }
         if parts.len() > 1 {

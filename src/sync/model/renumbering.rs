@@ -8,8 +8,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use crate::sync::model::keys::{Key, iterate_ancestors};
 use crate::sync::model::{Identity, Kind, Node, Record, Stamp, Tree, Update};
 
-/// The number of a recorded entry that has not been found again.
-const UNKNOWN_NUMBER: u64 = u64::MAX;
+/// The number of a recorded entry that no local one matches.
+pub const UNKNOWN_NUMBER: u64 = u64::MAX;
 
 /// Returns the local and the recorded stamp, if both entries are of `kind`.
 fn get_stamps(node: &Node, kind: Kind) -> Option<(Stamp, Stamp)> {

@@ -1,13 +1,36 @@
 //! Keeps the list of the older versions that a local program may still have in memory.
 
-use crate::sync::model::{Record, ReplacedVersion, VersionUsage};
+use crate::sync::model::{Record, ReplacedVersion, Stamp, VersionUsage};
 
 /// A list keeps the first replaced version, and the latest others.
 const MAX_REPLACED_VERSION_COUNT: usize = 4;
 /// A version is considered for this many local saves.
 const MAX_SUPERSEDING_SAVE_COUNT: u8 = 16;
 
+/// What the access time of an edited file shows about reads of the version that it has replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BaseReading {
+    /// No program has read the file since it was fetched.
+    Never,
+    /// One has read it before the last write.
+    BeforeWrite,
+    /// One has read it after the last write, which hides any earlier read.
+    AfterWrite,
+    /// Reads are not recorded, or a save by rename has replaced the access time.
+    Unknown,
+}
+
 impl Record {
+    /// `stamp` and `accessed_ns` are those of the edited file.
+    pub fn assess_reading(&self, stamp: &Stamp, accessed_ns: Option<i64>) -> BaseReading {
+        match self.unread_accessed_ns.zip(accessed_ns).filter(|_| stamp.identity == self.stamp.identity) {
+            None => BaseReading::Unknown,
+            Some((unread_ns, accessed_ns)) if unread_ns == accessed_ns => BaseReading::Never,
+            Some((_, accessed_ns)) if accessed_ns <= stamp.modified_ns => BaseReading::BeforeWrite,
+            Some(_) => BaseReading::AfterWrite,
+        }
+    }
+
     /// Describes the base version. `accessed_ns` is the last access time of its file, if that is known.
     pub fn describe_base(&self, accessed_ns: Option<i64>) -> ReplacedVersion {
         let usage = match self.unread_accessed_ns {
