@@ -69,7 +69,7 @@ impl<'a> LockName<'a> {
 }
 
 /// Each user's editor creates, reads and deletes such a file in turn, and its content is no edit.
-pub(crate) fn is_lock_file(path: &DrivePath) -> bool {
+pub fn is_lock_file(path: &DrivePath) -> bool {
     LockName::parse(path.fold().rsplit('/').next().unwrap_or_default()).is_some()
 }
 

@@ -13,6 +13,7 @@ mod encrypted_file;
 mod error;
 mod failed_saves;
 mod fuse;
+mod history;
 mod inodes;
 mod kernel_entries;
 mod lease_records;

@@ -76,6 +76,8 @@ struct Buffer {
     content: Vec<u8>,
     /// The program that has it in memory. Without one it is a local file, which a new program copies.
     editor: Option<ProgramId>,
+    /// Whether the file has had other content since. A colleague who brings the bytes back has still changed it.
+    is_superseded: bool,
 }
 
 struct User<C> {
@@ -115,6 +117,11 @@ fn split_path(path: &DrivePath) -> (&str, &str) {
 
 fn find_document(name: &str) -> Option<usize> {
     FILE_NAMES.iter().position(|names| names.contains(&name))
+}
+
+fn is_document(path: &DrivePath) -> bool {
+    let (directory, name) = split_path(path);
+    DIRECTORY_NAMES.contains(&directory) && find_document(name).is_some()
 }
 
 fn get_other_name(names: [&'static str; 2], name: &str) -> &'static str {
@@ -200,7 +207,13 @@ impl<C: Client> Schedule<'_, C> {
         let files = self.office.read_files().await.map_err(describe_error)?;
         if files != self.checker.files {
             let describe_file = |(path, content): (_, &Vec<u8>)| format!("{path}: {}", self.describe_content(content));
-            self.trace.push(format!("  => {}", Vec::from_iter(files.iter().map(describe_file)).join(", ")));
+            let changed_files = files.iter().filter(|(path, content)| self.checker.files.get(path) != Some(content));
+            self.trace.push(format!("  => {}", Vec::from_iter(changed_files.map(describe_file)).join(", ")));
+        }
+        for buffer in self.users.iter_mut().flat_map(|user| user.buffers.iter_mut().chain(&mut user.directory_copy)) {
+            let is_elsewhere = || files.iter().any(|(path, content)| is_document(path) && *content == buffer.content);
+            buffer.is_superseded |=
+                files.get(&buffer.path).map_or_else(|| !is_elsewhere(), |content| *content != buffer.content);
         }
         self.checker.check_step(self.user, &save, is_saved, files)
     }
@@ -274,11 +287,7 @@ impl<C: Client> Schedule<'_, C> {
     }
 
     async fn run_step(&mut self, step: Step) -> StepResult {
-        let is_document = |path: &&DrivePath| {
-            let (directory, name) = split_path(path);
-            DIRECTORY_NAMES.contains(&directory) && find_document(name).is_some()
-        };
-        let paths = Vec::from_iter(self.checker.files.keys().filter(is_document).cloned());
+        let paths = Vec::from_iter(self.checker.files.keys().filter(|path| is_document(path)).cloned());
         let Some(path) = self.choose(&paths) else { return Ok(()) };
         let ((directory, name), program) = (split_path(&path), self.start_program());
         let editor = self.random.random_bool(0.5).then_some(program);
@@ -286,7 +295,7 @@ impl<C: Client> Schedule<'_, C> {
             Step::View => self.read_file(program, &path).await.map(drop),
             Step::Load => {
                 let content = self.read_file(program, &path).await?;
-                self.users[self.user].buffers.push(Buffer { path, content, editor });
+                self.users[self.user].buffers.push(Buffer { path, content, editor, is_superseded: false });
                 Ok(())
             }
             Step::SaveBuffer => {
@@ -294,8 +303,10 @@ impl<C: Client> Schedule<'_, C> {
                 let Some(index) = (!buffers.is_empty()).then(|| self.random.random_range(0..buffers.len())) else {
                     return Ok(());
                 };
-                let Buffer { path, content, editor } = buffers.swap_remove(index);
-                self.save_content(path, Some(&content), editor).await
+                let Buffer { path, content, editor, is_superseded } = buffers.swap_remove(index);
+                let result = self.save_content(path, Some(&content), editor).await;
+                self.save.is_current &= !is_superseded;
+                result
             }
             Step::TakeTurn => {
                 let content = self.read_file(program, &path).await?;
@@ -380,14 +391,19 @@ impl<C: Client> Schedule<'_, C> {
                 ignore_absence(self.execute_call(program, Call::Remove(backup_path)).await)?;
             }
         }
-        self.users[self.user].buffers.push(Buffer { path, content, editor });
+        self.users[self.user].buffers.push(Buffer { path, content, editor, is_superseded: false });
         Ok(())
     }
 
     async fn copy_directory(&mut self, program: ProgramId, directory: &str, paths: &[DrivePath]) -> StepResult {
         let mut copy = Vec::new();
         for path in paths.iter().filter(|path| split_path(path).0 == directory) {
-            copy.push(Buffer { path: path.clone(), content: self.read_file(program, path).await?, editor: None });
+            copy.push(Buffer {
+                path: path.clone(),
+                content: self.read_file(program, path).await?,
+                editor: None,
+                is_superseded: false,
+            });
         }
         self.users[self.user].directory_copy = copy;
         Ok(())
@@ -405,11 +421,21 @@ impl<C: Client> Schedule<'_, C> {
         ignore_absence(self.execute_call(program, Call::RemoveDirectory(directory.clone())).await).map(drop)
     }
 
-    /// Runs `cp -r ~/job new`, and then `rm -r job; mv new job` or `mv job old; mv new job; rm -r old`.
+    async fn write_tree(&mut self, program: ProgramId, directory: &DrivePath, files: &[Buffer]) -> StepResult {
+        self.execute_call(program, Call::CreateDirectory(directory.clone())).await?;
+        for file in files {
+            let path = parse_path(&format!("{directory}/{}", split_path(&file.path).1));
+            self.execute_call(program, Call::Write(path, file.content.clone())).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `rm -r job; STEP` or `mv job old; STEP; rm -r old`. The step is `cp -r ~/job job`, or `mv new job` of such a copy.
     async fn swap_directory(&mut self) -> StepResult {
         let mut copy = std::mem::take(&mut self.users[self.user].directory_copy);
         let directory = parse_path(split_path(&copy[0].path).0);
-        let is_current = copy.iter().all(|file| self.checker.files.get(&file.path) == Some(&file.content));
+        let is_current =
+            copy.iter().all(|file| !file.is_superseded && self.checker.files.get(&file.path) == Some(&file.content));
         let is_deleted =
             |path: &&DrivePath| path.starts_with(&directory) && copy.iter().all(|file| file.path != **path);
         let deleted_paths = self.checker.files.keys().filter(is_deleted).cloned().collect();
@@ -419,21 +445,23 @@ impl<C: Client> Schedule<'_, C> {
         (self.save, copy[0].content) = (Save { edit: Some(edit), is_current, written_paths, deleted_paths }, content);
         let (copier, mover) = (self.start_program(), self.start_program());
         let [new_path, old_path] = ["new", "old"].map(|prefix| parse_path(&format!("{prefix}-{copier}")));
-        self.execute_call(copier, Call::CreateDirectory(new_path.clone())).await?;
-        for file in &copy {
-            let path = parse_path(&format!("{new_path}/{}", split_path(&file.path).1));
-            self.execute_call(copier, Call::Write(path, file.content.clone())).await?;
+        let (is_removed_first, is_written_in_place) = (self.random.random(), self.random.random_bool(0.25));
+        if !is_written_in_place {
+            self.write_tree(copier, &new_path, &copy).await?;
         }
-        let is_removed_first = self.random.random();
         if is_removed_first {
             self.remove_tree(&directory).await?;
         } else {
             ignore_absence(self.execute_call(mover, Call::Rename(directory.clone(), old_path.clone())).await)?;
         }
-        ignore_absence(self.execute_call(mover, Call::Rename(new_path, directory)).await)?;
+        match is_written_in_place {
+            true => self.write_tree(copier, &directory, &copy).await?,
+            false => drop(ignore_absence(self.execute_call(mover, Call::Rename(new_path, directory)).await)?),
+        }
         if !is_removed_first {
             self.remove_tree(&old_path).await?;
         }
+        copy.iter_mut().for_each(|file| file.is_superseded = false);
         self.users[self.user].directory_copy = copy;
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult};
+use meshdrive_core::interface::{Body, Drive, DriveError, DriveResult, VersionInfo};
 use meshdrive_core::path::DrivePath;
 
 use super::comparison::{Ancestry, infer_ancestry};
@@ -17,6 +17,15 @@ use crate::sqlite_files::is_other_lineage;
 const MAX_COMPARED_BYTES: u64 = 8 << 20;
 
 impl Evidence {
+    /// Compares `version`, which is to become the new content, with the replaced one. Equal bytes are a proof at any size.
+    pub async fn compare_version(&mut self, drive: &dyn Drive, version: &VersionInfo, timeout: Duration) {
+        let Some(replaced) = self.replaced.as_ref().filter(|_| !self.older_versions.is_empty()) else { return };
+        let source = VersionSource { drive, path: &version.path, timeout };
+        if source.has_same_content(&format!("{}{}", replaced.file_id, replaced.etag), version).await == Ok(true) {
+            self.older_versions.clear();
+        }
+    }
+
     /// Compares `body`, the whole new content of the file at `path`, with the older versions, until the decision is final.
     ///
     /// Up to 8 MiB of `body` may be buffered, and it still yields the same bytes. Without older versions it reads nothing.

@@ -127,6 +127,7 @@ impl FileBases {
         let older_etags = self.list_older_etags(VersionSource { drive, path: &current.path, timeout }, current).await;
         self.is_stale(|etag| !older_etags.contains(etag))
             || older_etags.iter().any(|etag| self.user.has_read_version(etag))
+            || self.user.get_last_etag().is_some_and(|etag| older_etags.contains(etag))
     }
 
     fn iterate_etags(&self) -> impl Iterator<Item = &String> {

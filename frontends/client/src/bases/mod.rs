@@ -18,7 +18,6 @@ mod records;
 mod save_plan;
 mod stored_logs;
 mod tokens;
-mod verdict;
 mod versions;
 
 pub use base_etag::BaseEtag;
@@ -29,5 +28,4 @@ pub use meshdrive_core::conflicts::insert_label;
 pub use records::{Bases, FileBases};
 pub use save_plan::{SavePlan, plan_save, plan_unit_save, save_file};
 pub use stored_logs::is_outdated_log;
-pub use verdict::Verdict;
 pub use versions::{advance_base, parse_etag_version, write_on_same_content};

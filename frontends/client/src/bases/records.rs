@@ -25,6 +25,16 @@ pub struct Bases {
 }
 
 impl Bases {
+    /// Records that the reader may have the version with `etag`. Unlike a read, that can cause no refusal.
+    pub fn record_possession(&mut self, etag: &str) {
+        self.held_etag = Some(etag.to_owned());
+    }
+
+    /// Records that a conflict copy has the colleague's changes that the reader's earlier versions lack.
+    pub fn record_conflict_copy(&mut self) {
+        self.superseded_etag = None;
+    }
+
     /// Records that the reader received content of the version with `etag`.
     pub fn record_read(&mut self, etag: &str) {
         self.has_read = true;
@@ -64,18 +74,6 @@ impl Bases {
     /// Returns the etag that the reader has read first since its last save.
     pub fn get_first_etag(&self) -> Option<&String> {
         self.read_etags.first()
-    }
-
-    /// Returns whether the reader has ever read the file.
-    pub fn has_ever_read(&self) -> bool {
-        self.has_read
-    }
-
-    /// Returns whether the reader has itself removed the last version that it knows, or a later one.
-    pub fn has_removed_last_version(&self) -> bool {
-        let [removed_version, last_version] =
-            [self.removed_etag.as_ref(), self.get_last_etag()].map(|etag| parse_etag_version(etag?));
-        removed_version >= last_version
     }
 
     /// Returns whether the reader has saved the file, or has a base from a file that it succeeds.
@@ -181,15 +179,6 @@ impl FileBases {
         read_etags.iter().for_each(|etag| self.user.record_read(etag));
     }
 
-    /// Records that an edit by a user who has read the file may rest on `current_etag` as well as on their other bases.
-    /// Its save then leaves a conflict copy instead of being refused.
-    pub fn add_possible_base(&mut self, current_etag: &str) {
-        if let Some(last_etag) = self.user.get_last_etag().filter(|_| self.user.has_read).cloned() {
-            self.user.record_read(&last_etag);
-            self.user.record_read(current_etag);
-        }
-    }
-
     /// Returns whether the user's last save is another version than the one with `etag`.
     pub fn has_saved_other_version(&self, etag: &str) -> bool {
         self.user.held_etag.as_ref().is_some_and(|held_etag| held_etag != etag)
@@ -218,6 +207,15 @@ impl FileBases {
         if let Some(etag) = self.user.superseded_etag.take_if(|etag| earlier.has_read_version(etag)) {
             self.user.record_read(&etag);
         }
+    }
+
+    /// Returns whether only the user's own changes have led from their last save to the version with `etag`.
+    pub fn has_had_own_changes(&self, etag: &str) -> bool {
+        let held_version = self.user.held_etag.as_deref().and_then(parse_etag_version);
+        self.user
+            .own_changes
+            .as_ref()
+            .is_some_and(|(first, last)| last == etag && parse_etag_version(first) <= held_version)
     }
 
     /// Returns whether the user has read the version with `etag` since their last save, or has saved it.

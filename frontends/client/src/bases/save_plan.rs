@@ -73,6 +73,11 @@ pub async fn plan_unit_save<E: From<DriveError>>(
 }
 
 impl Evidence {
+    /// Returns the replaced version if [`decide_save`] keeps a copy of it.
+    pub fn find_copied_version(&self) -> Option<&VersionInfo> {
+        self.replaced.as_ref().filter(|_| decide_save(self) == SaveDecision::SaveWithCopy)
+    }
+
     /// Fails with [`DriveError::StaleVersion`] if [`decide_save`] refuses the save, whatever its content is.
     pub fn check_refusal(&self) -> DriveResult<()> {
         match decide_save(self) {

@@ -2,6 +2,7 @@
 
 mod kernel;
 mod processes;
+mod scripts;
 
 use std::sync::Arc;
 
@@ -62,7 +63,6 @@ impl Client for SimulatedMount {
 }
 
 #[test]
-#[should_panic(expected = "EditSurvives")]
 fn generated_saves_lose_no_edit_and_turns_are_never_refused() {
     check_schedules::<SimulatedMount>(0..200);
 }

@@ -10,7 +10,7 @@ use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 
 use super::{AttributeChanges, RenameGuard, Volume};
-use crate::error::MountResult;
+use crate::error::{MountError, MountResult};
 use crate::inodes::Inode;
 
 type Result<T> = std::result::Result<T, Errno>;
@@ -134,6 +134,12 @@ impl Volume {
         let _call = self.kernel_entries.begin_directory_call();
         let source_path = self.get_child_path(parent, name)?;
         let is_file = self.inodes.lock().find_entry(&source_path).is_some_and(|source| !source.is_directory());
+        if !is_file {
+            // This can take long, so it precedes the lock that makes all other changes wait.
+            let (caller, path) =
+                (self.processes.identify_caller(thread_id).await, self.get_child_path(new_parent, new_name)?);
+            self.copy_displaced_files(caller, &source_path, &path).await.map_err(MountError::from)?;
+        }
         let _rename_guards = match is_file {
             true => (Some(self.rename_lock.read().await), None),
             false => (None, Some(self.acquire_exclusive_rename_lock().await)),

@@ -7,10 +7,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::Errno;
-use meshdrive_core::interface::{DriveError, VersionInfo};
+use futures::{StreamExt, TryStreamExt, stream};
+use meshdrive_core::interface::{Body, DriveError, VersionInfo, WriteMode};
 
+use super::saving::NewContent;
 use super::{OpenFile, Volume};
-use crate::draft::Draft;
+use crate::draft::{Draft, split_into_blocks};
 use crate::error::MountResult;
 use crate::inodes::Inode;
 
@@ -110,5 +112,42 @@ impl Volume {
         file.has_overwritten.fetch_or(!file.is_append(offset, &writer.draft), Ordering::Relaxed);
         self.edit_content(&file.inode, writer, change.get_end_offset(), |draft| change.apply_to(draft))?;
         edit_result
+    }
+
+    /// Returns the write that turns `saved` into `draft`.
+    pub(super) fn create_write(&self, draft: &Draft, saved: Option<Arc<VersionInfo>>) -> (WriteMode, Body) {
+        if draft.has_too_many_ranges() {
+            (WriteMode::Replace, self.create_whole_body(NewContent { draft: Some(draft.clone()), saved }))
+        } else {
+            draft.create_write()
+        }
+    }
+
+    /// Streams all of `content`. The parts that only the saved version has are fetched from the peer.
+    pub(super) fn create_whole_body(&self, NewContent { draft, saved }: NewContent) -> Body {
+        let size = draft.as_ref().map(Draft::get_size).or(saved.as_ref().map(|saved| saved.size)).unwrap_or(0);
+        let (drive, timeout) = (self.drive.clone(), self.timeout);
+        let blocks = stream::iter(split_into_blocks(std::iter::once(0..size))).then(move |block| {
+            let (drive, draft, saved) = (drive.clone(), draft.clone(), saved.clone());
+            async move {
+                let describe_error = |error| DriveError::Unavailable(format!("cannot read the local copy: {error}"));
+                let (mut buffer, missing_ranges) = match draft {
+                    Some(draft) => draft.read_range(block.clone()).map_err(describe_error)?,
+                    None => (vec![0; (block.end - block.start) as usize], vec![block.clone()]),
+                };
+                if let (Some(first), Some(last)) = (missing_ranges.first(), missing_ranges.last()) {
+                    let saved = saved.as_deref().ok_or(DriveError::StaleVersion(None))?;
+                    let frames = drive.read_version(saved, first.start..last.end, timeout).await?;
+                    let bytes = frames.try_collect::<Vec<_>>().await?.concat();
+                    for range in &missing_ranges {
+                        let get_indexes = |start: u64| (range.start - start) as usize..(range.end - start) as usize;
+                        let saved_bytes = bytes.get(get_indexes(first.start)).ok_or(DriveError::StaleVersion(None))?;
+                        buffer[get_indexes(block.start)].copy_from_slice(saved_bytes);
+                    }
+                }
+                Ok(Bytes::from(buffer))
+            }
+        });
+        Body { stream: blocks.boxed(), length: Some(size) }
     }
 }

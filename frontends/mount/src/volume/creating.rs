@@ -123,11 +123,8 @@ impl Volume {
         directory: &Arc<Inode>,
         path: &DrivePath,
     ) -> MountResult<RecordedLease> {
-        let is_replacement = self
-            .removed_files
-            .lock()
-            .get(&path.fold())
-            .is_some_and(|removal| removal.process == caller.process && removal.time.elapsed() < self.timeout);
+        let is_replacement =
+            self.recent_calls.find_removal_time(caller.process, path).is_some_and(|time| time.elapsed() < self.timeout);
         let deadline = Instant::now() + DEFAULT_LEASE_TTL + self.timeout;
         loop {
             match self.acquire_new_lease(path, Some(Arc::clone(directory))).await {
@@ -143,8 +140,7 @@ impl Volume {
     /// finds no file in between must not create a new dataset.
     async fn check_gdal_backup(&self, caller: Caller, path: &DrivePath) -> MountResult<()> {
         let Ok(backup_path) = format!("{path}.ogr_bak").parse::<DrivePath>() else { return Ok(()) };
-        let is_remover =
-            self.removed_files.lock().get(&path.fold()).is_some_and(|removal| removal.process == caller.process);
+        let is_remover = self.recent_calls.find_removal_time(caller.process, path).is_some();
         if is_remover || !self.processes.has_loaded_library(caller.process, "libgdal").await {
             return Ok(());
         }
@@ -215,7 +211,7 @@ impl Volume {
         let inode = self.inodes.lock().insert_inode(path, create_metadata(FileKind::File, mode));
         inode.state.lock().reserved_file_id = writer.get_file_id(None);
         *inode.writer.write().await = Some(writer);
-        self.last_created_files.lock().insert(opener.process, Arc::downgrade(&inode));
+        self.recent_calls.record_creation(opener.process, &inode);
         let file = OpenFile::from_creation(Arc::clone(&inode), opener, flags);
         Ok((inode, self.register_open_file(file)))
     }

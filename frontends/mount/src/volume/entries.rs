@@ -7,7 +7,6 @@ use fuser::Errno;
 use meshdrive_client::retry_write;
 use meshdrive_core::interface::{Attributes, DriveError, WriteMode, WriteOptions};
 use meshdrive_core::path::DrivePath;
-use tokio::time::Instant;
 
 use super::{Volume, get_current_time};
 use crate::error::MountResult;
@@ -57,7 +56,7 @@ impl Volume {
             self.creations.record_repetition(thread_id);
         } else if result.as_ref().is_err_and(|errno| *errno == Errno::EIO) {
             let process = self.processes.identify_caller(thread_id).await.process;
-            self.read_failure_times.lock().insert(process, Instant::now());
+            self.recent_calls.record_read_failure(process);
             self.fail_edits_of(process).await;
         }
         result
@@ -67,7 +66,7 @@ impl Volume {
     /// which would succeed if the drive has become reachable in between. SQLite also fails to open a relative path just after
     /// the move of a directory above it, while `getcwd` has the old path.
     async fn check_read_failures(&self, caller: Caller, path: &DrivePath) -> MountResult<()> {
-        let failure_time = self.read_failure_times.lock().get(&caller.process).copied();
+        let failure_time = self.recent_calls.find_read_failure_time(caller.process);
         let get_parent = |path: &DrivePath| path.split_last().map(|(parent, _)| parent);
         let has_moved = std::iter::successors(get_parent(path), get_parent).any(|directory| {
             self.directory_move_times.lock().peek(&directory.fold()).is_some_and(|time| time.elapsed() < self.timeout)

@@ -8,15 +8,13 @@ mod content;
 mod creating;
 mod databases;
 mod entries;
-mod erased_bases;
-mod inherited_bases;
 mod leases;
 mod listing;
 mod moved_directories;
 mod open_directories;
 mod opening;
-mod partial_reads;
 mod qgis;
+mod recent_calls;
 mod renaming;
 mod replaced_directories;
 mod retrying;
@@ -36,11 +34,9 @@ use std::time::Duration;
 use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use hashlink::LruCache;
 use meshdrive_client::shapefile::PartName;
-use meshdrive_client::{FileBases, Verdict};
-use meshdrive_core::interface::{Drive, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo, WriteOptions};
+use meshdrive_core::interface::{Drive, DriveError, DriveResult, FileKind, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 use rustix::fs::OFlags;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock};
 use tokio::time::Instant;
@@ -53,7 +49,8 @@ use self::creating::Creations;
 pub use self::listing::select_file_type;
 use self::open_directories::OpenDirectories;
 use self::opening::Reopening;
-use self::shapefiles::{PartVersions, RemovedShapefile, ShapefileEdits, Snapshot};
+use self::recent_calls::RecentCalls;
+use self::shapefiles::Shapefiles;
 pub use self::watching::MIN_CACHED_NAME_COUNT;
 use self::watching::Watch;
 use crate::UnsavedStore;
@@ -61,6 +58,7 @@ use crate::base_store::BaseStore;
 use crate::block_cache::BlockCache;
 use crate::draft::Draft;
 use crate::error::MountResult;
+use crate::history::CallerHistory;
 use crate::inodes::database::Database;
 use crate::inodes::{Inode, InodeTable, Metadata};
 use crate::kernel_entries::KernelEntries;
@@ -69,7 +67,7 @@ use crate::listed_versions::ListedVersions;
 use crate::locks::LockTable;
 use crate::metadata_cache::MetadataCache;
 use crate::peer_view::{HealthSource, PeerView};
-use crate::processes::{Caller, ProcessKey, ProcessTable};
+use crate::processes::{Caller, ProcessTable};
 use crate::recent_drafts::RecentDrafts;
 
 /// The bound of each table that has an entry for a recent thread or process.
@@ -149,15 +147,6 @@ pub type RenameGuard = Arc<OwnedRwLockReadGuard<()>>;
 
 type OpenFiles = HashMap<FileHandle, Arc<OpenFile>>;
 
-/// The deletion of a file or its rename to another path, which may be the first step of a save.
-#[derive(Clone)]
-struct Removal {
-    file_id: FileId,
-    etag: Etag,
-    process: ProcessKey,
-    time: Instant,
-}
-
 pub struct Volume {
     /// For the tasks that end idle leases and edits.
     shared_self: Weak<Self>,
@@ -170,25 +159,18 @@ pub struct Volume {
     pub unsaved: UnsavedStore,
     /// Signals a new edit for [`Self::retry_unreported_edits`].
     retry_request: Notify,
-    peer_view: PeerView,
+    peer_view: Arc<PeerView>,
     lease_records: Arc<LeaseRecords>,
     pub locks: LockTable,
     blocks: BlockCache,
     recent_drafts: RecentDrafts,
     pub inodes: Mutex<InodeTable>,
-    bases: Arc<BaseStore>,
-    /// The last removal by this mount, by folded path.
-    removed_files: Mutex<LruCache<String, Removal>>,
-    /// The versions whose history has been searched for a rename.
-    traced_etags: Mutex<LruCache<Etag, ()>>,
+    history: CallerHistory,
+    recent_calls: RecentCalls,
     /// When each directory was found to have left or reached a folded path by a colleague's rename.
     directory_move_times: Mutex<LruCache<String, Instant>>,
-    /// For the next save of a file that a process has emptied, by file ID.
-    truncation_verdicts: Mutex<LruCache<(ProcessKey, FileId), Verdict>>,
     /// By thread and path.
     first_serial_numbers: Mutex<LruCache<(u32, DrivePath), INodeNo>>,
-    /// The state of its shapefile at the user's last read of each part, by file ID.
-    read_shapefile_states: Mutex<LruCache<FileId, PartVersions>>,
     pub listed_versions: Mutex<ListedVersions>,
     /// It is locked after `inodes`.
     pub metadata_cache: Mutex<MetadataCache>,
@@ -204,25 +186,9 @@ pub struct Volume {
     /// The threads whose `open` the kernel is repeating.
     reopening_threads: Mutex<LruCache<u32, Reopening>>,
     pub creations: Creations,
-    /// The file that each process created last, which may be the temporary file of a save.
-    last_created_files: Mutex<LruCache<ProcessKey, Weak<Inode>>>,
-    /// The file that each process opened for writing last.
-    last_written_paths: Mutex<LruCache<ProcessKey, DrivePath>>,
-    /// The reason for keeping each file that a process created last before a refusal, in case it deletes that file.
-    refused_creations: Mutex<LruCache<(ProcessKey, DrivePath), String>>,
-    /// What the user has read of each partly read version, by etag.
-    read_ranges: Mutex<LruCache<Etag, RangeSet<u64>>>,
-    /// When each process last failed to find, open or read a file because the drive was unreachable.
-    read_failure_times: Mutex<LruCache<ProcessKey, Instant>>,
     /// The database that each thread used last at each path.
     database_threads: Mutex<LruCache<(u32, DrivePath), Weak<Database>>>,
-    /// The etag of the project or layer that a QGIS process has in memory, by file ID.
-    loaded_documents: Mutex<LruCache<(ProcessKey, FileId), Etag>>,
-    shapefile_edits: ShapefileEdits,
-    /// By [`PartName::key`].
-    removed_shapefiles: Mutex<LruCache<String, RemovedShapefile>>,
-    /// By reading process and [`PartName::key`].
-    shapefile_snapshots: Mutex<LruCache<(ProcessKey, String), Snapshot>>,
+    shapefiles: Shapefiles,
 }
 
 impl Volume {
@@ -236,15 +202,12 @@ impl Volume {
         timeout: Duration,
     ) -> Arc<Self> {
         let kernel_entries = Arc::<KernelEntries>::default();
+        let peer_view = Arc::new(PeerView::new(drive.clone(), health, bases.clone(), timeout));
         Arc::new_cyclic(|shared_self| Self {
             shared_self: shared_self.clone(),
             notifier: OnceLock::new(),
             database_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            loaded_documents: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            shapefile_edits: ShapefileEdits::default(),
-            removed_shapefiles: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
-            shapefile_snapshots: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            peer_view: PeerView::new(drive.clone(), health, bases.clone(), timeout),
+            shapefiles: Shapefiles::new(),
             retry_request: Notify::new(),
             locks: LockTable::default(),
             blocks: BlockCache::new(drive.clone(), timeout),
@@ -253,26 +216,19 @@ impl Volume {
             kernel_entries,
             watch: Watch::default(),
             recent_drafts: RecentDrafts::new(),
-            bases,
+            history: CallerHistory::new(&unsaved, bases, peer_view.clone(), lease_records.own_peer.clone()),
+            peer_view,
+            recent_calls: RecentCalls::new(),
             lease_records,
-            removed_files: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
-            traced_etags: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             directory_move_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            truncation_verdicts: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             first_serial_numbers: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            read_shapefile_states: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             listed_versions: Mutex::new(ListedVersions::new()),
             open_files: Mutex::default(),
             open_directories: Mutex::new(OpenDirectories::new()),
             rename_lock: Default::default(),
             next_handle: AtomicU64::new(1),
             reopening_threads: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            read_failure_times: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             creations: Creations::new(),
-            last_created_files: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            last_written_paths: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            refused_creations: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
-            read_ranges: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
             drive,
             processes,
             mount_point,
@@ -428,10 +384,7 @@ impl Volume {
 
     fn record_own_version(&self, inode: &Inode, version: &VersionInfo) {
         if let Some(old_version) = inode.get_saved_version().filter(|_| version.kind == FileKind::File) {
-            let record_change = |bases: &mut FileBases| {
-                bases.record_own_change(&old_version.etag.to_string(), &version.etag.to_string())
-            };
-            self.bases.update_user_bases(&version.file_id.to_string(), record_change);
+            self.history.record_own_change(old_version.etag, version);
         }
         self.listed_versions.lock().invalidate_all();
         self.invalidate_listing_of(&version.path);

@@ -47,7 +47,7 @@ impl Volume {
         // The mount changes the attributes of such a file without a reply to the kernel.
         if file.is_writable() {
             self.kernel_entries.expire_entry(file.inode.number);
-            self.last_written_paths.lock().insert(file.opener.process, file.inode.get_path());
+            self.recent_calls.record_written_path(file.opener.process, file.inode.get_path());
         }
         let handle = self.allocate_handle();
         self.open_files.lock().insert(handle, Arc::new(file));

@@ -6,11 +6,8 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use meshdrive_client::{Verdict, advance_base, retry_write};
-use meshdrive_core::interface::{
-    DEFAULT_LEASE_TTL, DriveError, DriveResult, Etag, FileId, VersionInfo, WriteMode, WriteOptions,
-};
+use meshdrive_client::{Evidence, Likelihood, OlderVersion, advance_base, save_file};
+use meshdrive_core::interface::{DEFAULT_LEASE_TTL, DriveError, DriveResult, VersionInfo, WriteOptions};
 use meshdrive_core::path::DrivePath;
 use rustix::fs::OFlags;
 use tokio::time::Instant;
@@ -47,7 +44,7 @@ impl Volume {
             && !self.open_files.lock().values().any(shows_earlier_load)
             && let Some(version) = file.inode.get_saved_version()
         {
-            self.loaded_documents.lock().insert((process, version.file_id), version.etag);
+            self.history.record_load(file.opener, &version);
         }
     }
 
@@ -57,21 +54,10 @@ impl Volume {
             && self.is_qgis_file(caller, &current.path, &REWRITTEN_LAYER_EXTENSIONS).await
             && self.check_opened_version(caller, inode).await.is_err()
         {
-            self.update_file_bases(caller, &current, |bases| {
+            self.history.update_bases(caller, &current, |bases| {
                 bases.record_refusal();
                 bases.record_read(&current.etag.to_string());
             });
-        }
-    }
-
-    /// Returns the etag of the version of a document that `caller` has loaded or saved last.
-    pub(super) fn get_loaded_etag(&self, caller: Caller, file_id: FileId) -> Option<Etag> {
-        self.loaded_documents.lock().get(&(caller.process, file_id)).cloned()
-    }
-
-    pub(super) fn record_document_save(&self, caller: Caller, version: &VersionInfo) {
-        if let Some(etag) = self.loaded_documents.lock().get_mut(&(caller.process, version.file_id)) {
-            etag.clone_from(&version.etag);
         }
     }
 
@@ -96,20 +82,16 @@ impl Volume {
                 DriveError::PreconditionRequired(version) => current = Some(*version),
                 error => return Err(error),
             }
-            let verdict = current.clone().map_or_else(Verdict::default, |current| {
+            let evidence = current.clone().map_or_else(Evidence::default, |current| {
                 let older_etag = base_etag.filter(|etag| *etag != current.etag);
-                Verdict::new(current, Vec::from_iter(older_etag.map(String::from)), Vec::new())
+                Evidence::new(current, older_etag.map(|etag| OlderVersion::new(etag, Likelihood::Possible)))
             });
-            let create_body = || self.create_whole_body(content.clone());
-            let copy = verdict.plan_conflict_copy(&*self.drive, &state.path, &mut create_body(), self.timeout).await?;
             let attributes = convert_metadata(state.metadata);
             let options = WriteOptions { attributes, ..self.create_write_options(current.as_ref()) };
-            let save = retry_write(options, |options| match &copy {
-                Some(copy) => copy.save_with_file(&*self.drive, create_body(), options).boxed(),
-                None => self.drive.write_file(&state.path, WriteMode::Replace, create_body(), options),
-            });
-            match save.await {
-                Ok(version) => return Ok(version),
+            match save_file(&*self.drive, &state.path, evidence, || self.create_whole_body(content.clone()), options)
+                .await
+            {
+                Ok((version, _)) => return Ok(version),
                 Err(next_error) => error = next_error,
             }
         }

@@ -14,8 +14,8 @@ use meshdrive_core::interface::{Attributes, DriveError, Etag, FileKind, MoveRequ
 use meshdrive_core::path::DrivePath;
 use tokio::sync::RwLockWriteGuard;
 
+use super::Volume;
 use super::saving::{NewContent, convert_metadata, describe_edit};
-use super::{Removal, Volume};
 use crate::UnsavedEdit;
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, InodeState};
@@ -85,10 +85,14 @@ impl Volume {
         }
         // A move cannot replace a directory, so the empty target is removed first, and created again after a failure.
         let Some(target) = target else {
-            return self.rename_directory(caller, &source, info.etag, new_parent, to).await;
+            return self.rename_directory(&source, info.etag, new_parent, to).await;
         };
         self.remove_directory(new_parent, &to).await?;
-        let result = self.rename_directory(caller, &source, info.etag, new_parent, to).await;
+        let rename = async {
+            self.copy_displaced_files(caller, &from, &to).await?;
+            self.rename_directory(&source, info.etag, new_parent, to).await
+        };
+        let result = rename.await;
         if result.is_err() {
             self.restore_directory(new_parent, &target).await;
         }
@@ -228,36 +232,29 @@ impl Volume {
         (new_parent, request): (&Inode, &MoveRequest),
         replaced: Option<&VersionInfo>,
     ) -> Result<VersionInfo, DriveError> {
-        if let Some(replaced) = replaced {
-            self.inherit_renamed_bases(caller, replaced).await?;
-            self.remove_rotated_bases(caller, moved, replaced).await?;
-            self.check_other_parts(caller, replaced).await?;
-            if self.is_rotation_of_colleagues_file(caller, moved, replaced).await? {
-                return self.commit_move(new_parent, request).await;
-            }
-        } else if let Some(Removal { file_id, etag, .. }) = self.removed_files.lock().get(&request.to.fold()) {
-            self.bases.update_bases(caller.process, &file_id.to_string(), |bases| {
-                bases.remove_inherited_bases(&moved.file_id.to_string(), &etag.to_string())
-            });
-        }
+        let created =
+            self.recent_calls.find_last_created_file(caller.process).and_then(|inode| inode.get_saved_version());
+        let is_temporary = created.is_some_and(|created| created.etag == moved.etag);
+        let evidence =
+            self.history.gather_evidence(caller, &request.to, replaced, (!is_temporary).then_some(moved)).await?;
+        OptionFuture::from(replaced.map(|replaced| self.check_other_parts(caller, replaced))).await.transpose()?;
         let content = NewContent { draft: None, saved: Some(Arc::clone(moved)) };
-        match self.judge_save(caller, &request.to, replaced, &content).await? {
-            Some(copy) => copy.save_with_move(&*self.drive, request, moved, self.timeout).await,
-            None => self.commit_move(new_parent, request).await,
-        }
+        let plan = self.plan_save(caller, &request.to, vec![evidence], &content).await?;
+        retry_write(self.create_entry_options(Some(new_parent)), |options| {
+            plan.move_file(&*self.drive, request, moved, options)
+        })
+        .await
     }
 
     /// Reads, saves and leases go by path, so those of the files below the directory pause during the move.
     async fn rename_directory(
         &self,
-        caller: Caller,
         source: &Arc<Inode>,
         etag: Etag,
         new_parent: &Inode,
         to: DrivePath,
     ) -> MountResult<()> {
         let from = source.get_path();
-        self.copy_displaced_files(caller, &from, &to).await?;
         // The parts of a shapefile have no lease of their own, and that of their edit follows the move.
         let open_inodes = self.list_open_inodes(|state| state.path.starts_with(&from) && state.shapefile_key.is_none());
         let mut writer_slots = Vec::new();
@@ -269,11 +266,13 @@ impl Volume {
             writer_slots.push(writer_slot);
         }
         let request = MoveRequest { from, to, from_etag: Some(etag), ..MoveRequest::default() };
-        let result = self.commit_move(new_parent, &request).await.map(|version| {
-            if request.from.fold() != request.to.fold() {
-                self.clear_removals(&request.to);
-            }
-            self.record_directory_move(&request.from, &request.to, &version.etag.to_string());
+        let commit = |options| self.drive.move_entry(request.clone(), options);
+        let result = retry_write(self.create_entry_options(Some(new_parent)), commit).await;
+        // A move with an unknown outcome may have been applied.
+        if matches!(result, Ok(_) | Err(DriveError::OutcomeUnknown)) && request.from.fold() != request.to.fold() {
+            self.history.record_directory_move(&request.from, &source.get_directory_id().unwrap_or_default());
+        }
+        let result = result.map(|version| {
             source.set_saved_version(version);
             let mut inodes = self.inodes.lock();
             inodes.move_tree(source, &request.to);
@@ -287,18 +286,10 @@ impl Volume {
         Ok(result?)
     }
 
-    async fn commit_move(&self, new_parent: &Inode, request: &MoveRequest) -> Result<VersionInfo, DriveError> {
-        retry_write(self.create_entry_options(Some(new_parent)), |options| {
-            self.drive.move_entry(request.clone(), options)
-        })
-        .await
-    }
-
     /// Refuses to let a process delete `current` or rename it away, if that process has read only older content.
     pub(super) async fn check_removal(&self, caller: Caller, current: &VersionInfo) -> MountResult<()> {
-        let bases = self.get_judged_bases(caller, current);
-        let Err(error) = bases.check_removal(&*self.drive, current, self.timeout).await else { return Ok(()) };
-        let last_created = self.last_created_files.lock().get(&caller.process).and_then(|inode| inode.upgrade());
+        let Err(error) = self.history.check_removal(caller, current).await else { return Ok(()) };
+        let last_created = self.recent_calls.find_last_created_file(caller.process);
         let get_directory = |path: &DrivePath| path.split_last().map(|(directory, _)| directory.fold());
         let is_sibling = |state: InodeState| {
             !state.is_detached
@@ -311,7 +302,7 @@ impl Volume {
             }
             Some(inode) => {
                 let reason = format!("its program deleted it after it was refused to remove {}", current.path);
-                self.refused_creations.lock().insert((caller.process, inode.get_path()), reason);
+                self.recent_calls.record_refused_creation(caller.process, inode.get_path(), reason);
             }
             None => {}
         }
@@ -322,7 +313,7 @@ impl Volume {
     /// an unrelated file, so it is kept under its own name.
     pub(super) fn keep_refused_creation(&self, caller: Caller, inode: &Inode) -> MountResult<()> {
         let state = inode.get_state();
-        let Some(reason) = self.refused_creations.lock().remove(&(caller.process, state.path.clone())) else {
+        let Some(reason) = self.recent_calls.take_refused_creation(caller.process, &state.path) else {
             return Ok(());
         };
         let Some(size) = state.saved.as_ref().map(|saved| saved.size).filter(|size| *size > 0) else { return Ok(()) };
@@ -346,7 +337,7 @@ impl Volume {
         };
         let reason = format!("{error} (written as {})", state.path);
         let edit = describe_edit(state, generate_idempotency_key(), reason);
-        let base_etag = Some(self.select_kept_base(caller, original));
+        let base_etag = Some(self.history.select_kept_base(caller, original));
         let file_id = Some(original.file_id);
         let edit = UnsavedEdit { path: original.path.clone(), file_id, base_etag, size: content.size, ..edit };
         let recent_draft = self.recent_drafts.remove_draft(temporary_file.number);
@@ -356,7 +347,7 @@ impl Volume {
     }
 }
 
-pub(super) fn get_folded_name(path: &DrivePath) -> String {
+fn get_folded_name(path: &DrivePath) -> String {
     path.fold().rsplit('/').next().unwrap_or_default().to_owned()
 }
 

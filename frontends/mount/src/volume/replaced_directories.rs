@@ -1,92 +1,116 @@
-//! Judges the files of a directory that is renamed to the path of a removed one, as in `rm -r job; mv new job`.
+//! Judges the files of a directory that takes the place of one that the user has removed or renamed away, as in
+//! `rm -r job; mv new job`.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::ConflictCopy;
-use meshdrive_core::interface::{DriveError, DriveResult, FileKind, VersionInfo};
+use meshdrive_client::lock_files::is_lock_file;
+use meshdrive_client::{ConflictCopy, Evidence};
+use meshdrive_core::interface::{
+    Consistency, DirectoryEntry, DriveError, DriveResult, FileKind, PageRequest, ReadOptions, VersionInfo,
+};
 use meshdrive_core::path::DrivePath;
 use tokio::sync::Semaphore;
 
-use super::bases::is_repository_path;
+use super::Volume;
 use super::saving::NewContent;
-use super::{Removal, Volume};
+use crate::history::is_repository_path;
+use crate::listed_versions::convert_entry;
 use crate::processes::Caller;
 
-/// Each judgement takes about 13 round trips, during which the mount's other changes wait.
+/// Each judgement takes about 13 round trips.
 const MAX_CONCURRENT_FILES: usize = 64;
 /// Bounds the new content that is compared in memory at one time.
 const MAX_CONCURRENT_BYTES: u64 = 16 << 20;
 
 impl Volume {
-    /// Saves below `from` the conflict copies that creating its files below `to` would leave of the files that this mount
-    /// has removed there.
+    /// Saves below `from` the conflict copies that its rename to `to` needs. They arrive together with the directory.
     pub(super) async fn copy_displaced_files(
         &self,
         caller: Caller,
         from: &DrivePath,
         to: &DrivePath,
     ) -> DriveResult<()> {
-        if from.fold() == to.fold() {
-            return Ok(());
+        let displaced = self.peer_view.run_online(self.history.find_displaced_directory(to)).await?;
+        let Some(displaced) = displaced.filter(|_| from.fold() != to.fold()) else { return Ok(()) };
+        let mut directories = Vec::from_iter((displaced.fold() != from.fold()).then(|| [from.clone(), displaced]));
+        let mut files = Vec::new();
+        while let Some([directory, displaced]) = directories.pop() {
+            let old_entries = self.list_all_entries(&displaced, true).await?;
+            let old_names: HashSet<_> =
+                old_entries.iter().filter_map(|entry| Some(displaced.join(&entry.name).ok()?.fold())).collect();
+            for entry in self.list_all_entries(&directory, false).await? {
+                let (path, displaced_path) = (directory.join(&entry.name)?, displaced.join(&entry.name)?);
+                match entry.kind {
+                    _ if !old_names.contains(&displaced_path.fold())
+                        || is_repository_path(&path)
+                        || is_lock_file(&path) => {}
+                    FileKind::Directory => directories.push([path, displaced_path]),
+                    FileKind::File => files.extend(convert_entry(&directory, entry).map(|file| (file, displaced_path))),
+                }
+            }
         }
-        let prefix = to.fold() + "/";
-        let removals = Vec::from_iter(self.removed_files.lock().iter().filter_map(|(folded_path, removal)| {
-            Some((folded_path.strip_prefix(&prefix)?.to_owned(), removal.clone()))
-        }));
-        let find_candidate = |(relative_path, removal): (String, Removal)| {
-            let [source_path, path] =
-                [from, to].map(|directory| format!("{directory}/{relative_path}").parse::<DrivePath>().ok());
-            let bases = self.bases.get_bases(caller.process, &removal.file_id.to_string());
-            let has_other_base = bases.has_saved_other_version(&removal.etag.to_string())
-                || bases.find_older_base(&removal.etag.to_string()).is_some();
-            Some((source_path?, path.filter(|path| has_other_base && !is_repository_path(path))?, removal))
-        };
-        let candidates = Vec::from_iter(removals.into_iter().filter_map(find_candidate));
         let byte_budget = &Semaphore::new(MAX_CONCURRENT_BYTES as usize);
-        let judgements = stream::iter(candidates).map(|(source_path, path, removal)| async move {
-            match self.find_displaced_version(caller, &source_path, &path, &removal, byte_budget).await {
-                Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) => Ok(None),
-                result => Ok::<_, DriveError>(result?.map(|version| (path, version))),
-            }
+        let copies = stream::iter(files).map(|(file, displaced_path): (VersionInfo, _)| async move {
+            let path = file
+                .path
+                .iterate_names()
+                .skip(from.iterate_names().count())
+                .try_fold(to.clone(), |parent, name| parent.join(name))?;
+            let evidence = self.history.gather_succession_evidence(caller, &path, &displaced_path).await?;
+            self.copy_displaced_file(evidence, file, byte_budget).await
         });
-        let displaced_versions: Vec<_> = judgements.buffer_unordered(MAX_CONCURRENT_FILES).try_collect().await?;
-        // The parts of a shapefile share one copy, so the copies are saved one at a time.
-        for (path, version) in displaced_versions.into_iter().flatten() {
-            if !self.copy_removed_shapefile(&path, &version.path).await? {
-                ConflictCopy::save_version(&*self.drive, &version, self.timeout).await?;
+        copies.buffer_unordered(MAX_CONCURRENT_FILES).try_collect().await
+    }
+
+    /// `has_deleted` adds the entries that were deleted.
+    async fn list_all_entries(&self, path: &DrivePath, has_deleted: bool) -> DriveResult<Vec<DirectoryEntry>> {
+        let options = ReadOptions {
+            consistency: Consistency::Latest,
+            deleted: has_deleted,
+            timeout: self.timeout,
+            ..ReadOptions::default()
+        };
+        let (mut entries, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = match self.drive.list_directory(path, PageRequest { cursor, limit: None }, options).await {
+                Err(DriveError::NotFound { .. } | DriveError::PathConflict(_)) if entries.is_empty() => {
+                    return Ok(entries);
+                }
+                result => result?,
+            };
+            entries.extend(page.entries);
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                return Ok(entries);
             }
-            self.invalidate_listing_of(&version.path);
-            // The repetition of a rename that fails saves no second copy.
-            self.removed_files.lock().remove(&path.fold());
         }
-        Ok(())
     }
 
-    /// Forgets the removals below `directory`, whose path another directory has taken.
-    pub(super) fn clear_removals(&self, directory: &DrivePath) {
-        let prefix = directory.fold() + "/";
-        self.removed_files.lock().retain(|folded_path, _| !folded_path.starts_with(&prefix));
-    }
-
-    /// Judges the file at `source_path` as the successor of the version that `removal` has removed at `path`. Returns that
-    /// version, with the path of the source, if it needs a conflict copy.
-    async fn find_displaced_version(
+    /// Completes the `evidence` of `file` by its content, and saves any conflict copy beside it.
+    async fn copy_displaced_file(
         &self,
-        caller: Caller,
-        source_path: &DrivePath,
-        path: &DrivePath,
-        removal: &Removal,
+        mut evidence: Evidence,
+        file: VersionInfo,
         byte_budget: &Semaphore,
-    ) -> DriveResult<Option<VersionInfo>> {
-        let source = Arc::new(self.read_latest_info(source_path).await?);
-        if source.kind != FileKind::File {
-            return Ok(None);
+    ) -> DriveResult<()> {
+        let permit = byte_budget.acquire_many(file.size.min(MAX_CONCURRENT_BYTES / 2) as u32).await;
+        let path = file.path.clone();
+        self.compare_content(&mut evidence, &NewContent { draft: None, saved: Some(Arc::new(file)) }).await?;
+        drop(permit);
+        let Some(version) = evidence.find_copied_version() else { return Ok(()) };
+        // The repetition of a rename that has failed saves no second copy.
+        if !self.recent_calls.has_copy(version.etag, &path) && !self.copy_displaced_shapefile(version, &path).await? {
+            let version = VersionInfo { path: path.clone(), ..version.clone() };
+            match ConflictCopy::save_version(&*self.drive, &version, self.timeout).await {
+                // Its content has expired.
+                Err(DriveError::NotFound { .. }) => {}
+                result => drop(result?),
+            }
         }
-        let _permit = byte_budget.acquire_many(source.size.min(MAX_CONCURRENT_BYTES / 2) as u32).await;
-        let content = NewContent { draft: None, saved: Some(Arc::clone(&source)) };
-        let copy = self.plan_conflict_copy(caller, path, removal.file_id, None, &content).await?;
-        let version = copy.as_ref().map(ConflictCopy::get_version).filter(|copied| copied.etag == removal.etag);
-        Ok(version.map(|version| VersionInfo { path: source.path.clone(), ..version.clone() }))
+        self.recent_calls.record_copy(version.etag, path.clone());
+        self.invalidate_listing_of(&path);
+        Ok(())
     }
 }

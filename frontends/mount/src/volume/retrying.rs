@@ -5,9 +5,11 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use anyhow::ensure;
 use meshdrive_core::interface::DriveError;
 
 use super::Volume;
+use crate::processes::Caller;
 use crate::{RetryBase, UnsavedEdit};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -51,15 +53,12 @@ impl Volume {
     }
 
     async fn retry_edit(&self, edit: &UnsavedEdit) -> anyhow::Result<()> {
+        if edit.base_etag.is_none() {
+            let evidence = self.history.gather_evidence(Caller::default(), &edit.path, None, None).await?;
+            ensure!(evidence.find_copied_version().is_none(), "it may lack changes of the file that was removed there");
+        }
         for version in self.unsaved.retry_unit(std::slice::from_ref(edit), RetryBase::Original).await? {
-            let (base_etag, etag) = (edit.base_etag.map(|etag| etag.to_string()), version.etag.to_string());
-            self.bases.update_user_bases(&version.file_id.to_string(), |bases| match base_etag.as_deref() {
-                // An append leaves its user as stale as they were.
-                Some(base_etag) if bases.find_older_base(base_etag).is_some() => {
-                    bases.record_own_change(base_etag, &etag)
-                }
-                base_etag => bases.record_save(base_etag, &etag),
-            });
+            self.history.record_retry(edit.base_etag, &version);
             self.peer_view.record_version(&version);
             self.invalidate_listing_of(&version.path);
         }

@@ -94,7 +94,7 @@ impl Volume {
         let mut edit = describe_edit(inode.get_state(), idempotency_key, reason);
         edit.file_id = writer.get_file_id(edit.source.as_ref());
         if let (Some(caller), Some(current)) = (writer.replacing_caller, &edit.source) {
-            edit.base_etag = Some(self.select_kept_base(caller, current));
+            edit.base_etag = Some(self.history.select_kept_base(caller, current));
         }
         edit
     }
@@ -308,16 +308,7 @@ impl Volume {
 
     async fn save_draft(&self, state: &InodeState, writer: &Writer) -> DriveResult<VersionInfo> {
         let content = NewContent { draft: Some(writer.draft.clone()), saved: state.saved.clone() };
-        let mut conflict_copy = match (writer.replacing_caller, writer.updating_caller, state.saved.as_deref()) {
-            (Some(caller), _, current) => self.judge_save(caller, &state.path, current, &content).await?,
-            (None, Some(caller), Some(current)) => self.judge_update(caller, current, &content).await?,
-            _ => None,
-        };
-        if let Some((caller, current)) = writer.replacing_caller.or(writer.updating_caller).zip(state.saved.as_deref())
-            && conflict_copy.is_none()
-        {
-            conflict_copy = self.judge_rewrite(caller, current, &writer.draft, &content).await?;
-        }
+        let plan = self.plan_draft_save(state, writer, &content).await?;
         let options = WriteOptions {
             lease_epoch: writer.get_last_lease_epoch(),
             releases_lease: writer.is_closing && writer.lease.is_some(),
@@ -325,11 +316,13 @@ impl Volume {
             attributes: convert_metadata(state.metadata),
             ..self.create_write_options(state.saved.as_deref())
         };
-        let save = retry_write(options, |options| match &conflict_copy {
-            Some(copy) => copy.save_with_file(&*self.drive, self.create_whole_body(content.clone()), options).boxed(),
-            None => {
+        let save = retry_write(options, |options| match plan.copies.is_empty() {
+            false => {
+                plan.write_file(&*self.drive, &state.path, self.create_whole_body(content.clone()), options).boxed()
+            }
+            true => {
                 let (mode, body) = self.create_write(&writer.draft, state.saved.clone());
-                self.drive.write_file(&state.path, mode, body, options)
+                self.drive.write_file(&state.path, mode, body, plan.add_base(options))
             }
         });
         save.await

@@ -267,7 +267,7 @@ impl Volume {
         let earlier_bases = main
             .get_saved_version()
             .filter(|_| is_logged_commit)
-            .map(|saved| self.bases.get_user_bases(&saved.file_id.to_string()));
+            .map(|saved| self.history.get_bases(caller, &saved).user);
         let result =
             if is_diverged { Err(Errno::ESTALE.into()) } else { self.save_or_keep(caller, main, writer).await };
         if result.is_err() {
@@ -275,7 +275,7 @@ impl Volume {
             self.mark_diverged(database, main, writer).await;
         } else if let Some((saved, earlier_bases)) = main.get_saved_version().zip(earlier_bases) {
             // With a log, commits leave the change counter as it is, so no comparison would recognize an older copy.
-            self.update_file_bases(caller, &saved, |bases| bases.restore_superseded_read(&earlier_bases));
+            self.history.update_bases(caller, &saved, |bases| bases.restore_superseded_read(&earlier_bases));
         }
         if let Some(time) = &mut database.state.lock().last_change_time {
             *time = Instant::now();

@@ -320,7 +320,7 @@ impl Volume {
             return Ok(());
         }
         match self.read_latest_info(&database_path).await {
-            Ok(database) if database.kind == FileKind::File => self.check_replacement(caller, &database).await,
+            Ok(database) if database.kind == FileKind::File => self.history.check_replacement(caller, &database).await,
             Ok(_) | Err(DriveError::NotFound { .. }) => Ok(()),
             Err(error) => Err(error),
         }

@@ -13,19 +13,19 @@ use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
 use futures::TryStreamExt;
+use hashlink::LruCache;
 use meshdrive_client::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
-use meshdrive_core::interface::{Consistency, DriveError, DriveResult, FileKind, VersionInfo};
+use meshdrive_core::interface::{Consistency, DriveError, DriveResult, Etag, FileId, FileKind, VersionInfo};
 use meshdrive_core::path::DrivePath;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::OFlags;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-pub use self::bases::RemovedShapefile;
-pub use self::snapshots::Snapshot;
+use self::snapshots::Snapshot;
 use super::leases::is_lease_on_version;
 use super::saving::NewContent;
-use super::{OpenFile, Volume, create_metadata};
+use super::{MAX_RECENT_CALLERS, MAX_REMOVED_FILES, OpenFile, Volume, create_metadata};
 use crate::error::{MountError, MountResult};
 use crate::inodes::{Inode, Metadata, Writer};
 use crate::processes::{Caller, ProcessKey};
@@ -35,10 +35,17 @@ pub type PartVersions = [Option<VersionInfo>; PART_COUNT];
 type EditSlot = Arc<tokio::sync::Mutex<Option<ShapefileEdit>>>;
 type EditGuard = OwnedMutexGuard<Option<ShapefileEdit>>;
 
-/// The edits in progress, by [`Volume::create_slot_key`]. An edit is locked before the writers of its inodes.
-#[derive(Default)]
-pub struct ShapefileEdits {
+pub struct Shapefiles {
+    /// The edits in progress, by [`Volume::create_slot_key`]. An edit is locked before the writers of its inodes.
     slots: Mutex<HashMap<String, EditSlot>>,
+    /// By reading process and [`PartName::key`].
+    snapshots: Mutex<LruCache<(ProcessKey, String), Snapshot>>,
+    /// The state of its shapefile at the user's last read of each part.
+    read_states: Mutex<LruCache<FileId, PartVersions>>,
+    /// The complete state before this mount began to remove its parts, by [`PartName::key`].
+    removed: Mutex<LruCache<String, PartVersions>>,
+    /// The etag of the `.shp` of each removed state that has a conflict copy. It is locked while one is saved.
+    copied_etags: tokio::sync::Mutex<LruCache<Etag, ()>>,
 }
 
 pub struct ShapefileEdit {
@@ -74,7 +81,17 @@ fn is_in_use(slot: &EditSlot) -> bool {
     Arc::strong_count(slot) > 1 || !slot.try_lock().is_ok_and(|edit| edit.is_none())
 }
 
-impl ShapefileEdits {
+impl Shapefiles {
+    pub fn new() -> Self {
+        Self {
+            slots: Mutex::default(),
+            snapshots: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            read_states: Mutex::new(LruCache::new(MAX_RECENT_CALLERS)),
+            removed: Mutex::new(LruCache::new(MAX_REMOVED_FILES)),
+            copied_etags: LruCache::new(MAX_RECENT_CALLERS).into(),
+        }
+    }
+
     /// Removes the slots that nobody uses, and returns the others.
     fn lock_slots(&self) -> MutexGuard<'_, HashMap<String, EditSlot>> {
         let mut slots = self.slots.lock();
@@ -147,7 +164,7 @@ impl Volume {
     }
 
     async fn lock_edit(&self, name: &PartName) -> Option<EditGuard> {
-        self.shapefile_edits.lock_existing(&self.create_slot_key(name)?).await
+        self.shapefiles.lock_existing(&self.create_slot_key(name)?).await
     }
 
     /// Returns the edit of the shapefile that `name` is a part of, which `caller` joins, or `None` for an ordinary file.
@@ -160,7 +177,7 @@ impl Volume {
         }
         let directory = self.find_part_directory(name).ok_or(DriveError::StaleVersion(None))?;
         let slot_key = format_slot_key(&directory, name);
-        let mut guard = self.shapefile_edits.lock_slot(&slot_key).await;
+        let mut guard = self.shapefiles.lock_slot(&slot_key).await;
         if guard.is_none() {
             let main_path = name.create_path(MAIN_PART);
             // Without an answer, the ordinary `open` fails.
@@ -349,9 +366,9 @@ impl Volume {
 
     /// Prevents the save of each edit of `process`. After a failed read, GDAL would go on without that part.
     pub(super) async fn fail_edits_of(&self, process: ProcessKey) {
-        let keys = Vec::from_iter(self.shapefile_edits.slots.lock().keys().cloned());
+        let keys = Vec::from_iter(self.shapefiles.slots.lock().keys().cloned());
         for key in keys {
-            if let Some(mut guard) = self.shapefile_edits.lock_existing(&key).await
+            if let Some(mut guard) = self.shapefiles.lock_existing(&key).await
                 && let Some(edit) = guard.as_mut().filter(|edit| edit.members.contains(&process))
             {
                 edit.failure.get_or_insert(DriveError::Unavailable("a read failed during the edit".to_owned()));
@@ -409,7 +426,7 @@ impl Volume {
         let is_derived = edit.has_been_read;
         let copy = async {
             let check_base = async |base| {
-                self.check_replacement(caller, base).await?;
+                self.history.check_replacement(caller, base).await?;
                 if is_derived { Ok(()) } else { self.check_other_parts(caller, base).await }
             };
             if let Some(base) = &edit.bases[name.index].clone()
@@ -461,7 +478,7 @@ impl Volume {
 
     async fn lock_edit_of(&self, inode: &Inode) -> Option<EditGuard> {
         let key = inode.state.lock().shapefile_key.clone()?;
-        self.shapefile_edits.lock_existing(&key).await
+        self.shapefiles.lock_existing(&key).await
     }
 
     /// Handles the `close` of a writable descriptor of a part.

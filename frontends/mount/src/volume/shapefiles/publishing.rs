@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use meshdrive_client::shapefile::{
     HEADER_BYTES, MAIN_PART, PART_COUNT, PartHeaders, PartName, RECORD_PART_COUNT, find_mismatch,
 };
-use meshdrive_client::{ConflictCopy, generate_idempotency_key, retry_write};
+use meshdrive_client::{SavePlan, generate_idempotency_key, plan_unit_save, retry_write};
 use meshdrive_core::interface::{
     Attributes, DriveError, DriveResult, FileSetPart, PartChange, VersionInfo, WriteMode, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 use tokio::time::Instant;
 
-use super::{EditGuard, ShapefileEdit};
+use super::bases::list_parts;
+use super::{EditGuard, PartVersions, ShapefileEdit};
 use crate::UnsavedEdit;
 use crate::draft::Draft;
 use crate::error::MountResult;
@@ -95,7 +95,7 @@ impl Volume {
     pub(super) fn watch_edit(&self, slot_key: String) {
         let volume = self.get_shared();
         tokio::spawn(async move {
-            while let Some(mut guard) = volume.shapefile_edits.lock_existing(&slot_key).await {
+            while let Some(mut guard) = volume.shapefiles.lock_existing(&slot_key).await {
                 if let Some(edit) = guard.as_mut()
                     && volume.is_edit_idle(edit).await
                     && let Some(edit) = guard.take()
@@ -129,7 +129,7 @@ impl Volume {
     /// Returns whether the last member has a temporary file such as `.sites.shp.Xa3b9Z`, to which `rsync` transfers a part.
     fn is_receiving_part(&self, edit: &ShapefileEdit) -> bool {
         let find_part = || {
-            let state = self.last_created_files.lock().get(&edit.caller.process)?.upgrade()?.get_state();
+            let state = self.recent_calls.find_last_created_file(edit.caller.process)?.get_state();
             let (directory, name) = state.path.split_last().filter(|_| state.is_at_path())?;
             PartName::parse(&directory.join(name.strip_prefix('.')?.rsplit_once('.')?.0).ok()?)
         };
@@ -139,7 +139,7 @@ impl Volume {
     /// Returns whether the last member may still copy a part, and has not gone on to a file outside the edit's directory.
     async fn is_copying_directory_of(&self, edit: &ShapefileEdit) -> bool {
         let (directory, _) = edit.main_path.split_last().unwrap_or_default();
-        let last_path = self.last_written_paths.lock().get(&edit.caller.process).cloned();
+        let last_path = self.recent_calls.find_last_written_path(edit.caller.process);
         last_path.is_some_and(|path| path.starts_with(&directory)) && self.is_copying_other_parts(edit).await
     }
 
@@ -231,7 +231,7 @@ impl Volume {
         }
         edit.members
             .iter()
-            .for_each(|member| drop(self.shapefile_snapshots.lock().remove(&(*member, edit.key.clone()))));
+            .for_each(|member| drop(self.shapefiles.snapshots.lock().remove(&(*member, edit.key.clone()))));
         self.release_lease(&mut edit.lease_holder).await;
         keep_result?;
         Ok(result.map(drop)?)
@@ -254,7 +254,7 @@ impl Volume {
         updates: &[PartUpdate],
         idempotency_key: &mut String,
     ) -> DriveResult<Vec<VersionInfo>> {
-        let copies = self.plan_conflict_copies(edit, updates).await?;
+        let plan = &self.plan_edit_save(edit, updates).await?;
         edit.lease_holder.mark_changed();
         loop {
             let (main_path, lease_epoch) = (&edit.main_path, edit.lease_holder.get_last_lease_epoch());
@@ -264,14 +264,9 @@ impl Volume {
                 idempotency_key: Some(idempotency_key.clone()),
                 ..self.create_write_options(None)
             };
-            let copies = &copies;
             let save = retry_write(options, |options| async move {
-                let mut parts =
-                    Vec::from_iter(updates.iter().map(|update| update.create_part(self, main_path, lease_epoch)));
-                for copy in copies {
-                    parts.push(Ok(copy.create_part()));
-                }
-                self.drive.write_file_set(stream::iter(parts).boxed(), options).await
+                let parts = updates.iter().map(|update| update.create_part(self, main_path, lease_epoch));
+                plan.write_file_set(&*self.drive, parts.collect::<DriveResult<_>>()?, options).await
             });
             match save.await {
                 Err(error) => {
@@ -295,32 +290,27 @@ impl Volume {
     }
 
     /// If one part needs a conflict copy, every part gets one under the same name, so that the copy is a shapefile.
-    async fn plan_conflict_copies(
-        &self,
-        edit: &ShapefileEdit,
-        updates: &[PartUpdate],
-    ) -> DriveResult<Vec<ConflictCopy>> {
-        let mut copies: [Option<ConflictCopy>; PART_COUNT] = Default::default();
+    async fn plan_edit_save(&self, edit: &ShapefileEdit, updates: &[PartUpdate]) -> DriveResult<SavePlan> {
+        let (mut parts, mut copied_versions) = (Vec::new(), PartVersions::default());
         for update in updates {
-            if let PartAction::Write { inode, draft, replacing_caller: Some(caller) } = &update.action {
-                let content = NewContent { draft: Some(draft.clone()), saved: inode.get_saved_version() };
-                copies[update.index] =
-                    self.judge_save(*caller, &inode.get_path(), update.base.as_ref(), &content).await?;
+            let PartAction::Write { inode, draft, replacing_caller: Some(caller) } = &update.action else { continue };
+            let (path, content) =
+                (inode.get_path(), NewContent { draft: Some(draft.clone()), saved: inode.get_saved_version() });
+            let mut evidence = self.history.gather_evidence(*caller, &path, update.base.as_ref(), None).await?;
+            self.compare_content(&mut evidence, &content).await?;
+            evidence.check_refusal()?;
+            match evidence.find_copied_version() {
+                Some(_) if update.base.is_some() => copied_versions = edit.bases.clone(),
+                // A removed part belongs to another state than the parts that exist now.
+                Some(removed) if !self.copy_displaced_shapefile(removed, &path).await? => {
+                    copied_versions[update.index] = Some(removed.clone())
+                }
+                _ => {}
             }
+            parts.push(evidence);
         }
-        let Some(name) = copies.iter().flatten().find_map(|copy| PartName::parse(&copy.path)) else {
-            return Ok(Vec::new());
-        };
-        // The copy of a removed part belongs to another state than the parts that exist now.
-        let is_replacement = copies.iter().zip(&edit.bases).any(|(copy, base)| copy.is_some() && base.is_some());
-        let rename_copy = |(index, copy): (usize, Option<ConflictCopy>)| {
-            let mut copy = copy.or_else(|| {
-                Some(ConflictCopy::new(edit.bases[index].clone().filter(|_| is_replacement)?, DrivePath::ROOT))
-            })?;
-            copy.path = name.create_path(index);
-            Some(copy)
-        };
-        Ok(copies.into_iter().enumerate().filter_map(rename_copy).collect())
+        let name = PartName::parse(&edit.main_path).ok_or(DriveError::StaleVersion(None))?;
+        plan_unit_save(&*self.drive, &parts, async { Ok(list_parts(&name, copied_versions)) }, self.timeout).await
     }
 
     async fn record_update(&self, edit: &ShapefileEdit, update: &PartUpdate, version: VersionInfo) {
@@ -339,9 +329,7 @@ impl Volume {
                 linked_inode.inspect(|inode| self.inodes.lock().detach_inode(inode));
             }
             (_, Some(base)) => {
-                self.bases.update_user_bases(&base.file_id.to_string(), |bases| {
-                    bases.record_own_change(&base.etag.to_string(), &version.etag.to_string())
-                });
+                self.history.record_own_change(base.etag, &version);
                 self.listed_versions.lock().invalidate_all();
                 linked_inode.inspect(|inode| self.inodes.lock().unlink_path(inode));
             }
@@ -373,8 +361,8 @@ impl Volume {
                 (_, Some(base)) => (InodeState::from(base.clone()), self.create_draft(base.size)?, None),
                 (_, None) => continue,
             };
-            let base_etag =
-                base.map(|base| replacing_caller.map_or(base.etag, |caller| self.select_kept_base(caller, base)));
+            let base_etag = base
+                .map(|base| replacing_caller.map_or(base.etag, |caller| self.history.select_kept_base(caller, base)));
             let (unit, file_id) = (Some(unit.clone()), edit.lease_holder.get_file_id(edit.bases[MAIN_PART].as_ref()));
             let kept_edit = describe_edit(state, idempotency_key.clone(), error.to_string());
             self.keep_edit(&UnsavedEdit { base_etag, unit, file_id, ..kept_edit }, &draft)?;

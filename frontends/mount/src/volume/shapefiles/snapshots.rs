@@ -51,7 +51,7 @@ impl Volume {
     /// Returns the state from which `process` must get the part `name`, or `None` if opening it begins a new read.
     fn find_snapshot(&self, process: ProcessKey, name: &PartName) -> Option<PartVersions> {
         let open_indexes = self.list_open_parts(process, name);
-        let mut snapshots = self.shapefile_snapshots.lock();
+        let mut snapshots = self.shapefiles.snapshots.lock();
         let snapshot = snapshots.get(&(process, name.key.clone()))?;
         let is_repeated =
             snapshot.opened_parts[name.index] && (name.index == MAIN_PART || !open_indexes.contains(&MAIN_PART));
@@ -120,8 +120,8 @@ impl Volume {
         let saved = inode.get_saved_version();
         let is_same =
             |snapshot: &Snapshot| get_etag(snapshot.versions[name.index].as_ref()) == get_etag(saved.as_deref());
-        self.create_slot_key(name).is_some_and(|slot_key| !self.shapefile_edits.has_slot(&slot_key))
-            && self.shapefile_snapshots.lock().iter().all(|((_, key), snapshot)| *key != name.key || is_same(snapshot))
+        self.create_slot_key(name).is_some_and(|slot_key| !self.shapefiles.has_slot(&slot_key))
+            && self.shapefiles.snapshots.lock().iter().all(|((_, key), snapshot)| *key != name.key || is_same(snapshot))
     }
 
     /// Returns whether `file`, which is opened for reading, has the version that its opener must see. It returns `None`
@@ -150,13 +150,13 @@ impl Volume {
         }
         let key = (process, name.key.clone());
         if self.find_snapshot(process, &name).is_none() {
-            self.shapefile_snapshots.lock().remove(&key);
+            self.shapefiles.snapshots.lock().remove(&key);
             self.peer_view.find_info(&name.create_path(MAIN_PART)).await.ok()??;
             let versions = self.read_part_versions(&name).await.ok()?;
             let snapshot = Snapshot { versions, opened_parts: Default::default(), last_use_time: Instant::now() };
-            self.shapefile_snapshots.lock().insert(key.clone(), snapshot);
+            self.shapefiles.snapshots.lock().insert(key.clone(), snapshot);
         }
-        let mut snapshots = self.shapefile_snapshots.lock();
+        let mut snapshots = self.shapefiles.snapshots.lock();
         let snapshot = snapshots.get_mut(&key)?;
         let is_current = !file.inode.state.lock().is_detached
             && get_etag(file.inode.get_saved_version().as_deref()) == get_etag(snapshot.versions[name.index].as_ref());
@@ -170,13 +170,13 @@ impl Volume {
     pub(in crate::volume) async fn fetch_part_headers(&self, process: ProcessKey, name: &PartName) -> DriveResult<()> {
         let key = (process, name.key.clone());
         let versions =
-            self.shapefile_snapshots.lock().get(&key).map(|snapshot| snapshot.versions.clone()).unwrap_or_default();
+            self.shapefiles.snapshots.lock().get(&key).map(|snapshot| snapshot.versions.clone()).unwrap_or_default();
         let reads = versions[..FIRST_INDEX_PART]
             .iter()
             .flatten()
             .map(|version| self.blocks.read_range(version, 0..HEADER_BYTES));
         try_join_all(reads).await?;
-        if let Some(snapshot) = self.shapefile_snapshots.lock().get_mut(&key) {
+        if let Some(snapshot) = self.shapefiles.snapshots.lock().get_mut(&key) {
             snapshot.last_use_time = Instant::now();
         }
         Ok(())
@@ -185,7 +185,7 @@ impl Volume {
     /// Lets the caller see its own rename of `path`.
     pub(in crate::volume) fn remove_snapshot(&self, process: ProcessKey, path: &DrivePath) {
         if let Some(name) = PartName::parse(path) {
-            self.shapefile_snapshots.lock().remove(&(process, name.key));
+            self.shapefiles.snapshots.lock().remove(&(process, name.key));
         }
     }
 }
