@@ -46,7 +46,7 @@ pub struct WatchArguments {
 
 pub async fn list_history(session: &Session, arguments: LogArguments) -> Result<()> {
     let LogArguments { path, recursive, member, since: since_ns, follow, consistency } = arguments;
-    let (path, filter) = (path.unwrap_or_default(), ChangeFilter { member, since_ns });
+    let (path, filter) = (path.unwrap_or_default(), ChangeFilter { member, since_ns, cursor: None });
     let options = consistency.to_read_options(session.timeout);
     if recursive {
         return print_changes(session, path, &filter, options).await;

@@ -119,7 +119,7 @@ async fn remove_unit(
             if let Some(members) = members {
                 empty_directory(session, bases, &arguments.batch, members, start_time).await?;
             }
-            Ok(vec![remove_directory(session, path, arguments.base.map(|_| info.etag)).await?])
+            Ok(vec![remove_directory(session, path, Some(info.etag)).await?])
         };
         results.push(remove_tree.await);
     }
@@ -209,10 +209,8 @@ async fn empty_directory(
     for entry in entries {
         match entry {
             Ok(listed) if listed.entry.kind == FileKind::File => files.push(listed),
-            entry => match entry.and_then(|listed| check_time(&listed).map(|()| listed.path)) {
-                Ok(path) => directories.push(path),
-                Err(error) => errors.push(Err(error)),
-            },
+            Ok(TreeEntry { path, entry }) => directories.push((path, entry.etag)),
+            Err(error) => errors.push(Err(error)),
         }
     }
     let units = group_by_unit(files, |listed| &listed.path, |_, _, _| true);
@@ -226,8 +224,8 @@ async fn empty_directory(
     failures.check_result(batch.run_batch(operations, "deleted", session.format, &ProgressBar::hidden()).await);
     // A path sorts after its parent, so the reverse order removes children first.
     directories.sort_unstable();
-    for path in directories.into_iter().rev() {
-        match remove_directory(session, path, None).await {
+    for (path, etag) in directories.into_iter().rev() {
+        match remove_directory(session, path, etag).await {
             // The entry that keeps it from being empty has been reported.
             Err(error) if failures.count > 0 && matches!(error.downcast_ref(), Some(DriveError::PathConflict(_))) => {}
             Err(error) if failures.report_error(&error) >= EXIT_UNAVAILABLE => break,

@@ -8,7 +8,7 @@ use meshdrive_client::retry_write;
 use meshdrive_client::shapefile::PartName;
 use meshdrive_client::shapefile_restores::{PartRestore, ShapefileRestore};
 use meshdrive_client::trees::{
-    StartTime, TreeStep, plan_ancestor_undeletion, plan_restore, plan_undeletion, stream_history,
+    StartTime, TreeStep, build_expired_error, plan_restore, plan_undeletion, restore_ancestors, stream_history,
 };
 use meshdrive_core::interface::{
     Drive, DriveError, DriveResult, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
@@ -67,6 +67,7 @@ async fn restore_tree(session: &Session, arguments: &RestoreArguments) -> Result
 async fn run_step(session: &Session, bases: &BaseVersionStore, step: &TreeStep, is_dry_run: bool) -> Result<Outcome> {
     let (changes, mut outcomes) = (step.get_changes(), Vec::new());
     if is_dry_run {
+        step.simulate().context(changes[0].path.clone())?;
         for change in changes {
             let suffix = if change.kind == FileKind::Directory { "/" } else { "" };
             session
@@ -115,6 +116,9 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
     if source.kind == FileKind::Directory {
         bail!(create_usage_error(format!("/{path} is a directory: add --recursive")));
     }
+    if source.expired {
+        return Err(build_expired_error(&source.path, source.version)).context(path.clone());
+    }
     // An undeletion replaces no part, and a part whose content is lost prevents the comparison of the others.
     if (arguments.version.is_some() || arguments.at.is_some())
         && PartName::parse(path).is_some()
@@ -132,21 +136,12 @@ async fn restore_file(session: &Session, arguments: &RestoreArguments) -> Result
     }
     let (base, file_key) = (allow_missing(newest).context(path.clone())?, source.file_id.0);
     if base.is_none() {
-        restore_ancestors(session, path).await.context(path.clone())?;
+        restore_ancestors(&session.drive, path, session.timeout).await.context(path.clone())?;
     }
     let restore = |options| session.drive.copy_version(path, file_key, source.version, options);
     let saved = retry_write(session.create_write_options(path, base.map(|base| base.etag)), restore).await;
     let saved = saved.context(path.clone())?;
     Ok(session.format.print_result(&saved, format!("restored {description} as version {}", saved.version))?)
-}
-
-/// Undoes the deletion of the directories above `path`. A write would create them as new ones, with the default mode.
-async fn restore_ancestors(session: &Session, path: &DrivePath) -> DriveResult<()> {
-    for step in plan_ancestor_undeletion(&session.drive, path, session.timeout).await?.get_steps() {
-        let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };
-        retry_write(options, |options| step.apply_to(&session.drive, options, &|_| None)).await?;
-    }
-    Ok(())
 }
 
 async fn restore_shapefile(session: &Session, restore: &ShapefileRestore, is_dry_run: bool) -> Result<()> {
@@ -165,6 +160,7 @@ async fn restore_shapefile(session: &Session, restore: &ShapefileRestore, is_dry
         }
         return Ok(());
     }
+    restore_ancestors(&session.drive, &restore.0[0].path, session.timeout).await?;
     let bases = session.open_base_versions().await?;
     let get_lease_epoch = |path: &DrivePath| session.get_lease_epoch(path);
     let options = WriteOptions { timeout: session.timeout, ..WriteOptions::default() };

@@ -7,6 +7,7 @@ mod api_files;
 mod api_leases;
 mod api_limits;
 mod api_reads;
+mod api_tree_plans;
 mod api_tree_retries;
 mod availability;
 mod bad_environment;

@@ -58,11 +58,12 @@ impl TreePlan {
             (is_directory_restore && !is_known && !is_planned).then(|| change.path.clone())
         };
         for step in &mut self.steps {
-            step.refusal = step.get_changes().iter().find_map(find_changed_path).map(|path| {
+            let refusal = step.get_changes().iter().find_map(find_changed_path).map(|path| {
                 DriveError::PathConflict(format!(
                     "/{path} was deleted, moved or changed since the first call with this idempotency key"
                 ))
             });
+            step.refusal = refusal.or(step.refusal.take());
         }
         Ok(())
     }

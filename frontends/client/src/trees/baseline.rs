@@ -14,7 +14,7 @@ const FINGERPRINT_LENGTH: usize = 14;
 pub enum Baseline {
     /// What existed at this time.
     Time(StartTime),
-    /// The entries with these [fingerprints](crate::trees::TreePlan::get_fingerprints), which an earlier call has planned
+    /// The entries with these [fingerprints](crate::trees::TreePlan::list_fingerprints), which an earlier call has planned
     /// to change. It depends on no clock.
     Plan(BTreeSet<String>),
 }

@@ -1,6 +1,8 @@
 //! Lists the versions that were saved below a directory.
 
 use std::cmp::Reverse;
+use std::fmt;
+use std::str::FromStr;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
@@ -22,12 +24,52 @@ pub struct ChangeFilter {
     pub member: Option<String>,
     /// The earliest time of a save, in nanoseconds since 1970.
     pub since_ns: Option<i64>,
+    /// Selects only the changes that follow this one in a list.
+    pub cursor: Option<ChangeCursor>,
+}
+
+/// The position of a version in a list of changes, which is ordered by descending positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChangeCursor {
+    saved_ns: i64,
+    /// The parts of a file set have one time.
+    file_id: FileId,
+    version: u64,
+}
+
+impl From<&VersionInfo> for ChangeCursor {
+    fn from(&VersionInfo { saved_ns, file_id, version, .. }: &VersionInfo) -> Self {
+        Self { saved_ns, file_id, version }
+    }
+}
+
+impl fmt::Display for ChangeCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}_{}_{}", self.saved_ns, self.file_id, self.version)
+    }
+}
+
+impl FromStr for ChangeCursor {
+    type Err = DriveError;
+
+    fn from_str(text: &str) -> DriveResult<Self> {
+        let parse_fields = || {
+            let [saved_ns, file_id, version] = Vec::from_iter(text.split('_'))[..] else { return None };
+            Some(Self {
+                saved_ns: saved_ns.parse().ok()?,
+                file_id: file_id.parse().ok()?,
+                version: version.parse().ok()?,
+            })
+        };
+        parse_fields().ok_or_else(|| DriveError::InvalidRequest(format!("cursor {text:?} is not from an earlier page")))
+    }
 }
 
 impl ChangeFilter {
     /// Returns whether this filter selects `info`.
     pub fn matches_version(&self, info: &VersionInfo) -> bool {
         self.is_recent(info.saved_ns)
+            && self.cursor.is_none_or(|cursor| ChangeCursor::from(info) < cursor)
             && self.member.as_ref().is_none_or(|member| member.to_lowercase() == info.member.to_lowercase())
     }
 
@@ -92,7 +134,7 @@ pub async fn list_changes(
         .try_buffer_unordered(MAX_CONCURRENT_HISTORIES)
         .boxed();
     let keep_newest = |changes: &mut Vec<VersionInfo>| {
-        changes.sort_by_key(|info| Reverse(info.saved_ns));
+        changes.sort_by_key(|info| Reverse(ChangeCursor::from(info)));
         changes.truncate(limit);
     };
     while let Some(versions) = histories.try_next().await? {

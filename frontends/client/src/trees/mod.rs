@@ -17,7 +17,7 @@ mod undeletions;
 mod walk;
 
 pub use self::baseline::Baseline;
-pub use self::changes::{ChangeFilter, list_changes, stream_history};
+pub use self::changes::{ChangeCursor, ChangeFilter, list_changes, stream_history};
 pub use self::comparison::hash_content;
 pub use self::conflicts::{OpenConflict, list_conflicts};
 pub use self::plans::{TreeAction, TreeChange, TreePlan};
@@ -25,6 +25,6 @@ pub use self::restores::{plan_deletion, plan_restore};
 pub use self::search::{NamePattern, search_tree};
 pub use self::snapshots::list_snapshot;
 pub use self::start_time::StartTime;
-pub use self::steps::TreeStep;
-pub use self::undeletions::{plan_ancestor_undeletion, plan_rest_of_undeletion, plan_undeletion};
+pub use self::steps::{TreeStep, build_expired_error};
+pub use self::undeletions::{find_deletion_start, plan_rest_of_undeletion, plan_undeletion, restore_ancestors};
 pub use self::walk::{ListingError, TreeEntry, check_single_tree, list_tree};

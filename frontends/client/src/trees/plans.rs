@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::trees::baseline::{compute_fingerprint, hash_deletion};
+use crate::trees::baseline::{Baseline, compute_fingerprint, hash_deletion, hash_identity};
 use crate::trees::displacements::{Displacement, plan_displacements};
 use crate::trees::file_sets::group_changes;
 use crate::trees::steps::TreeStep;
@@ -114,6 +114,10 @@ impl TreeChange {
         }
     }
 
+    fn compute_fingerprint(&self) -> String {
+        hash_identity(&format!("{:?} {}", self.action, self.path.fold()))
+    }
+
     pub(super) fn get_order(&self) -> (Phase, Stage) {
         let phase = match self.action {
             TreeAction::Restore if self.displacement.is_some() => Phase::RestoreBlocked,
@@ -163,9 +167,19 @@ impl TreePlan {
         &self.steps
     }
 
-    /// Returns a fingerprint of each entry that the plan replaces or deletes, for a [`crate::trees::Baseline::Plan`].
-    pub fn get_fingerprints(&self) -> Vec<&str> {
-        self.iterate_changes().filter_map(|change| change.fingerprint.as_deref()).collect()
+    /// Returns a fingerprint of each change, and of each entry that it replaces or deletes, for a [`Baseline::Plan`].
+    pub fn list_fingerprints(&self) -> Vec<String> {
+        let entries = self.iterate_changes().filter_map(|change| change.fingerprint.clone());
+        entries.chain(self.iterate_changes().map(TreeChange::compute_fingerprint)).collect()
+    }
+
+    /// Counts the changes with `action`. With `baseline`, those are only the ones that it has planned too.
+    pub fn count_changes(&self, action: TreeAction, baseline: Option<&Baseline>) -> u64 {
+        let is_planned = |change: &TreeChange| match baseline {
+            Some(Baseline::Plan(known)) => known.contains(&change.compute_fingerprint()),
+            _ => true,
+        };
+        self.iterate_changes().filter(|change| change.action == action && is_planned(change)).count() as u64
     }
 
     pub(super) fn iterate_changes(&self) -> impl Iterator<Item = &TreeChange> {

@@ -1,6 +1,6 @@
 //! Compares a tree with its past, and plans the writes that undo the difference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -9,6 +9,7 @@ use meshdrive_core::interface::{
 };
 use meshdrive_core::path::{DrivePath, fold_name};
 
+use crate::shapefile::{MAIN_PART, PART_COUNT, PartName, RECORD_PART_COUNT};
 use crate::trees::comparison::{has_same_attributes, is_encrypted_again};
 use crate::trees::file_sets::is_main_part;
 use crate::trees::plans::DirectoryIds;
@@ -25,6 +26,8 @@ struct EntryPair {
     /// Where the entries of `past` are listed. It differs from `path` in a copy, and is `None` if they are left out.
     past_path: Option<DrivePath>,
     current: Option<DirectoryEntry>,
+    /// The ID of `past`, if that is a directory other than the root directory.
+    past_directory_id: Option<String>,
     /// The ID of `current`, if that is a directory other than the root directory.
     directory_id: Option<String>,
 }
@@ -33,15 +36,16 @@ enum Finding {
     Change(TreeChange),
     /// The change is needed unless this current entry has the same bytes under another `content_id`.
     PossibleChange(TreeChange, Box<DirectoryEntry>),
-    /// The change is needed only together with one of another part.
-    UnchangedFile(TreeChange),
+    /// This current entry is saved again only together with another part.
+    UnchangedFile(DrivePath, Box<DirectoryEntry>),
 }
 
 pub(super) fn build_quorum_options(timeout: Duration) -> ReadOptions {
     ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() }
 }
 
-/// Plans the writes that make the file or tree at `root` as it was at `time_ns`. It must have existed then.
+/// Plans the writes that make the file or tree at `root` as it was at `time_ns`. It must have existed then. A part of a
+/// shapefile stands for all its parts.
 ///
 /// The write to an entry outside `baseline` is refused.
 pub async fn plan_restore(
@@ -59,18 +63,32 @@ pub async fn plan_restore(
             }
             error => error,
         })?;
-    let current = match drive.get_info(root, options).await {
-        Err(DriveError::NotFound { .. }) => None,
-        result => Some(result?),
-    };
-    let root = EntryPair {
-        path: past.path.clone(),
-        past_path: Some(past.path.clone()),
-        past: Some(convert_version(past)),
-        directory_id: current.as_ref().and_then(|current| current.directory_id.clone()),
-        current: current.map(convert_version),
-    };
-    compare_trees(drive, root, Some(time_ns), &baseline.into(), options).await
+    let name = PartName::parse(root).filter(|name| name.index < RECORD_PART_COUNT && past.kind == FileKind::File);
+    let mut roots = vec![EntryPair::from_versions(Some(past), find_entry(drive, root, options).await?)];
+    if let Some(name) = name
+        && find_entry(drive, &name.create_path(MAIN_PART), ReadOptions { at: Some(time_ns), ..options })
+            .await?
+            .is_some()
+    {
+        let read_part = async |path: DrivePath| {
+            let find_file = async |at| {
+                let info = find_entry(drive, &path, ReadOptions { at, ..options }).await?;
+                DriveResult::Ok(info.filter(|info| info.kind == FileKind::File))
+            };
+            let (past, current) = future::try_join(find_file(Some(time_ns)), find_file(None)).await?;
+            DriveResult::Ok(EntryPair::from_versions(past, current))
+        };
+        let other_paths = (0..PART_COUNT).filter(|&index| index != name.index).map(|index| name.create_path(index));
+        roots.extend(future::try_join_all(other_paths.map(read_part)).await?);
+    }
+    compare_trees(drive, roots, Some(time_ns), &baseline.into(), options).await
+}
+
+async fn find_entry(drive: &dyn Drive, path: &DrivePath, options: ReadOptions) -> DriveResult<Option<VersionInfo>> {
+    match drive.get_info(path, options).await {
+        Err(DriveError::NotFound { .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// Plans the deletion of the file or tree at `root`.
@@ -81,45 +99,65 @@ pub async fn plan_deletion(
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
     let options = build_quorum_options(timeout);
-    let current = drive.get_info(root, options).await?;
-    let (path, directory_id) = (current.path.clone(), current.directory_id.clone());
-    let root = EntryPair { path, directory_id, current: Some(convert_version(current)), ..EntryPair::default() };
-    compare_trees(drive, root, None, &baseline.into(), options).await
+    let root = EntryPair::from_versions(None, Some(drive.get_info(root, options).await?));
+    compare_trees(drive, vec![root], None, &baseline.into(), options).await
 }
 
 impl TreePlan {
     /// Plans the writes that give the directory `destination` the entries of the directory `source`, or else no entries.
     pub async fn for_copy(
         drive: &dyn Drive,
-        source: Option<&DrivePath>,
+        source: Option<&VersionInfo>,
         destination: &VersionInfo,
         baseline: impl Into<Baseline>,
         timeout: Duration,
     ) -> DriveResult<Self> {
-        let current = Some(convert_version(destination.clone()));
         let root = EntryPair {
-            path: destination.path.clone(),
-            past: current.clone(),
-            past_path: source.cloned(),
-            current,
-            directory_id: destination.directory_id.clone(),
+            past_path: source.map(|source| source.path.clone()),
+            past_directory_id: source.and_then(|source| source.directory_id.clone()),
+            ..EntryPair::from_versions(Some(destination.clone()), Some(destination.clone()))
         };
-        compare_trees(drive, root, None, &baseline.into(), build_quorum_options(timeout)).await
+        compare_trees(drive, vec![root], None, &baseline.into(), build_quorum_options(timeout)).await
+    }
+
+    /// Plans the writes that create `destination` as a copy of the directory `source`.
+    pub async fn for_new_copy(
+        drive: &dyn Drive,
+        source: &VersionInfo,
+        destination: &DrivePath,
+        timeout: Duration,
+    ) -> DriveResult<Self> {
+        let copy = VersionInfo { path: destination.clone(), ..source.clone() };
+        let root = EntryPair { past_path: Some(source.path.clone()), ..EntryPair::from_versions(Some(copy), None) };
+        compare_trees(drive, vec![root], None, &Baseline::Plan(BTreeSet::new()), build_quorum_options(timeout)).await
+    }
+}
+
+impl EntryPair {
+    fn from_versions(past: Option<VersionInfo>, current: Option<VersionInfo>) -> Self {
+        Self {
+            path: past.as_ref().or(current.as_ref()).map(|info| info.path.clone()).unwrap_or_default(),
+            past_path: past.as_ref().map(|past| past.path.clone()),
+            past_directory_id: past.as_ref().and_then(|past| past.directory_id.clone()),
+            past: past.map(convert_version),
+            directory_id: current.as_ref().and_then(|current| current.directory_id.clone()),
+            current: current.map(convert_version),
+        }
     }
 }
 
 pub(super) fn convert_version(info: VersionInfo) -> DirectoryEntry {
-    let VersionInfo { kind, file_id, content_id, saved_ns, modified_ns, mode, symlink, .. } = info;
+    let VersionInfo { kind, file_id, content_id, expired, saved_ns, modified_ns, mode, symlink, .. } = info;
     let name = info.path.iterate_names().next_back().unwrap_or_default().to_owned();
     let (size, version, etag) = (Some(info.size), Some(info.version), Some(info.etag));
     let entry = DirectoryEntry { name, kind, size, version, etag, file_id, content_id, ..DirectoryEntry::default() };
-    DirectoryEntry { saved_ns, modified_ns, mode, symlink, ..entry }
+    DirectoryEntry { expired, saved_ns, modified_ns, mode, symlink, ..entry }
 }
 
 /// Fails if any listing does, because the entries that it lacks would be deleted.
 async fn compare_trees(
     drive: &dyn Drive,
-    root: EntryPair,
+    roots: Vec<EntryPair>,
     time_ns: Option<i64>,
     baseline: &Baseline,
     options: ReadOptions,
@@ -137,22 +175,26 @@ async fn compare_trees(
         }
         (findings.into_iter().map(Ok).collect(), directories)
     };
-    // Returns the change, and whether it is needed.
+    // Returns the change, and whether it is needed. The past version of an unchanged file may have expired.
     let confirm_finding = |finding| async move {
-        DriveResult::Ok(match finding {
-            Finding::Change(change) => (change, true),
+        let (path, current) = match finding {
+            Finding::Change(change) => return DriveResult::Ok((change, true)),
             Finding::PossibleChange(change, current) => {
                 let Some(past) = &change.past else { return Ok((change, true)) };
                 // If a version is unreadable, the restore of this file reports it.
-                let is_equal = is_encrypted_again(drive, &change.path, past, &current, options).await == Ok(true);
-                (change, !is_equal)
+                if is_encrypted_again(drive, &change.path, past, &current, options).await != Ok(true) {
+                    return Ok((change, true));
+                }
+                (change.path, current)
             }
-            Finding::UnchangedFile(change) => (change, false),
-        })
+            Finding::UnchangedFile(path, current) => (path, current),
+        };
+        Ok((TreeChange::build_restore(path, (*current).clone(), Some(&current)), false))
     };
     let mut root_findings = Vec::new();
-    let root_directory = compare_entries(root, baseline, &mut root_findings);
-    let findings = stream::iter(root_directory).flat_map(|root| visit_concurrently(root, visit, |_| true));
+    let root_directories =
+        Vec::from_iter(roots.into_iter().filter_map(|root| compare_entries(root, baseline, &mut root_findings)));
+    let findings = stream::iter(root_directories).flat_map(|root| visit_concurrently(root, visit, |_| true));
     let findings = stream::iter(root_findings).map(Ok).chain(findings);
     let mut results = findings.map_ok(confirm_finding).try_buffer_unordered(MAX_CONCURRENT_COMPARISONS).boxed();
     let (mut changes, mut unchanged_main_parts, mut unchanged_count) = (Vec::new(), Vec::new(), 0);
@@ -183,7 +225,7 @@ fn compare_entries(mut pair: EntryPair, baseline: &Baseline, findings: &mut Vec<
                 FileKind::Directory if (&past.name, past.mode) == (&current.name, current.mode) => None,
                 FileKind::File if has_same_attributes(&past, &current) => {
                     Some(match past.content_id == current.content_id {
-                        true => Finding::UnchangedFile(build_change()),
+                        true => Finding::UnchangedFile(pair.path.clone(), Box::new(current)),
                         false => Finding::PossibleChange(build_change(), Box::new(current)),
                     })
                 }
@@ -224,8 +266,10 @@ async fn list_children(
         );
     }
     for item in past_items {
+        parent.past_directory_id.iter().try_for_each(|parent_id| item.check_parent(parent_id))?;
         let pair: &mut EntryPair = pairs.entry(fold_name(&item.entry.name)).or_default();
         pair.path = parent.path.join(&item.entry.name)?;
+        pair.past_directory_id.clone_from(&item.entry.directory_id);
         (pair.past_path, pair.past) = (Some(item.path), Some(item.entry));
     }
     Ok(pairs.into_values())

@@ -13,6 +13,7 @@ use meshdrive_core::path::DrivePath;
 
 use crate::trees::baseline::hash_identity;
 use crate::trees::plans::{DirectoryIds, Phase, Stage, UnrestoredPaths};
+use crate::trees::restores::build_quorum_options;
 use crate::trees::{TreeAction, TreeChange};
 
 /// The changes of one commit: a single write, or a file set.
@@ -35,12 +36,15 @@ impl TreeStep {
         let restores = changes.iter().filter(|change| change.action == TreeAction::Restore);
         let order = restores.clone().map(TreeChange::get_order).max().unwrap_or_else(|| changes[0].get_order());
         unrestored_paths.lock().extend(restores.map(|change| (order.0, change.path.clone())));
+        let expired_past =
+            changes.iter().find_map(|change| Some((&change.path, change.past.as_ref().filter(|past| past.expired)?)));
+        let refusal = expired_past.map(|(path, past)| build_expired_error(path, past.version.unwrap_or(0)));
         Self {
             changes,
             order,
             unrestored_paths: unrestored_paths.clone(),
             directory_ids: directory_ids.clone(),
-            refusal: None,
+            refusal,
         }
     }
 
@@ -61,6 +65,24 @@ impl TreeStep {
         creates_path.then(|| hash_identity(&String::from_iter(self.changes.iter().map(describe_change))))
     }
 
+    /// Returns the error that [`Self::apply_to`] would return without a write. Otherwise the step counts as applied, so
+    /// a dry run shows what a refusal holds back.
+    pub fn simulate(&self) -> DriveResult<()> {
+        self.check_plan()?;
+        self.record_success();
+        Ok(())
+    }
+
+    fn check_plan(&self) -> DriveResult<Option<DirectoryId>> {
+        self.refusal.clone().map_or_else(|| self.check_earlier_phases(), Err)?;
+        self.find_parent_id()
+    }
+
+    fn record_success(&self) {
+        let mut unrestored_paths = self.unrestored_paths.lock();
+        self.changes.iter().for_each(|change| _ = unrestored_paths.remove(&(self.order.0, change.path.clone())));
+    }
+
     /// Commits all changes or none, and returns the version that each has saved.
     ///
     /// `options` gives the idempotency key, the timeout and any attributes that files get instead of their past ones, and
@@ -71,8 +93,7 @@ impl TreeStep {
         options: WriteOptions,
         get_lease_epoch: &(dyn Fn(&DrivePath) -> Option<u64> + Sync),
     ) -> DriveResult<Vec<VersionInfo>> {
-        self.refusal.clone().map_or_else(|| self.check_earlier_phases(), Err)?;
-        let (parent_id, mut parts) = (self.find_parent_id()?, Vec::new());
+        let (parent_id, mut parts) = (self.check_plan()?, Vec::new());
         for change in &self.changes {
             let lease_epoch = get_lease_epoch(&change.path);
             parts.push(change.prepare_part(drive, WriteOptions { lease_epoch, ..options.clone() }).await?);
@@ -88,8 +109,7 @@ impl TreeStep {
         let directories = saved.iter().filter(|info| !info.deleted);
         let ids = directories.filter_map(|info| Some((info.path.fold(), info.directory_id.as_ref()?.parse().ok()?)));
         self.directory_ids.lock().extend(ids);
-        let mut unrestored_paths = self.unrestored_paths.lock();
-        self.changes.iter().for_each(|change| _ = unrestored_paths.remove(&(self.order.0, change.path.clone())));
+        self.record_success();
         Ok(saved)
     }
 
@@ -152,19 +172,23 @@ impl TreeChange {
             (None, FileKind::File) => drive.delete_file(path, options).await,
             (None, FileKind::Directory) => drive.remove_directory(path, options).await,
             (Some(past), FileKind::File) => drive.copy_version(path, past.file_id.0, get_version(past)?, options).await,
-            (Some(past), FileKind::Directory) => {
-                let idempotency_key = options.idempotency_key.filter(|_| self.is_creation);
-                restore_directory(drive, path, past, WriteOptions { idempotency_key, ..options }).await
-            }
+            (Some(past), FileKind::Directory) => restore_directory(drive, path, past, options).await,
         }
     }
+}
+
+/// Returns the refusal to restore `version` of `path`, whose description says that it has expired.
+pub fn build_expired_error(path: &DrivePath, version: u64) -> DriveError {
+    let detail = format!("version {version} of {path} is past the retention period, or an admin has purged it");
+    DriveError::NotFound { detail, version: None }
 }
 
 pub(super) fn get_version(past: &DirectoryEntry) -> DriveResult<u64> {
     past.version.ok_or_else(|| DriveError::Unavailable("the version to restore cannot be fetched".to_owned()))
 }
 
-/// Each write checks the result of the one before, so only the creation takes the idempotency key.
+/// Creates the directory, or changes the one with `options.base_etag`. Each write is based on the result of the one
+/// before, so only the creation takes the idempotency key.
 async fn restore_directory(
     drive: &dyn Drive,
     path: &DrivePath,
@@ -172,15 +196,20 @@ async fn restore_directory(
     options: WriteOptions,
 ) -> DriveResult<VersionInfo> {
     let attributes = Attributes { modified_ns: Some(past.modified_ns), mode: Some(past.mode), ..Attributes::default() };
-    let WriteOptions { idempotency_key, parent_id, timeout, .. } = options;
+    let WriteOptions { idempotency_key, base_etag, parent_id, timeout, .. } = options;
     let options = WriteOptions { attributes, parent_id, timeout, ..WriteOptions::default() };
-    let mut info = drive.create_directory(path, WriteOptions { idempotency_key, ..options.clone() }).await?;
+    let mut info = match base_etag {
+        Some(_) => drive.get_info(path, build_quorum_options(timeout)).await?,
+        None => drive.create_directory(path, WriteOptions { idempotency_key, ..options.clone() }).await?,
+    };
+    let mut etag = base_etag.unwrap_or(info.etag);
     if info.mode != past.mode {
-        info = drive.set_attributes(path, options.clone()).await?;
+        info = drive.set_attributes(path, WriteOptions { base_etag: Some(etag), ..options.clone() }).await?;
+        etag = info.etag;
     }
     if info.path.iterate_names().next_back() != Some(&past.name) {
         let request =
-            MoveRequest { from: info.path, to: path.clone(), from_etag: Some(info.etag), ..MoveRequest::default() };
+            MoveRequest { from: info.path, to: path.clone(), from_etag: Some(etag), ..MoveRequest::default() };
         info = drive.move_entry(request, options).await?;
     }
     Ok(info)

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use meshdrive_core::interface::{
-    Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, ReadOptions, VersionInfo,
+    Drive, DriveError, DriveResult, FileId, FileKind, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
+use crate::retry_write;
 use crate::trees::restores::{build_quorum_options, convert_version};
 use crate::trees::walk::visit_concurrently;
 use crate::trees::{Baseline, StartTime, TreeChange, TreeEntry, TreePlan, list_tree, plan_restore, stream_history};
@@ -65,12 +66,8 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     if deletion.is_move() && deletion.removed.kind == FileKind::Directory {
         return plan_before_move(drive, &deletion.tombstone, StartTime::read_clock().into(), options).await;
     }
-    let end_ns = deletion.tombstone.saved_ns;
-    let earliest_ns = find_last_move(drive, root, end_ns.saturating_sub(MAX_DELETION_DURATION_NS)..end_ns, options);
     // What was deleted after a restore had begun stays deleted.
-    let period_ns = earliest_ns.await?..if newest.deleted { i64::MAX } else { end_ns.saturating_add(1) };
-    let deletions = list_deletions(drive, &deletion.removed, period_ns, options).await?;
-    let start_ns = find_start_time(&deletion.tombstone, &deletions);
+    let (start_ns, deletions) = find_deletion_run(drive, &deletion, newest.deleted, options).await?;
     let mut directory_ids = HashSet::from([deletion.removed.directory_id.clone().unwrap_or_default()]);
     let mut versions = Vec::from_iter(newest.deleted.then_some(deletion.removed));
     for Deletion { tombstone, removed, successor, .. } in deletions {
@@ -87,13 +84,54 @@ pub async fn plan_undeletion(drive: &dyn Drive, root: &DrivePath, timeout: Durat
     Ok(plan_creations(versions))
 }
 
-/// Plans the writes that undo the deletion of the directories above `path`, without their other entries.
-pub async fn plan_ancestor_undeletion(drive: &dyn Drive, path: &DrivePath, timeout: Duration) -> DriveResult<TreePlan> {
-    match list_removed_ancestors(drive, path, ReadOptions { deleted: true, ..build_quorum_options(timeout) }).await {
-        // A directory above `path` has been moved away.
-        Err(DriveError::NotFound { .. }) => Ok(TreePlan::default()),
-        result => result.map(plan_creations),
+/// Returns the start of the deletion of the tree that `deletion` has ended, and the deletions below it since its last
+/// move. Those after `deletion` count only with `is_newest`.
+async fn find_deletion_run(
+    drive: &dyn Drive,
+    deletion: &Deletion,
+    is_newest: bool,
+    options: ReadOptions,
+) -> DriveResult<(i64, Vec<Deletion>)> {
+    let Deletion { tombstone, removed, .. } = deletion;
+    let search_period_ns = tombstone.saved_ns.saturating_sub(MAX_DELETION_DURATION_NS)..tombstone.saved_ns;
+    let earliest_ns = find_last_move(drive, &tombstone.path, search_period_ns, options).await?;
+    let period_ns = earliest_ns..if is_newest { i64::MAX } else { tombstone.saved_ns.saturating_add(1) };
+    let deletions = list_deletions(drive, removed, period_ns, options).await?;
+    Ok((find_start_time(tombstone, &deletions), deletions))
+}
+
+/// Returns the time of the first deletion that belongs to the last deletion of the file or tree at `root`, by `time_ns`
+/// if that is given. A directory is deleted after its entries, so just before its own deletion it is empty.
+pub async fn find_deletion_start(
+    drive: &dyn Drive,
+    root: &DrivePath,
+    time_ns: Option<i64>,
+    timeout: Duration,
+) -> DriveResult<i64> {
+    let options = ReadOptions { deleted: true, ..build_quorum_options(timeout) };
+    let version = drive.get_info(root, ReadOptions { at: time_ns, ..options }).await?;
+    let period_ns = i64::MIN..time_ns.map_or(i64::MAX, |time_ns| time_ns.saturating_add(1));
+    match find_deletion(drive, version.path, version.file_id, period_ns, options).await? {
+        Some(deletion) if deletion.is_move() => Ok(deletion.tombstone.saved_ns),
+        Some(deletion) => Ok(find_deletion_run(drive, &deletion, false, options).await?.0),
+        None => Err(DriveError::NotFound { detail: format!("/{root} has no deletion"), version: None }),
     }
+}
+
+/// Undoes the deletion of the directories above `path`, without their other entries. It precedes the restore of a file,
+/// whose write would create them as new ones, with the default mode.
+pub async fn restore_ancestors(drive: &dyn Drive, path: &DrivePath, timeout: Duration) -> DriveResult<()> {
+    let options = ReadOptions { deleted: true, ..build_quorum_options(timeout) };
+    let ancestors = match list_removed_ancestors(drive, path, options).await {
+        // A directory above `path` has been moved away.
+        Err(DriveError::NotFound { .. }) => return Ok(()),
+        result => result?,
+    };
+    for step in plan_creations(ancestors).get_steps() {
+        let options = WriteOptions { timeout, ..WriteOptions::default() };
+        retry_write(options, |options| step.apply_to(drive, options, &|_| None)).await?;
+    }
+    Ok(())
 }
 
 fn plan_creations(versions: Vec<VersionInfo>) -> TreePlan {

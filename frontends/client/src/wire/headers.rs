@@ -143,7 +143,7 @@ impl WriteHeaders {
             attributes,
             timeout,
             must_create: false,
-            replaced_tree_ns: None,
+            replaced_entries: None,
         }
     }
 }

@@ -4,11 +4,12 @@ use axum::extract::Query;
 use axum::http::{Method, Uri};
 
 /// Any method is permitted at and below these paths.
-const FILE_ROUTES: [&str; 17] = [
+const FILE_ROUTES: [&str; 18] = [
     "/dav",
     "/web",
     "/v1/changes",
     "/v1/conflicts",
+    "/v1/deletions",
     "/v1/dirs",
     "/v1/edits",
     "/v1/events",

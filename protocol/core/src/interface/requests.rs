@@ -1,6 +1,7 @@
 //! The parameters of drive operations.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -153,9 +154,9 @@ pub struct WriteOptions {
     pub releases_lease: bool,
     /// Whether the creation of a directory is refused if it exists, as that of a file always is without `base_etag`.
     pub must_create: bool,
-    /// Lets a move replace a directory, or replace a file by one, in one commit. The entries below a replaced directory
-    /// are deleted if their `saved_ns` is at most this, and otherwise go to `lost+found`. The HTTP API does not have it.
-    pub replaced_tree_ns: Option<i64>,
+    /// Lets a move replace a directory, or replace a file by one, in one commit. The versions below a replaced directory
+    /// are deleted if they have these etags, and otherwise go to `lost+found`. The HTTP API does not have it.
+    pub replaced_entries: Option<Arc<[Etag]>>,
     /// The directory that the path, the destination of a move or the first part of a file set must be an entry of.
     pub parent_id: Option<DirectoryId>,
     /// A retry with the same key, through any peer of the same member, returns the first result.
@@ -173,7 +174,7 @@ impl Default for WriteOptions {
             lease_epoch: None,
             releases_lease: false,
             must_create: false,
-            replaced_tree_ns: None,
+            replaced_entries: None,
             parent_id: None,
             idempotency_key: None,
             attributes: Attributes::default(),

@@ -62,7 +62,7 @@ impl FileSaver {
                 attributes,
                 timeout,
                 must_create: false,
-                replaced_tree_ns: None,
+                replaced_entries: None,
             };
             let mut chunker = self.uploader.open_client_body(body, &mode, timeout).await?;
             if has_key {

@@ -32,19 +32,19 @@ impl Namespace {
         if to.starts_with(&from) && !from.starts_with(&to) {
             return Err(build_conflict(&from, "cannot be moved into itself"));
         }
-        if options.replaced_tree_ns.is_some() && from.starts_with(&to) {
+        if options.replaced_entries.is_some() && from.starts_with(&to) {
             return Err(build_conflict(&from, "cannot replace itself or a directory above it"));
         }
         let operation = Operation::Move { from: from.clone(), to: to.clone(), from_etag, to_etag };
         let defaults = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
         let source_options = WriteOptions { base_etag: from_etag, lease_epoch: from_lease_epoch, ..defaults.clone() };
-        let WriteOptions { idempotency_key, parent_id, replaced_tree_ns, attributes, .. } = options;
+        let WriteOptions { idempotency_key, parent_id, replaced_entries, attributes, .. } = options;
         let options = WriteOptions {
             base_etag: to_etag,
             lease_epoch: to_lease_epoch,
             idempotency_key,
             parent_id,
-            replaced_tree_ns,
+            replaced_entries,
             attributes: Attributes { base: attributes.base, ..Attributes::default() },
             ..defaults
         };
@@ -100,26 +100,26 @@ impl Namespace {
             return destination.change_spelling(source).await;
         }
         let directory_id = if destination.is_saved { None } else { source.find_base_directory().await? };
-        let replaced = match destination.options.replaced_tree_ns {
-            Some(max_saved_ns) => {
-                destination.find_base_directory().await?.map(|id| ReplacedDirectory { id, max_saved_ns })
-            }
-            None => None,
-        };
+        let mut replaced = None;
+        if let Some(etags) = &destination.options.replaced_entries
+            && let Some(id) = destination.find_base_directory().await?
+        {
+            replaced = Some(self.store_replaced_entries(id, etags, destination.options.timeout).await?);
+        }
         destination.links.extend(&source.links);
         let mut writes = vec![destination, source];
         if let Some(directory_id) = directory_id {
             self.check_path_lengths(directory_id, &writes[SOURCE].location, &writes[DESTINATION].location).await?;
             writes.push(self.begin_move_log_write(directory_id, &writes[SOURCE]));
         }
-        if let Some(replaced) = replaced {
+        if let Some(replaced) = &replaced {
             writes.push(self.begin_move_log_write(replaced.id, &writes[DESTINATION]));
         }
         let mut plan = MovePlan {
             namespace: self,
             writes: &writes,
             has_move_log: directory_id.is_some(),
-            replaced,
+            replaced: replaced.as_ref(),
             new_ancestors: Vec::new(),
             uncopied_source: None,
         };
@@ -171,7 +171,7 @@ struct MovePlan<'a> {
     /// Whether the source is a directory, so that the transaction has its [`MOVE_LOG`].
     has_move_log: bool,
     /// The directory at the destination. Its move log is the last of the transaction.
-    replaced: Option<ReplacedDirectory>,
+    replaced: Option<&'a ReplacedDirectory>,
     /// The directories that a moved directory is moved below.
     new_ancestors: Vec<Ancestor>,
     /// The file whose content gets its receipts while the intent is being committed.
@@ -188,7 +188,7 @@ impl TransactionPlan for MovePlan<'_> {
             if !self.has_move_log {
                 return Err(DriveError::Unavailable("the source became a directory during the move".to_owned()));
             }
-            if states[DESTINATION].get_existing().is_some() && destination.options.replaced_tree_ns.is_none() {
+            if states[DESTINATION].get_existing().is_some() && destination.options.replaced_entries.is_none() {
                 return Err(build_conflict(&destination.location.path, "exists, and a directory replaces nothing"));
             }
             let (from, to, timeout) = (&source.location, &destination.location, destination.options.timeout);

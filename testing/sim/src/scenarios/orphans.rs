@@ -107,15 +107,18 @@ fn laptop_recovers_its_orphan_if_no_server_may_write() {
 /// Saves `x/f` and `x/inner/f`, and returns the request and the options of a move of the directory or file `new` over `x`.
 async fn prepare_replacement(cluster: &Cluster, is_file: bool) -> DriveResult<(MoveRequest, WriteOptions)> {
     let (namespace, from, to) = (&cluster.get_services(LAPTOP).unwrap().namespace, parse_path("new"), parse_path("x"));
-    append_body(cluster, LAPTOP, "x/f", WriteOptions::default()).await?;
-    let saved_ns = append_body(cluster, LAPTOP, "x/inner/f", WriteOptions::default()).await?.saved_ns;
+    let etags = [
+        append_body(cluster, LAPTOP, "x/f", WriteOptions::default()).await?.etag,
+        append_body(cluster, LAPTOP, "x/inner/f", WriteOptions::default()).await?.etag,
+        namespace.create_directory(&parse_path("x/inner"), WriteOptions::default()).await?.etag,
+    ];
     let source = match is_file {
         true => append_body(cluster, LAPTOP, "new", WriteOptions::default()).await?,
         false => namespace.create_directory(&from, WriteOptions::default()).await?,
     };
     let to_etag = Some(namespace.create_directory(&to, WriteOptions::default()).await?.etag);
     let request = MoveRequest { from, to, from_etag: Some(source.etag), to_etag, ..MoveRequest::default() };
-    Ok((request, WriteOptions { replaced_tree_ns: Some(saved_ns), ..WriteOptions::default() }))
+    Ok((request, WriteOptions { replaced_entries: Some(etags.into()), ..WriteOptions::default() }))
 }
 
 #[test]
@@ -154,6 +157,21 @@ fn save_during_the_replacement_of_its_directory_is_recovered() -> DriveResult<()
         let paths = find_saved_files(&simulation, &cluster);
         assert!(paths.len() == 1 && paths[0].starts_with(&parse_path("lost+found")), "{paths:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn unlisted_version_in_a_replaced_directory_is_recovered_although_its_time_is_the_earliest() -> DriveResult<()> {
+    let simulation = Simulation::new(1);
+    let cluster = start_cluster(&simulation);
+    simulation.block_on(async {
+        append_body(&cluster, LAPTOP, "x/other/f", WriteOptions::default()).await?;
+        let (request, options) = prepare_replacement(&cluster, false).await?;
+        cluster.get_services(SERVER).unwrap().namespace.move_entry(request, options).await
+    })?;
+    assert_orphan_is_recovered(&simulation, &cluster);
+    let paths = find_saved_files(&simulation, &cluster);
+    assert!(paths.len() == 1 && paths[0].starts_with(&parse_path("lost+found")), "{paths:?}");
     Ok(())
 }
 

@@ -52,6 +52,7 @@ pub(crate) fn list_routes() -> Vec<UtoipaMethodRouter<Backend>> {
         routes!(directories::list_directory, directories::create_directory, directories::remove_directory),
         routes!(trees::search_tree, trees::restore_tree, trees::delete_tree),
         routes!(trees::list_changes),
+        routes!(trees::get_deletion_start),
         routes!(conflicts::list_conflicts),
         routes!(leases::get_lease, leases::acquire_lease, leases::renew_lease, leases::release_lease),
         routes!(pins::list_pins),

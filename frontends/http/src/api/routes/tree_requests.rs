@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::trees::{Baseline, StartTime, TreePlan, TreeStep, stream_history};
+use meshdrive_client::trees::{Baseline, StartTime, TreeAction, TreePlan, TreeStep, stream_history};
 use meshdrive_core::interface::{
     Consistency, DriveError, DriveResult, FileId, MoveTracing, ReadOptions, VersionInfo, WriteOptions,
 };
@@ -53,7 +53,13 @@ struct StoredPlan {
     /// Whether the pages also cover the paths that the plan creates. Earlier releases stored only existing entries.
     #[serde(default)]
     has_absences: bool,
+    /// The numbers of planned restores and deletions. Earlier releases stored none.
+    #[serde(default)]
+    change_counts: [u64; 2],
 }
+
+/// The order of [`StoredPlan::change_counts`].
+const ACTIONS: [TreeAction; 2] = [TreeAction::Restore, TreeAction::Delete];
 
 /// One call of a request. Without an idempotency key it stores nothing.
 pub struct TreeRequest<'a> {
@@ -175,15 +181,22 @@ impl<'a> TreeRequest<'a> {
         plan.refuse_unplanned_restores(&*self.backend.drive, baseline, self.options.timeout).await
     }
 
+    /// Returns how many restores and deletions of the first call's plan, which `baseline` is, `plan` no longer needs.
+    pub fn count_earlier_changes(&self, plan: &TreePlan, baseline: &Baseline) -> [u64; 2] {
+        let planned_counts = self.note.plan.as_ref().map(|stored| stored.change_counts).unwrap_or_default();
+        std::array::from_fn(|index| {
+            planned_counts[index].saturating_sub(plan.count_changes(ACTIONS[index], Some(baseline)))
+        })
+    }
+
     /// Precedes the first write of `plan`. Returns `false` if another call has begun meanwhile: this one must then be
     /// opened again, as its retry.
     pub async fn record_start(&mut self, plan: &TreePlan) -> DriveResult<bool> {
         if self.is_retry || self.options.idempotency_key.is_none() {
             return Ok(true);
         }
-        let absences = plan.read_absence_fingerprints(&*self.backend.drive, self.options.timeout).await?;
-        let mut fingerprints = plan.get_fingerprints();
-        fingerprints.extend(absences.iter().map(String::as_str));
+        let mut fingerprints = plan.list_fingerprints();
+        fingerprints.extend(plan.read_absence_fingerprints(&*self.backend.drive, self.options.timeout).await?);
         let pages = Vec::from_iter(fingerprints.chunks(FINGERPRINTS_PER_NOTE).map(|page| page.join(" ")));
         let (request, pages) = (&*self, &pages);
         let add_page = |index: usize| async move {
@@ -192,7 +205,8 @@ impl<'a> TreeRequest<'a> {
         };
         stream::iter(1..pages.len()).map(add_page).buffer_unordered(MAX_CONCURRENT_NOTES).try_collect::<()>().await?;
         let first_page = pages.first().cloned().unwrap_or_default();
-        self.note.plan = Some(StoredPlan { first_page, page_count: pages.len(), has_absences: true });
+        let change_counts = ACTIONS.map(|action| plan.count_changes(action, None));
+        self.note.plan = Some(StoredPlan { first_page, page_count: pages.len(), has_absences: true, change_counts });
         self.add_note(START_NOTE).await?;
         let text = self.backend.administration.read_request_note(self.path, self.options).await?;
         let stored = text.map(|text| serde_json::from_str::<Note>(&text));

@@ -5,9 +5,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt};
+use jiff::Timestamp;
 use meshdrive_client::trees::{
-    ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan, plan_deletion, plan_rest_of_undeletion, plan_restore,
-    plan_undeletion,
+    Baseline, ChangeCursor, ChangeFilter, TreeAction, TreeChange, TreeEntry, TreePlan, find_deletion_start,
+    plan_deletion, plan_rest_of_undeletion, plan_restore, plan_undeletion,
 };
 use meshdrive_client::wire::{ProblemDetails, ReadQuery};
 use meshdrive_core::interface::{Drive, DriveError, DriveResult, PageRequest, ReadOptions, VersionInfo, WriteOptions};
@@ -47,6 +48,15 @@ pub struct ChangeQuery {
 pub struct DryRunQuery {
     /// Lists the changes without making them.
     dry_run: Option<bool>,
+    /// With `dry_run` and an `Idempotency-Key`: a later call with that key changes only the versions that this one lists.
+    store_plan: Option<bool>,
+}
+
+/// When the deletion of a file or tree began.
+#[derive(Serialize, ToSchema)]
+pub struct DeletionStart {
+    /// An RFC 3339 time just before the first deletion. As `at`, it selects the tree with all its entries.
+    before: String,
 }
 
 /// The entries that match a pattern.
@@ -65,6 +75,8 @@ pub struct ChangeList {
     versions: Vec<VersionInfo>,
     /// Whether there are more than `limit` changes.
     truncated: bool,
+    /// Selects the next page; null on the last one.
+    next_cursor: Option<String>,
 }
 
 /// The outcome of a restore or deletion of a tree.
@@ -78,6 +90,12 @@ pub struct TreeReport {
     unchanged_count: u64,
     /// Changes that failed. Repeating the request tries them again.
     failed_count: u64,
+    /// Those of the failed changes that may have been applied, with `outcome_unknown`.
+    unknown_count: u64,
+    /// The restores that the first call with this idempotency key has planned, and that were done before this call.
+    earlier_restored_count: u64,
+    /// The deletions that the first call with this idempotency key has planned, and that were done before this call.
+    earlier_deleted_count: u64,
     /// The first 1000 changes.
     changes: Vec<TreeChange>,
     /// The first 1000 failures.
@@ -119,7 +137,7 @@ pub async fn search_tree(
 /// List the changes below a directory
 #[utoipa::path(
     get, path = "/v1/changes/{path}", tag = "directories",
-    params(("path" = String, Path), ChangeQuery, ("limit" = Option<usize>, Query, nullable = false, minimum = 1, description = "The most items to return. A value above 1000 counts as 1000."), ReadQuery),
+    params(("path" = String, Path), ChangeQuery, ("cursor" = Option<String>, Query, nullable = false, description = "The `next_cursor` of the previous page."), ("limit" = Option<usize>, Query, nullable = false, minimum = 1, description = "The most items to return. A value above 1000 counts as 1000."), ReadQuery),
     responses((status = OK, description = "The newest changes", body = ChangeList))
 )]
 pub async fn list_changes(
@@ -129,13 +147,34 @@ pub async fn list_changes(
     Parsed(page): Parsed<PageRequest>,
     Parsed(ListingOptions(options)): Parsed<ListingOptions>,
 ) -> ApiResult<Json<ChangeList>> {
-    let filter = ChangeFilter { member, since_ns: since.map(|text| parse_time("since", &text)).transpose()? };
+    let since_ns = since.map(|text| parse_time("since", &text)).transpose()?;
+    let cursor = page.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(str::parse).transpose()?;
+    let filter = ChangeFilter { member, since_ns, cursor };
     let limit = select_limit(&page);
     let mut versions =
         meshdrive_client::trees::list_changes(&*backend.drive, &path, &filter, limit + 1, options).await?;
     let truncated = versions.len() > limit;
     versions.truncate(limit);
-    Ok(Json(ChangeList { versions, truncated }))
+    let next_cursor = versions.last().filter(|_| truncated).map(|last| ChangeCursor::from(last).to_string());
+    Ok(Json(ChangeList { versions, truncated, next_cursor }))
+}
+
+/// Find the time before the deletion of a tree
+///
+/// That is its last deletion, or with `at` the last one by that time.
+#[utoipa::path(
+    get, path = "/v1/deletions/{path}", tag = "directories",
+    params(("path" = String, Path), ("at" = Option<String>, Query, nullable = false)),
+    responses((status = OK, description = "The start of the deletion", body = DeletionStart))
+)]
+pub async fn get_deletion_start(
+    State(backend): State<Backend>,
+    EntryPath(path): EntryPath,
+    Parsed(ReadOptions { at, timeout, .. }): Parsed<ReadOptions>,
+) -> ApiResult<Json<DeletionStart>> {
+    let start_ns = find_deletion_start(&*backend.drive, &path, at, timeout).await?;
+    let before = Timestamp::from_nanosecond(i128::from(start_ns) - 1).expect("each 64-bit time is in range");
+    Ok(Json(DeletionStart { before: before.to_string() }))
 }
 
 /// Make a file or tree as it was, by new versions
@@ -179,20 +218,27 @@ async fn change_tree(
     mut options: WriteOptions,
 ) -> ApiResult<Json<Value>> {
     reject_preconditions(&options)?;
-    options.idempotency_key.take_if(|_| query.dry_run == Some(true));
-    let (request, plan) = loop {
+    let (is_dry_run, stores_plan) = (query.dry_run == Some(true), query.store_plan == Some(true));
+    if stores_plan && !(is_dry_run && options.idempotency_key.is_some()) {
+        return Err(DriveError::InvalidRequest("store_plan needs dry_run and an Idempotency-Key".to_owned()).into());
+    }
+    options.idempotency_key.take_if(|_| is_dry_run && !stores_plan);
+    let (request, plan, [earlier_restored_count, earlier_deleted_count]) = loop {
         let mut request = TreeRequest::open(backend, path, &options, operation).await?;
         if let Some(report) = request.take_report() {
             return Ok(Json(report));
         }
-        let plan = plan_call(&*backend.drive, &request, path, operation, options.timeout).await?;
+        let baseline = request.read_baseline().await?;
+        let plan = plan_call(&*backend.drive, &request, path, operation, &baseline, options.timeout).await?;
+        let earlier_counts = request.count_earlier_changes(&plan, &baseline);
         if request.record_start(&plan).await? {
-            break (request, plan);
+            break (request, plan, earlier_counts);
         }
     };
-    let report = run_plan(&*backend.drive, &request, &plan, query).await;
-    let (is_complete, report) =
-        (report.failed_count == 0, serde_json::to_value(report).expect("a report has only text keys"));
+    let report = run_plan(&*backend.drive, &request, &plan, is_dry_run).await;
+    let is_complete = report.failed_count == 0 && !is_dry_run;
+    let report = TreeReport { earlier_restored_count, earlier_deleted_count, ..report };
+    let report = serde_json::to_value(report).expect("a report has only text keys");
     if is_complete {
         request.record_report(report.clone()).await?;
     }
@@ -204,9 +250,9 @@ async fn plan_call(
     request: &TreeRequest<'_>,
     path: &DrivePath,
     operation: TreeOperation,
+    baseline: &Baseline,
     timeout: Duration,
 ) -> DriveResult<TreePlan> {
-    let baseline = request.read_baseline().await?;
     let plan = match operation {
         TreeOperation::Restore { at: Some(time_ns) } => {
             plan_restore(drive, path, time_ns, baseline.clone(), timeout).await
@@ -225,7 +271,7 @@ async fn plan_call(
         plan => plan?,
     };
     request.check_root().await?;
-    request.restrict_plan(&mut plan, &baseline).await?;
+    request.restrict_plan(&mut plan, baseline).await?;
     Ok(plan)
 }
 
@@ -238,11 +284,11 @@ fn reject_preconditions(options: &WriteOptions) -> ApiResult<()> {
     Ok(())
 }
 
-async fn run_plan(drive: &dyn Drive, request: &TreeRequest<'_>, plan: &TreePlan, query: DryRunQuery) -> TreeReport {
-    let is_dry_run = query.dry_run == Some(true);
+async fn run_plan(drive: &dyn Drive, request: &TreeRequest<'_>, plan: &TreePlan, is_dry_run: bool) -> TreeReport {
     let results = plan.run_steps(JOB_COUNT, move |step| async move {
         let options = request.build_step_options(step);
-        let error = if is_dry_run { None } else { step.apply_to(drive, options, &|_| None).await.err() };
+        let error =
+            if is_dry_run { step.simulate().err() } else { step.apply_to(drive, options, &|_| None).await.err() };
         futures::stream::iter(step.get_changes().to_vec().into_iter().map(move |change| (change, error.clone())))
     });
     let mut results = results.flatten().boxed();
@@ -253,6 +299,7 @@ async fn run_plan(drive: &dyn Drive, request: &TreeRequest<'_>, plan: &TreePlan,
             (None, TreeAction::Restore) => report.restored_count += 1,
             (None, TreeAction::Delete) => report.deleted_count += 1,
         }
+        report.unknown_count += u64::from(error == Some(DriveError::OutcomeUnknown));
         match error {
             Some(error) => report.failures.push(TreeFailure { path: change.path.clone(), problem: error.into() }),
             None => report.changes.push(change.clone()),

@@ -6,9 +6,12 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use meshdrive_client::trees::restore_ancestors;
 use meshdrive_client::wire::{PatchQuery, VERSION_HEADER, VersionList, VersionQuery, WriteHeaders};
+use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{
-    Attributes, BaseKind, DriveError, DriveResult, FileSetPart, MoveRequest, VersionInfo, WriteMode, WriteOptions,
+    Attributes, BaseKind, Consistency, DriveError, DriveResult, FileSetPart, MoveRequest, ReadOptions, VersionInfo,
+    WriteMode, WriteOptions,
 };
 use utoipa::IntoResponses;
 
@@ -140,11 +143,27 @@ pub async fn restore_file(
     Parameters(VersionQuery { version, file_id }): Parameters<VersionQuery>,
     Parsed(options): Parsed<WriteOptions>,
 ) -> ApiResult<Saved> {
-    let restore = match file_id {
-        Some(file_id) => backend.drive.copy_version(&path, file_id.0, version, options),
-        None => backend.drive.write_file(&path, WriteMode::Restore { version }, Bytes::new().into(), options),
+    let (drive, path, timeout) = (&*backend.drive, &path, options.timeout);
+    let restore = |options| match file_id {
+        Some(file_id) => drive.copy_version(path, file_id.0, version, options),
+        None => drive.write_file(path, WriteMode::Restore { version }, Bytes::new().into(), options),
     };
-    Ok(restore.await?.into())
+    let (parent, _) = path.split_last().unwrap_or_default();
+    let read_options = ReadOptions { consistency: Consistency::Latest, timeout, ..ReadOptions::default() };
+    if (options.base_etag, options.parent_id) == (None, None)
+        && matches!(drive.get_info(&parent, read_options).await, Err(DriveError::NotFound { .. }))
+    {
+        // The path is no entry of the root, so this call saves nothing. It only finds the result of an earlier one.
+        match restore(WriteOptions { parent_id: Some(DirectoryId::ROOT), ..options.clone() }).await {
+            Err(DriveError::NotFound { .. }) => {}
+            result => return Ok(result?.into()),
+        }
+        let selection = ReadOptions { version: Some(version), file_key: file_id.map(|id| id.0), ..read_options };
+        if !drive.get_info(path, selection).await?.expired {
+            restore_ancestors(drive, path, timeout).await?;
+        }
+    }
+    Ok(restore(options).await?.into())
 }
 
 /// Save several files as one

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use meshdrive_client::shapefile_restores::ShapefileRestore;
+use meshdrive_client::trees::restore_ancestors;
 use meshdrive_core::interface::{Consistency, ReadOptions, VersionInfo, WriteOptions};
 
 use crate::api::Backend;
@@ -26,5 +27,6 @@ pub async fn restore_shapefile(
     if let Some(base_etag) = options.base_etag.take() {
         restore.0[0].base_etag = Some(base_etag);
     }
+    restore_ancestors(drive, &path, options.timeout).await?;
     Ok(Json(Some(restore.apply_to(drive, options, &|_| None).await?)))
 }

@@ -112,7 +112,7 @@ impl WebDav {
     /// As [`Self::remove_resource`], after the check of this peer's locks.
     pub(super) async fn delete_unlocked(&self, request: &DavRequest, resource: &Resource) -> DavResult<()> {
         if resource.is_directory() {
-            self.delete_tree(request, &resource.path).await?;
+            self.delete_tree(request, resource).await?;
         } else {
             self.check_removal(request, resource).await?;
             let result = self.drive.delete_file(&resource.path, self.create_write_options(request, resource)).await;

@@ -33,7 +33,7 @@ impl WebDav {
     ) -> DavResult<TreeListing> {
         self.locks.check_membership_change(&destination.path, &request.if_header)?;
         if destination.is_directory() {
-            return self.check_tree_removal(request, &destination.path).await;
+            return self.check_tree_removal(request, destination).await;
         }
         self.check_removal(request, destination).await?;
         self.check_lease(request, destination).await?;
@@ -49,9 +49,9 @@ impl WebDav {
         members: &TreeListing,
     ) -> DavResult<VersionInfo> {
         if destination.is_directory() {
-            self.check_unchanged_tree(&destination.path, members).await?;
+            self.check_unchanged_tree(destination, members).await?;
         }
-        let options = WriteOptions { replaced_tree_ns: Some(members.max_saved_ns), ..WriteOptions::default() };
+        let options = WriteOptions { replaced_entries: Some(members.list_etags().into()), ..WriteOptions::default() };
         let result = self.drive.move_entry(self.build_move_request(request, source, destination), options).await;
         let saved = result.inspect_err(|error| self.record_refusal(request, error))?;
         for file in &members.files {
@@ -69,10 +69,47 @@ impl WebDav {
         destination: &Resource,
         members: &TreeListing,
     ) -> DavResult<()> {
-        let (copied_path, root) = (request.is_recursive()?.then_some(&source.path), destination.get_existing()?);
-        let plan =
-            TreePlan::for_copy(&*self.drive, copied_path, root, StartTime::read_clock(), DEFAULT_TIMEOUT).await?;
-        self.check_unchanged_tree(&destination.path, members).await?;
+        let (copied, root) = (request.is_recursive()?.then_some(source.get_existing()?), destination.get_existing()?);
+        let plan = TreePlan::for_copy(&*self.drive, copied, root, StartTime::read_clock(), DEFAULT_TIMEOUT).await?;
+        self.check_unchanged_tree(destination, members).await?;
+        self.apply_copy(request, &plan, &destination.path, members).await?;
+        self.move_local_state(request, destination, None).await;
+        self.copy_tree_properties(request, &source.path, &destination.path)
+    }
+
+    /// Creates `destination` as a copy of the directory `source`.
+    pub(super) async fn copy_tree(
+        &self,
+        request: &DavRequest,
+        source: &Resource,
+        destination: &DrivePath,
+    ) -> DavResult<()> {
+        if request.is_recursive()? {
+            let plan =
+                TreePlan::for_new_copy(&*self.drive, source.get_existing()?, destination, DEFAULT_TIMEOUT).await?;
+            self.apply_copy(request, &plan, destination, &TreeListing::default()).await?;
+        } else {
+            self.drive.create_directory(destination, WriteOptions::default()).await?;
+        }
+        self.copy_tree_properties(request, &source.path, destination)
+    }
+
+    fn copy_tree_properties(&self, request: &DavRequest, source: &DrivePath, destination: &DrivePath) -> DavResult<()> {
+        match request.is_recursive()? {
+            true => self.dead_properties.copy_subtree(source, destination, &[], |_: &mut Properties| {}),
+            false => self.copy_dead_properties(source, destination),
+        }
+        Ok(())
+    }
+
+    /// Runs `plan`, which copies the listed versions of a tree to the directory `root` with `members`.
+    async fn apply_copy(
+        &self,
+        request: &DavRequest,
+        plan: &TreePlan,
+        root: &DrivePath,
+        members: &TreeListing,
+    ) -> DavResult<()> {
         let get_lease_epoch =
             |path: &DrivePath| self.create_write_options(request, &Resource::new(path, None)).lease_epoch;
         let files: HashMap<_, _> = members.files.iter().map(|file| (file.path.fold(), file)).collect();
@@ -97,13 +134,7 @@ impl WebDav {
         };
         plan.run_steps(MAX_CONCURRENT_WRITES, |step| apply_step(step)).boxed().count().await;
         self.sync_bases().await;
-        errors.into_inner().into_result(&destination.path)?;
-        self.move_local_state(request, destination, None).await;
-        match copied_path {
-            Some(path) => self.dead_properties.copy_subtree(path, &destination.path, &[], |_: &mut Properties| {}),
-            None => self.copy_dead_properties(&source.path, &destination.path),
-        }
-        Ok(())
+        errors.into_inner().into_result(root)
     }
 
     /// Records the client's own change `saved`. `files` are the earlier ones, by their folded paths.

@@ -45,7 +45,7 @@ impl WebDav {
         destination: &Resource,
     ) -> DavResult<()> {
         match source.is_directory() {
-            true => self.copy_tree(request, &source.path, &destination.path, request.is_recursive()?).await,
+            true => self.copy_tree(request, source, &destination.path).await,
             false => Ok(self.copy_file(request, &source.path, destination).await?),
         }
     }
@@ -176,7 +176,8 @@ impl WebDav {
     /// Returns the content of the version `info`, which is fetched only if the body is read.
     pub(crate) fn create_body(&self, path: &DrivePath, info: &VersionInfo) -> Body {
         let (drive, path, size) = (self.drive.clone(), path.clone(), info.size);
-        let options = ReadOptions { version: Some(info.version), ..ReadOptions::default() };
+        let options =
+            ReadOptions { version: Some(info.version), file_key: Some(info.file_id.0), ..ReadOptions::default() };
         let open = async move { drive.open_file(&path, options).await?.stream_range(0..size, DEFAULT_TIMEOUT).await };
         Body { stream: stream::once(open).try_flatten().boxed(), length: Some(size) }
     }

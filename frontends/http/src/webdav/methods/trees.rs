@@ -1,4 +1,4 @@
-//! Recursive listing, copying and deletion. They are not atomic, and reply only when no write is in flight.
+//! Recursive listing and deletion. They are not atomic, and reply only when no write is in flight.
 
 use std::collections::{HashMap, HashSet};
 
@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use meshdrive_client::Likelihood;
 use meshdrive_client::trees::{StartTime, TreeEntry, check_single_tree, list_tree};
 use meshdrive_core::interface::{
-    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, FileKind, ReadOptions, VersionInfo, WriteOptions,
+    Consistency, DEFAULT_TIMEOUT, DriveError, DriveResult, Etag, FileKind, ReadOptions, VersionInfo, WriteOptions,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -25,9 +25,15 @@ pub(super) const MAX_CONCURRENT_WRITES: usize = 16;
 pub(super) struct TreeListing {
     pub(super) files: Vec<Resource>,
     /// Each precedes its members. The root is the first.
-    directories: Vec<DrivePath>,
-    /// The latest `saved_ns` of a member.
-    pub(super) max_saved_ns: i64,
+    directories: Vec<(DrivePath, Option<Etag>)>,
+}
+
+impl TreeListing {
+    /// Returns the etag of each member that has one.
+    pub(super) fn list_etags(&self) -> Vec<Etag> {
+        let file_etags = self.files.iter().filter_map(|file| Some(file.info.as_ref()?.etag));
+        file_etags.chain(self.directories.iter().skip(1).filter_map(|(_, etag)| *etag)).collect()
+    }
 }
 
 /// Calls `visit_file` for each of `files`, until `errors` is final.
@@ -52,17 +58,21 @@ async fn visit_files<'a, F: Future<Output = DriveResult<()>>>(
 }
 
 impl WebDav {
-    async fn list_members(&self, root: &DrivePath) -> DriveResult<TreeListing> {
+    /// Fails if another directory has replaced `root`, or one below it during the listing.
+    async fn list_members(&self, root: &Resource) -> DriveResult<TreeListing> {
         let options = ReadOptions { consistency: Consistency::Latest, ..ReadOptions::default() };
-        let mut listing = TreeListing { directories: vec![root.clone()], ..TreeListing::default() };
         let start_time = StartTime::read_clock();
-        let root_info = self.drive.get_info(root, options).await?;
-        let entries: Vec<_> = list_tree(&*self.drive, root.clone(), true, options).try_collect().await?;
+        let root_info = self.drive.get_info(&root.path, options).await?;
+        if root_info.directory_id != root.get_existing()?.directory_id {
+            return Err(DriveError::PathConflict(format!("another entry replaced /{} during this request", root.path)));
+        }
+        let entries: Vec<_> = list_tree(&*self.drive, root.path.clone(), true, options).try_collect().await?;
         check_single_tree(&root_info, &entries)?;
+        let mut listing =
+            TreeListing { directories: vec![(root.path.clone(), Some(root_info.etag))], files: Vec::new() };
         for TreeEntry { path, entry } in entries {
-            listing.max_saved_ns = listing.max_saved_ns.max(entry.saved_ns);
             if entry.kind == FileKind::Directory {
-                listing.directories.push(path);
+                listing.directories.push((path, entry.etag));
             } else {
                 // Without an etag, the deletion of this file is refused.
                 let etag = entry.etag.filter(|_| !start_time.precedes_save(&entry));
@@ -76,48 +86,49 @@ impl WebDav {
 
     /// Deletes nothing if a member may be newer than the client knows. Other members are deleted although one fails,
     /// as does one that was saved or locked after the listing.
-    pub(super) async fn delete_tree(&self, request: &DavRequest, root: &DrivePath) -> DavResult<()> {
+    pub(super) async fn delete_tree(&self, request: &DavRequest, root: &Resource) -> DavResult<()> {
         let TreeListing { files, directories, .. } = self.list_members(root).await?;
         self.check_tree_members(request, &files).await?;
         let mut errors = MemberErrors::default();
         visit_files(&files, &mut errors, |file| self.delete_tree_member(request, file)).await;
-        for directory in directories.into_iter().rev() {
+        for (directory, base_etag) in directories.into_iter().rev() {
             if !errors.is_final()
                 && !errors.affects_directory(&directory)
-                && let Err(error) = self.drive.remove_directory(&directory, WriteOptions::default()).await
+                && let Err(error) =
+                    self.drive.remove_directory(&directory, WriteOptions { base_etag, ..WriteOptions::default() }).await
             {
                 errors.add_error(directory, FileKind::Directory, error);
             }
         }
-        errors.into_result(root)
+        errors.into_result(&root.path)
     }
 
     /// Checks that [`Self::delete_tree`] would now delete every member of `root`, and returns them.
-    pub(super) async fn check_tree_removal(&self, request: &DavRequest, root: &DrivePath) -> DavResult<TreeListing> {
+    pub(super) async fn check_tree_removal(&self, request: &DavRequest, root: &Resource) -> DavResult<TreeListing> {
         let listing = self.list_members(root).await?;
         self.check_tree_members(request, &listing.files).await?;
         let mut errors = MemberErrors::default();
         visit_files(&listing.files, &mut errors, |file| self.check_lease(request, file)).await;
-        errors.into_result(root).map(|()| listing)
+        errors.into_result(&root.path).map(|()| listing)
     }
 
     /// Fails if `root` has a member that `earlier` lacks, or has in another version.
-    pub(super) async fn check_unchanged_tree(&self, root: &DrivePath, earlier: &TreeListing) -> DavResult<()> {
+    pub(super) async fn check_unchanged_tree(&self, root: &Resource, earlier: &TreeListing) -> DavResult<()> {
         let TreeListing { files, directories, .. } = self.list_members(root).await?;
         let etags: HashMap<_, _> = earlier.files.iter().map(|file| (file.path.as_str(), file.get_etag())).collect();
-        let earlier_directories: HashSet<_> = earlier.directories.iter().map(DrivePath::as_str).collect();
+        let earlier_directories: HashSet<_> = earlier.directories.iter().collect();
         let is_changed =
             |file: &Resource| file.info.is_none() || etags.get(file.path.as_str()) != Some(&file.get_etag());
         let changed_files = files.into_iter().filter(is_changed).map(|file| (file.path, FileKind::File));
-        let new_directories = directories.into_iter().filter(|path| !earlier_directories.contains(path.as_str()));
+        let new_directories = directories.into_iter().filter(|directory| !earlier_directories.contains(directory));
         let mut errors = MemberErrors::default();
-        for (path, kind) in changed_files.chain(new_directories.map(|path| (path, FileKind::Directory))) {
+        for (path, kind) in changed_files.chain(new_directories.map(|(path, _)| (path, FileKind::Directory))) {
             if !errors.is_final() {
                 let detail = format!("{path} was saved during this request, or its version is unavailable");
                 errors.add_error(path, kind, DriveError::PathConflict(detail));
             }
         }
-        errors.into_result(root)
+        errors.into_result(&root.path)
     }
 
     async fn check_tree_members(&self, request: &DavRequest, files: &[Resource]) -> DriveResult<()> {
@@ -161,44 +172,5 @@ impl WebDav {
         if let Some(info) = file.info.as_ref().filter(|_| self.load_bases(request, file).bases != Default::default()) {
             self.record_removal(request, info);
         }
-    }
-
-    pub(super) async fn copy_tree(
-        &self,
-        request: &DavRequest,
-        source: &DrivePath,
-        destination: &DrivePath,
-        is_recursive: bool,
-    ) -> DavResult<()> {
-        let source_depth = source.iterate_names().count();
-        let map_path = |path: &DrivePath| {
-            path.iterate_names().skip(source_depth).try_fold(destination.clone(), |parent, name| parent.join(name))
-        };
-        let create_directory = async |directory: &DrivePath| -> DriveResult<()> {
-            let copy = map_path(directory)?;
-            self.drive.create_directory(&copy, WriteOptions::default()).await?;
-            self.copy_dead_properties(directory, &copy);
-            Ok(())
-        };
-        if !is_recursive {
-            return Ok(create_directory(source).await?);
-        }
-        let TreeListing { files, directories, .. } = self.list_members(source).await?;
-        create_directory(source).await?;
-        let mut errors = MemberErrors::default();
-        visit_files(&files, &mut errors, |file| async move {
-            // The directory is new, so the client cannot be replacing a file that it has read.
-            let target = Resource { is_etag_asserted: true, ..Resource::new(&map_path(&file.path)?, None) };
-            self.copy_file(request, &file.path, &target).await
-        })
-        .await;
-        for directory in directories.into_iter().skip(1) {
-            if !errors.is_final()
-                && let Err(error) = create_directory(&directory).await
-            {
-                errors.add_error(directory, FileKind::Directory, error);
-            }
-        }
-        errors.into_result(source)
     }
 }

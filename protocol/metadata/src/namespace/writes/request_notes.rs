@@ -2,6 +2,8 @@
 //!
 //! The idempotency key and the path select an internal log. Each note is a version whose sealed manifest has it as its name.
 
+use std::time::Duration;
+
 use meshdrive_core::codec::truncate_hash;
 use meshdrive_core::entry::EntryKind;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
@@ -34,9 +36,19 @@ impl Namespace {
         note: &str,
     ) -> DriveResult<()> {
         self.check_writer_role(options.timeout).await?;
-        let note_options = WriteOptions { timeout: options.timeout, ..WriteOptions::default() };
-        let write =
-            self.begin_write_at(self.locate_notes(PROGRESS_LOG, path, options)?, BaseRule::Optional, note_options);
+        self.add_note(self.locate_notes(PROGRESS_LOG, path, options)?.file_key, number, note, options.timeout).await
+    }
+
+    /// Adds `note` to the internal log `file_key`, unless that already has `number` versions.
+    pub(crate) async fn add_note(
+        &self,
+        file_key: FileKey,
+        number: Version,
+        note: &str,
+        timeout: Duration,
+    ) -> DriveResult<()> {
+        let options = WriteOptions { timeout, ..WriteOptions::default() };
+        let write = self.begin_write_at(locate_internal_log(file_key, DrivePath::ROOT), BaseRule::Optional, options);
         let build_draft = |state: LogState| match state.get_version() < number {
             true => write.build_write_draft(&state, self.draft_version(&state, EntryKind::Tombstone, note)),
             false => Err(DriveError::StaleVersion(None)),
@@ -86,12 +98,10 @@ impl Namespace {
         let member = self.roster.get_roster().get_peer(self.environment.peer_id).map(|peer| peer.member);
         let hash = self.get_naming_key()?.hash_value(kind, &(member, &options.idempotency_key, path.fold()));
         let file_key = FileKey { directory: DirectoryId::INTERNAL, name_hash: NameHash(truncate_hash(hash)) };
-        Ok(Location {
-            file_key,
-            parent: DrivePath::ROOT,
-            name: String::new(),
-            path: path.clone(),
-            ancestors: Vec::new(),
-        })
+        Ok(locate_internal_log(file_key, path.clone()))
     }
+}
+
+fn locate_internal_log(file_key: FileKey, path: DrivePath) -> Location {
+    Location { file_key, parent: DrivePath::ROOT, name: String::new(), path, ancestors: Vec::new() }
 }
