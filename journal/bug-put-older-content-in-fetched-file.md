@@ -13,3 +13,5 @@
 **Cost.** That `put` reads the newest version and up to 4 earlier ones, of up to 8 MiB each. An edit that removes or rewrites all of a colleague's change, and changes something else, leaves a needless copy. `put --atomic` of 64 files fails, and saves nothing, if one needs a copy. A dry run does not list the copy.
 
 **Test.** `edit_of_older_content_in_the_fetched_file_leaves_a_conflict_copy` and `conflict_copy_of_a_shapefile_has_all_its_parts`, which fail without the fix, and `turns_and_exact_reversions_leave_no_conflict_copy`, in `tests/cli/base_versions.rs`. The first also has the moved-back copy that `older_copy_that_an_editor_has_replaced_is_refused` once had.
+
+**Later.** The exception for exact bytes is [gone](one-save-decision.md), since it removed doubt by a guess from content.

@@ -10,4 +10,4 @@ Found by model-run independent testing.
 
 **Cost.** A deliberate rewrite of that kind leaves a copy.
 
-**Test.** `delayed_save_of_an_abandoned_version_keeps_the_later_one`. `delayed_save_keeps_the_clients_own_later_one` is expected to fail.
+**Test.** `delayed_save_of_an_abandoned_version_keeps_the_later_one`. The rest is [inherent](one-save-decision.md#what-is-inherent).

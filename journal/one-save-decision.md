@@ -1,0 +1,81 @@
+# One decision for every save
+
+## Problem
+
+44 of 70 known-issue scripts concerned the front ends. Each had got another heuristic, and 30 of the last 54 bugs in changed code were regressions of such patches.
+The mount, WebDAV, `put`, `sync` and the page each combined their evidence in their own way. Several heuristics removed doubt: text that a user had saved but not read
+was replaced unless a diff objected, and `put` took the exact bytes of an older version for a restore.
+
+The invariant: a colleague's saved edit stays in the file or in a conflict copy, unless the user who replaces it has read it, or has never had any version of that file.
+
+## Options
+
+Figures marked (p) are those of a prototype on fd01d72. The cost is measured by 216 saves of two users in turns, in 18 workflows; fd01d72 has 20 copies and 8 errors (p).
+
+| Option | Result |
+| --- | --- |
+| A visible copy unless there is a proof | Up to 114 copies (p). Compressed formats have no proof. |
+| Keep every replaced version of a colleague below a hidden `/.replaced`, and delete the heuristics | 8 copies, no error, and 114 hidden files (p). A change of writer took 8.3 round trips instead of 5.7, and 600 people would keep 5.5 TB a year (p). 16 tests lost a refusal or a visible copy. It alerts nobody, and the history has those versions already. |
+| Every writer's `close` saves, as on NFS | Fixed 1 script, broke 11 tests and published partial output (p). |
+| **One pure function over evidence, and the base in the manifest** | Chosen. A version records its base with no request. |
+
+`decide_save` sees, for each older version that the saver has had, a likelihood and the result of a comparison. Seeded tests of 20,000 cases each check that less evidence for the
+newest version, or more for an older one, never gives a less careful result, and that no comparison causes or prevents a refusal.
+
+The first table failed that property on paper: with a loaded document, "the colleague's added lines are missing" left a copy, and the stronger "they are rewritten" did not.
+A load now clears both.
+
+## What was deleted, and what it costs
+
+| Rule | Cost of its removal |
+| --- | --- |
+| Unread text is replaced unless a diff objects | Users who generate a text again in turns, and never read it, get a copy at each turn, as for binary files. Those are the calls of the commonest stale save. |
+| `put` of an earlier base's exact bytes needs no copy | A deliberate undo leaves a copy, unless it uses `restore` or `--base`. An editor that saves an unchanged old buffer makes the same file. |
+| A rename over a doubtful file is a save and then a deletion | None. The copy is now made by reference, so all three are one transaction, and no content is sent. |
+
+**A wrong guess.** Keeping the user's previous save as an unlikely base made the delayed WebDAV save below leave a copy, so its expected failure passed. But so would every deliberate undo by one
+editor. It is kept only if another program made that save.
+
+## Listing conflicts
+
+| Option | Verdict |
+| --- | --- |
+| Names alone | They lack the other author for `sync`'s and the peer's own copies, whose writer is the copy's author. A change of the copy would change the answer. |
+| A mark in the manifest alone | It misses copies of earlier releases, and an editor's save by rename drops it. |
+| An index of the drive | It needs another log in each transaction. A walk costs as much as `find`. |
+| **The mark, and otherwise a name with a member's label** | Chosen. |
+
+The manifest's optional fields follow its fixed ones. Format 4 has a bare fingerprint of 16 bytes there, so the new list is padded if it has that length.
+
+## WebDAV in the client simulator
+
+Schedules of 1,000 that lost an unread edit, with the new decision and the old evidence: 222 if each program has its own `User-Agent`, and 7 if all share one. Now none. The causes:
+
+| Cause | Rule now |
+| --- | --- |
+| A `MOVE` counted as the user's save of the destination, whatever they had read | It does only if they had the moved content, and no older one. |
+| A user without a row had "never had the file" | Their rows under its earlier names and directories count, and so does any file that they had in a replaced directory. That causes a copy, never a refusal. |
+| `DELETE job; MOVE new job` judged no file | Each file is judged as the successor of the one with its relative path. |
+
+The second costs one history request for the file and two requests for each directory above it, concurrently, when a user first replaces a file that they have not read.
+
+A first attempt used the whole trace to carry bases through a rename too. It then inherited those of a later file at the old name, and refused the deletion of a backup in 13 of 500 schedules.
+
+**Shapefiles.** A client saves one part in each request, and only a later part may show the doubt. A copy of the current parts would then have the client's new `.shx` with the colleague's `.dbf`.
+The peer keeps the parts from before the first request in memory, and copies those once. Deciding at the first part would leave a copy after every current edit, since the other parts cannot be compared yet.
+
+## What is inherent
+
+Each row has two histories that need different answers, and that look the same to the drive. The docs state each as a limit.
+
+| A fault | The right history with the same requests |
+| --- | --- |
+| `get; get;` an editor saves the first version in an unknown compression; `put` | `get; get;` an edit of the second; `put`. The bytes are unrelated to both versions in each. |
+| Two people with one WebDAV name and address: `GET, GET, PUT, PUT` | One editor reads twice, saves, and replaces its own change. |
+| A peer's file system is rolled back between a client's `GET` and its stale `PUT` | The peer was off meanwhile, and the client has never read the file. Every byte and time on the peer is equal. |
+| A proxy delays a `PUT` past the client's next one | The user undoes their last change. |
+| rclone skips an edit with the size and the second of the drive's version | There is no edit. rclone sends only the listing in both. `rsync -a` skips it on a local disk too. |
+| `rclone mount` seeks in an open file after a listing, and gets the newer version | A new descriptor reads at that offset. |
+| A new rclone reads from where an earlier one stopped, and gets 412 | The earlier one continues after a listing, and would mix two versions. A resumed download also opens a new connection. |
+| The journal of a finished commit is stored after its database, and is applied | A crash just before the journal's deletion leaves the same two files. A local disk gives the same result. |
+| A user generates a file again unread, and gets a needless copy | They save a stale local copy. |
