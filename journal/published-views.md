@@ -73,3 +73,48 @@ A write that overlaps the move of its directory counts as before the move.
 
 Such an event could have ended the stream, as before. It is delivered instead, under the path at which it was saved. The exception is a path that another
 directory has taken: a consumer would apply the event, perhaps a deletion, to the wrong file. That still ends the stream.
+
+## Content
+
+A history, and a read of an earlier version, resolved the newest version through the content check. After a restore had lost that content, `log` failed,
+and `cat --version` answered only after its timeout. They now need no content but what they return, which deleted a second path for superseded versions.
+
+An `offline` read of a pinned file prefers the version at the read watermark, which only the pin or a client advances. Two stronger forms were rejected:
+
+| Option | Result |
+| --- | --- |
+| Prefer the pinned version even below the read watermark | Built. A connected peer then went backward after an event, which `only_a_delivered_event_supersedes_the_pinned_version` forbids. |
+| Prefer any cached version | Rejected on paper. Nothing would advance it, so `offline` reads of a connected peer would stay old for ever. |
+
+The design also had pins key their fallbacks by path, so that no move needs tracing. That was not built: a file that is moved to another pin and changed is
+readable offline under its *new* name today, and that takes the trace. The trace now follows a series of moves, which closed the last such row of the known issues.
+
+## File sets
+
+Every part named every other, so 64 files took 64 records of 2.3 KB more, sent to 5 acceptors. Beyond 6 parts, a secondary now names only the primary.
+Smaller sets keep all links, because a laptop that reads a secondary would otherwise need a further lookup, and shapefiles are such sets.
+
+That alone was not linear: the laptop sent 426 KB for 16 files and 2,269 KB for 64, in the simulator. The no-op that settles each intent carried the primary's record
+as its proof. A large primary is now left to gossip, which gives 332 KB and 1,344 KB.
+
+## Inherent limits
+
+| Former known issue | Two histories that look the same |
+| --- | --- |
+| A pinned file is unreadable offline after a look into the directory that replaced its own | The client has seen the new directory, and the laptop has none of its bytes. Whether or not the client relies on what it saw, the only answer with content goes backward. |
+| The same after a lease renewal has named a newer version | As above: the reply has shown that version. |
+| A directory that is filled file by file ends the pinned one early | A directory with one file that is complete, and one whose second file comes later, have the same records so far. |
+| Ranges with only `version` mix two files across peers | The second peer gets the same request from a client that continues the old file and from one that begins the new file. |
+| After the upgrade from 0.1.0: a keyed retry can apply twice, expired leases revive once, an unused ticket is not listed, and the directories above a pin need a connection | That release stored no note of the call, no expiry, no ticket and no listing. Its disks are the same with and without them. These are in the changelog. |
+
+## Cost
+
+| | Cost |
+| --- | --- |
+| A save | No further message, round trip or sync: the simulator's counts of round trips are unchanged. Its entry grows by 3 bytes and 19 for each directory above it, or 36 for one that was moved: about 80 bytes on 870 at a depth of 4. |
+| Each arriving head | One more point read, and a lock that all shards share for the time of a write to memory |
+| An intent or a part | One row with the previous entry, until the log is published and settled. The row for each returned transaction is gone, and one for each of its logs remains. |
+| A laptop's first read after 300 saves by rename | Under 25 KB. It used to fetch 300 heads and 300 parts. At 60 KB/s, 16 laptops read a file with 360 such saves in 0.1 s each, where reads had failed. |
+| A laptop's first read of a file whose former name has earlier moves | One more request to its server, since the closure is now transitive |
+| A server with an empty disk | It fetches the earlier parts of every file in the background, not at the first read |
+| A listing with several pages | At most about 10 MB for all snapshots of a peer. The command line and `sync` hold one directory's entries in memory. |

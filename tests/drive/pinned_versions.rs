@@ -670,10 +670,13 @@ async fn pin_downloads_a_log_that_keeps_growing() -> Result<()> {
     }
 }
 
-/// Moves `maps/a` to `path` and overwrites it there with a file that downloads for minutes, while the laptop is off.
-async fn move_and_overwrite(fleet: &Fleet, drives: &[HttpDrive], path: &str) -> Result<()> {
+/// Moves `maps/a` through `paths`, and overwrites it at the last with a file that downloads for minutes, while the laptop is off.
+async fn move_and_overwrite(fleet: &Fleet, drives: &[HttpDrive], paths: &[&str]) -> Result<()> {
     fleet.peers[4].kill()?;
-    move_path(&drives[0], "maps/a", path).await?;
+    let mut path = "maps/a";
+    for destination in paths {
+        move_path(&drives[0], std::mem::replace(&mut path, destination), destination).await?;
+    }
     let moved = drives[0].get_info(&parse_path(path), build_read_options(Consistency::Latest)).await?;
     save_file(&drives[0], path, Some(&moved), &build_content(1, 100 * DOWNLOAD_RATE)).await?;
     fleet.peers[4].start()?;
@@ -691,10 +694,19 @@ async fn read_moved_version(fleet: &Fleet, laptop: &HttpDrive, path: &str) -> Re
 
 #[tokio::test]
 async fn file_that_is_moved_to_another_pin_and_changed_is_readable_offline() -> Result<()> {
+    check_move_to_another_pin(&["plans/a"]).await
+}
+
+#[tokio::test]
+async fn file_that_is_moved_to_another_pin_in_steps_and_changed_is_readable_offline() -> Result<()> {
+    check_move_to_another_pin(&["maps/renamed", "unpinned", "plans/a"]).await
+}
+
+async fn check_move_to_another_pin(paths: &[&str]) -> Result<()> {
     let (fleet, drives, _) = launch_slow_pin().await?;
     drives[0].create_directory(&parse_path("plans"), WriteOptions::default()).await?;
     drives[4].add_pin(&parse_path("plans")).await?;
-    move_and_overwrite(&fleet, &drives, "plans/a").await?;
+    move_and_overwrite(&fleet, &drives, paths).await?;
     assert_eq!(read_moved_version(&fleet, &drives[4], "plans/a").await?, b"first");
     Ok(())
 }
@@ -702,7 +714,7 @@ async fn file_that_is_moved_to_another_pin_and_changed_is_readable_offline() -> 
 #[tokio::test]
 async fn changed_file_whose_old_name_was_not_found_is_readable_offline_under_its_new_name() -> Result<()> {
     let (fleet, drives, _) = launch_slow_pin().await?;
-    move_and_overwrite(&fleet, &drives, "maps/final").await?;
+    move_and_overwrite(&fleet, &drives, &["maps/final"]).await?;
     let result = fleet.peers[4].client.read("maps/a").await;
     assert_eq!(result.err().as_ref().and_then(|error| error.get_code()), Some("not_found"));
     assert_eq!(read_moved_version(&fleet, &drives[4], "maps/final").await?, b"first");

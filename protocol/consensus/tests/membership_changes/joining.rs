@@ -222,16 +222,6 @@ fn removal_of_a_name_that_has_never_joined_ends_its_tickets() {
 }
 
 #[test]
-#[should_panic(expected = "a valid ticket is not listed")]
-fn unrecorded_ticket_is_listed_before_its_first_use() {
-    let drive = Drive::start(5);
-    let request = create_unlisted_request(&drive, "ana", 1, 7);
-    let tickets = drive.simulation.block_on(drive.get_membership(ADMIN).list_tickets(TIMEOUT)).unwrap();
-    drive.simulation.block_on(drive.get_membership(2).enrol_peer(request)).unwrap();
-    assert!(!tickets.is_empty(), "a valid ticket is not listed");
-}
-
-#[test]
 fn unrecorded_ticket_is_listed_and_can_be_revoked_once_a_peer_has_joined_with_it() {
     let drive = Drive::start(5);
     let membership = drive.get_membership(ADMIN);

@@ -401,7 +401,9 @@ impl PinFollower {
         let tombstone = self.pins.get_newest_entry(file_key).filter(|entry| entry.kind == EntryKind::Tombstone);
         let parts =
             tombstone.iter().flat_map(|entry| &entry.transaction).flat_map(|transaction| &transaction.other_parts);
-        let successors = Vec::from_iter(parts.map(|&(key, _)| key).filter(|&key| is_covered(key)));
+        let last_move = tombstone.as_ref().and_then(|tombstone| self.pins.follow_moves(tombstone).pop());
+        let parts = last_move.map_or_else(|| parts.copied().collect(), |destination| vec![destination]);
+        let successors = Vec::from_iter(parts.into_iter().map(|(key, _)| key).filter(|&key| is_covered(key)));
         let is_kept = !successors.is_empty() || tombstone.is_some() && is_covered(file_key);
         if let Some(tombstone) = tombstone.filter(|entry| entry.transaction.is_some() && successors.is_empty())
             && is_kept

@@ -17,6 +17,9 @@ use crate::gossip::view::{Selection, Snapshot, SnapshotEntry};
 use crate::gossip::visibility_filter::Verdict;
 use crate::gossip::{MetadataReader, ReadError, ReadPolicy, Visibility};
 
+/// A short page reads at least this many logs at a time, since many may be deleted.
+const MIN_SCAN_LENGTH: usize = 64;
+
 /// One name in a directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListedEntry {
@@ -258,7 +261,9 @@ impl MetadataReader {
         let deadline = self.begin_page(query.policy).deadline;
         let (mut entries, mut is_continuation) = (Vec::new(), query.is_continuation);
         loop {
-            let (mut logs, end) = snapshot.read_page(range.after, MAX_PAGE_LENGTH).ok_or(ReadError::UnknownCursor)?;
+            let (mut logs, end) = snapshot
+                .read_page(range.after, (limit * 2).clamp(MIN_SCAN_LENGTH, MAX_PAGE_LENGTH))
+                .ok_or(ReadError::UnknownCursor)?;
             logs.retain(|log| range.contains(log.file_key));
             let mut next = end.into_iter().chain(range.end).min();
             // A deleted name gives an entry only if a read falls back to its earlier version.

@@ -239,3 +239,24 @@ fn file_of_a_crashed_writer_reappears_after_a_racing_removal_of_its_directory() 
     let orphan = cluster.checker.lock_model().find_orphan();
     assert_eq!(orphan.map(|file_key| Violation::new(Rule::Recovery, format!("{file_key:?} has no path"))), None);
 }
+
+/// Returns the bytes that [`LAPTOP`] sends in order to save a set of `file_count` files.
+fn count_file_set_bytes(file_count: usize) -> usize {
+    let simulation = Simulation::new(1);
+    let cluster = start_distant_cluster(&simulation);
+    let (sender, lengths) = std::sync::mpsc::channel();
+    simulation.set_message_filter(move |message| {
+        _ = (message.source == LAPTOP).then(|| sender.send(message.payload.len()));
+        Verdict::Deliver
+    });
+    let targets = (0..file_count).map(|index| Target::new(&format!("job/{index}")));
+    count_round_trips(&simulation, &cluster, [Write::FileSet(targets.collect())]);
+    simulation.run_for(DEFAULT_TIMEOUT);
+    lengths.try_iter().sum()
+}
+
+#[test]
+fn bytes_of_a_file_set_grow_linearly() {
+    let [small, large] = [16, 64].map(count_file_set_bytes);
+    assert!(large < small * 5, "{small} and {large} bytes");
+}

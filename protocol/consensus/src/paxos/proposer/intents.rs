@@ -22,11 +22,16 @@ use crate::paxos::{CommitRequest, ConsensusError};
 const OUTCOME_READ_COUNT: u32 = 5;
 /// The delay after each of those reads.
 const OUTCOME_READ_DELAY: Duration = Duration::from_millis(40);
+/// A primary that names more parts is not sent along, since each of those parts would carry it. Gossip delivers it, and
+/// an acceptor that lacks it asks a quorum.
+const MAX_SENT_PRIMARY_PARTS: usize = 8;
 
 impl Proposer {
     /// Returns the head that shows an acceptor the outcome of the intent in `head`, if there is one.
     pub(super) fn get_primary_head(&self, head: Option<&CertifiedRecord>) -> Option<Arc<CertifiedRecord>> {
-        self.logs.get_head(LogId::File(head?.get_intent()?.primary))
+        let primary = self.logs.get_head(LogId::File(head?.get_intent()?.primary))?;
+        let transaction = primary.entry.as_ref().and_then(|entry| entry.transaction.as_ref());
+        transaction.is_none_or(|transaction| transaction.other_parts.len() <= MAX_SENT_PRIMARY_PARTS).then_some(primary)
     }
 
     /// Returns the current version of the log of `head`. An intent that stays undecided is aborted.

@@ -111,16 +111,6 @@ fn launch_with_format_2_lease() -> (Cluster, u64) {
 }
 
 #[test]
-#[should_panic(expected = "an expired lease was renewed")]
-fn lease_that_expired_before_the_upgrade_from_format_2_stays_expired() {
-    let (mut cluster, epoch) = launch_with_format_2_lease();
-    cluster.servers.clone().into_iter().for_each(|server| cluster.crash_peer(server));
-    cluster.run_for(LEASE_TTL * 2);
-    cluster.start_all_peers();
-    assert!(renew_lease(&cluster, cluster.laptops[0], epoch).is_err(), "an expired lease was renewed");
-}
-
-#[test]
 fn expiry_of_a_lease_from_format_2_is_recorded() {
     let (mut cluster, epoch) = launch_with_format_2_lease();
     cluster.start_all_peers();

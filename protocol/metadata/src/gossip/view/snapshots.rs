@@ -10,7 +10,7 @@ use meshdrive_core::environment::MonotonicTime;
 use meshdrive_core::ids::{DirectoryId, FileKey, NameHash, Version};
 use meshdrive_core::record::Lease;
 
-use super::{Basis, LogView, PublishedView};
+use super::{Basis, HELD_LOGS, LogView, PublishedView};
 use crate::gossip::visibility_filter::read_watermark_version;
 
 /// The most replaced entries in all directories, about 10 MB. Beyond that, the oldest snapshots end.
@@ -156,9 +156,13 @@ impl Snapshot<'_> {
     /// It returns `None` if the snapshot has ended.
     pub fn read_page(&self, after: Option<NameHash>, limit: usize) -> Option<(Vec<SnapshotEntry>, Option<NameHash>)> {
         let (mut entries, roster) = (Vec::new(), self.view.context.roster.get_roster());
-        for head in self.view.context.heads.list_directory(self.directory, after, limit) {
+        let heads = self.view.context.heads.list_directory(self.directory, after, limit);
+        let database = &self.view.context.environment.database;
+        let has_held_logs = !database.scan_prefix::<LogView>(HELD_LOGS, &self.directory.0, None, 1).is_empty();
+        for head in heads {
             let file_key = head.get_file_key()?;
-            let log = self.view.read_log(file_key, Some(&head));
+            let row = has_held_logs.then(|| self.view.read_row(file_key)).flatten();
+            let log = row.unwrap_or_else(|| self.view.build_unheld_log(Some(&head)));
             entries.push(SnapshotEntry {
                 lease: roster.get_lease_at(&head, roster.version),
                 ..self.view.build_snapshot_entry(file_key, log)

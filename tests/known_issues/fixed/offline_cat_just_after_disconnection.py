@@ -1,4 +1,4 @@
-"""`cat --consistency offline` of a pinned file fails once if the link is lost while the pin downloads its next version.
+"""`cat --consistency offline` reads a pinned file if the link is lost while the pin downloads its next version.
 
 Trigger: Ben saves a large version. All servers are paused during its download, and Ana reads the file at once.
 Expected: the pinned version. With --control she reads 15 s later.

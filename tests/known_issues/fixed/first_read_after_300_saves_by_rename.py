@@ -1,4 +1,4 @@
-"""A connected laptop's first read of a 4-byte file still fails on a link of 50 to 100 KB/s, and so do its repetitions.
+"""A connected laptop's first read of a 4-byte file succeeds on a link of 50 to 100 KB/s.
 
 Trigger: 300 saves by rename from different temporary names, in a directory with 2,000 other files.
 Expected: each laptop reads the file in one of two attempts. With --control the saves are overwrites.

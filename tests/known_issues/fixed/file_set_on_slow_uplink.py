@@ -1,4 +1,4 @@
-"""A file set of 64 small files fails on a very slow uplink, because each part's record names all other parts.
+"""A file set of 64 small files is saved on a very slow uplink.
 
 Trigger: the laptop's uplink has 0.1 Mbit/s, and it saves 64 files of 1,000 bytes with `put --atomic`.
 Expected: the set is saved. With --control the rate is 50 Mbit/s.

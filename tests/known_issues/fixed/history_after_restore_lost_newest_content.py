@@ -1,4 +1,4 @@
-"""After a restore of 5 of 6 servers, `log` fails for each file whose newest content the restore has lost.
+"""After a restore of 5 of 6 servers, `log` lists each file whose newest content the restore has lost.
 
 Trigger: files were saved 40 times since the backup, and the sixth server hands back their heads but holds only some contents.
 With --control they were saved 3 times.
