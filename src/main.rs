@@ -17,7 +17,6 @@ mod terminal;
 mod text_input;
 mod transfer;
 mod tree;
-mod version_checker;
 
 use std::process::ExitCode;
 

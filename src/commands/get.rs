@@ -30,7 +30,6 @@ use crate::transfer::respelling::Respeller;
 use crate::transfer::resumable_file::discard_all_downloads;
 use crate::transfer::tree_origin::TreeOrigin;
 use crate::tree::{TreeEntry, convert_listing_error};
-use crate::version_checker::VersionChecker;
 
 #[derive(Args)]
 pub struct CatArguments {
@@ -95,8 +94,7 @@ async fn download_path(session: &Session, arguments: GetArguments) -> Result<()>
     let root = read_at_least(min_version, options, get_info, |info| info.version).await;
     let root = root.context(path.clone())?;
     let records = session.open_copy_records().await?;
-    let version_checker = VersionChecker::new(session.drive.clone(), options.timeout);
-    let downloader = Downloader { session, bases, records, version_checker, options, discard_edits: force, progress };
+    let downloader = Downloader { session, bases, records, options, discard_edits: force, progress };
     let name = &path.iterate_names().next_back().map_or(".".to_owned(), escape_name);
     if root.kind == FileKind::Directory {
         let local_root = match local {

@@ -72,7 +72,7 @@ async fn describe_peer(session: &Session) -> DriveResult<(Status, String)> {
 fn create_connection(Session { drive, timeout, location, .. }: &Session, peer: Status) -> PeerConnection {
     PeerConnection {
         drive: Arc::new(drive.clone()),
-        control: Arc::new(HttpPeer::new(drive.clone(), *timeout)),
+        control: Arc::new(HttpPeer { drive: drive.clone() }),
         peer_name: peer.peer,
         member: peer.member,
         timeout: *timeout,

@@ -23,6 +23,7 @@ mod scanner;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
 pub mod store;
+mod undone_versions;
 mod watcher;
 
 use std::path::{Path, PathBuf};

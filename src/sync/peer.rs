@@ -1,15 +1,12 @@
 //! What `sync` needs of its peer besides the files, so that it runs over HTTP and in the simulator.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use meshdrive_client::HttpDrive;
-use meshdrive_core::interface::{Administration, DriveResult, Etag, FileId, FileReader, SyncStatus, VersionInfo};
-use meshdrive_core::path::DrivePath;
+use meshdrive_core::interface::{Administration, DriveResult, FileReader, SyncStatus, VersionInfo};
 
 use crate::session::is_ready_except_for_space;
-use crate::version_checker::VersionChecker;
 
 #[async_trait]
 pub trait PeerControl: Send + Sync {
@@ -23,25 +20,10 @@ pub trait PeerControl: Send + Sync {
 
     /// A report that is lost is repeated by the next.
     async fn report_status(&self, status: SyncStatus);
-
-    /// See [`VersionChecker::is_version_missing`].
-    async fn is_version_missing(
-        &self,
-        path: &DrivePath,
-        version: (FileId, Etag),
-        is_superseded: bool,
-    ) -> DriveResult<bool>;
 }
 
 pub struct HttpPeer {
-    drive: HttpDrive,
-    version_checker: VersionChecker,
-}
-
-impl HttpPeer {
-    pub fn new(drive: HttpDrive, timeout: Duration) -> Self {
-        Self { version_checker: VersionChecker::new(drive.clone(), timeout), drive }
-    }
+    pub drive: HttpDrive,
 }
 
 #[async_trait]
@@ -60,14 +42,5 @@ impl PeerControl for HttpPeer {
 
     async fn report_status(&self, status: SyncStatus) {
         self.drive.report_sync(status).await.ok();
-    }
-
-    async fn is_version_missing(
-        &self,
-        path: &DrivePath,
-        version: (FileId, Etag),
-        is_superseded: bool,
-    ) -> DriveResult<bool> {
-        self.version_checker.is_version_missing(path, version, is_superseded).await
     }
 }

@@ -11,10 +11,9 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::is_version_undone;
 use meshdrive_clientsim::{Call, Client, Failure, ProgramId, Reply, UserPeer, check_schedules};
 use meshdrive_core::interface::{
-    DEFAULT_TIMEOUT, Drive, DriveResult, DriveStream, Etag, FileId, FileReader, SyncFileState, SyncStatus, VersionInfo,
+    DEFAULT_TIMEOUT, Drive, DriveResult, DriveStream, FileReader, SyncFileState, SyncStatus, VersionInfo,
 };
 use meshdrive_core::path::DrivePath;
 
@@ -64,10 +63,6 @@ impl PeerControl for SimulatedSync {
     }
 
     async fn report_status(&self, _: SyncStatus) {}
-
-    async fn is_version_missing(&self, path: &DrivePath, version: (FileId, Etag), _: bool) -> DriveResult<bool> {
-        is_version_undone(&*self.0.services, path, version, DEFAULT_TIMEOUT).await
-    }
 }
 
 impl SimulatedSync {

@@ -10,8 +10,10 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use meshdrive_client::sqlite_files::has_sidecar_prefix;
-use meshdrive_client::{advance_base, is_outage};
-use meshdrive_core::interface::{Consistency, Drive, DriveError, Etag, FileId, FileReader, ReadOptions, VersionInfo};
+use meshdrive_client::{VersionOrder, advance_base, compare_versions, is_outage};
+use meshdrive_core::interface::{
+    Administration, Consistency, Drive, DriveError, Etag, FileId, FileReader, ReadOptions, VersionInfo, VersionRef,
+};
 use meshdrive_core::path::DrivePath;
 use meshdrive_platform::{
     FileStatus, get_mode, get_path_status, remove_file, rename_file, rename_no_replace, replace_file, sync_directory,
@@ -27,10 +29,9 @@ use super::local_content::LocalContent;
 use super::sidecars::{SidecarPaths, add_suffix, is_database, list_sidecars, read_sidecar_prefix};
 use crate::base_versions::{BaseVersion, BaseVersionStore};
 use crate::copy_records::{CopyRecords, Modes};
-use crate::session::{Session, allow_missing};
+use crate::session::{Session, allow_missing, is_ready_except_for_space};
 use crate::terminal::{OutputFormat, print_diagnostic};
 use crate::tree::TreeEntry;
-use crate::version_checker::VersionChecker;
 
 /// The longest chain of symbolic links, and the longest name, as on Linux.
 const MAX_LINK_COUNT: usize = 40;
@@ -43,7 +44,6 @@ pub struct Downloader<'a> {
     pub session: &'a Session,
     pub bases: BaseVersionStore,
     pub records: CopyRecords,
-    pub version_checker: VersionChecker,
     pub options: ReadOptions,
     /// Whether to overwrite a local copy with unsaved edits, instead of renaming it.
     pub discard_edits: bool,
@@ -187,13 +187,12 @@ impl Downloader<'_> {
         let file_id = file_id.or(recorded_id).unwrap_or(info.file_id);
         // Such a download fails or is repeated in an outage anyway.
         let needs_quorum = self.options.consistency == Consistency::Latest;
-        let is_superseded = !needs_quorum && (file_id != info.file_id || etag.get_version() < info.version);
-        match self.version_checker.is_version_missing(&info.path, (file_id, etag), is_superseded).await {
+        let drive = &self.session.drive;
+        let is_cut_off = async || drive.get_status().await.is_ok_and(|status| !is_ready_except_for_space(&status));
+        match compare_versions(drive, VersionRef { file_id, etag }, Some(info.into()), self.options.timeout).await {
             // The peer is restarting or its link is congested, so a retry can still avoid a needless copy.
-            Err(error) if is_outage(&error) && (needs_quorum || !self.version_checker.is_cut_off().await) => {
-                Err(error.into())
-            }
-            result => Ok(result == Ok(false)),
+            Err(error) if is_outage(&error) && (needs_quorum || !is_cut_off().await) => Err(error.into()),
+            result => Ok(result.is_ok_and(|order| order != VersionOrder::Undone)),
         }
     }
 

@@ -37,7 +37,7 @@ pub mod shapefile;
 pub mod shapefile_restores;
 pub mod sqlite_files;
 pub mod trees;
-mod undone_versions;
+mod version_order;
 pub mod wire;
 
 pub use bases::*;
@@ -49,4 +49,4 @@ pub use moved_files::find_moved_path;
 pub use outages::{is_outage, retry_during_outage, stream_across_outages};
 pub use pager::DirectoryPager;
 pub use retry::{generate_idempotency_key, retry_write};
-pub use undone_versions::is_version_undone;
+pub use version_order::{VersionOrder, compare_versions};

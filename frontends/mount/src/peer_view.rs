@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use hashlink::LruCache;
-use meshdrive_client::HttpDrive;
+use meshdrive_client::{HttpDrive, VersionOrder, compare_versions};
 use meshdrive_core::interface::{
     Administration, Consistency, DirectoryPage, Drive, DriveError, DriveResult, FileId, PageRequest, Problem,
     ReadOptions, VersionInfo,
@@ -202,15 +202,11 @@ impl PeerView {
     }
 
     /// Returns whether a recovery or a restore of the drive has undone `saved`, as the peer's `answer` suggests. An older
-    /// answer can also have raced with the save, so a quorum decides.
+    /// answer can also have raced with the save.
     pub async fn is_undone(&self, saved: &VersionInfo, answer: &VersionInfo) -> bool {
         let is_behind = answer.file_id == saved.file_id && answer.version <= saved.version && answer.etag != saved.etag;
-        let options = ReadOptions { consistency: Consistency::Latest, timeout: self.timeout, ..ReadOptions::default() };
-        is_behind
-            && self
-                .run_online(self.drive.get_info(&answer.path, options))
-                .await
-                .is_ok_and(|info| info.etag == answer.etag)
+        let order = compare_versions(&*self.drive, saved.into(), Some(answer.into()), self.timeout);
+        is_behind && matches!(self.run_online(order).await, Ok(VersionOrder::Undone | VersionOrder::SavedAgain))
     }
 
     /// As [`Self::get_info`], with `None` for a path that does not exist.

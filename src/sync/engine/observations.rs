@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use meshdrive_client::{is_version_undone, retry_write};
-use meshdrive_core::interface::{Consistency, DirectoryEntry, DriveError, Etag, FileId, ReadOptions, WriteOptions};
+use meshdrive_client::retry_write;
+use meshdrive_core::interface::{
+    Consistency, DirectoryEntry, DriveError, FileId, ReadOptions, VersionRef, WriteOptions,
+};
 use meshdrive_core::path::DrivePath;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -24,7 +26,6 @@ use crate::sync::watcher::Watcher;
 use crate::terminal::print_diagnostic;
 use crate::transfer::local_tree::list_mounts;
 use crate::tree::list_tree;
-use crate::version_checker::VERSION_CHECK_TIMEOUT;
 
 const MAX_CONCURRENT_LISTINGS: usize = 32;
 const MAX_CONCURRENT_VERSION_CHECKS: usize = 16;
@@ -39,7 +40,7 @@ pub struct Listing {
     key: Key,
     sequence_number: u64,
     result: Result<Vec<DirectoryEntry>>,
-    /// An [`Update::Undone`] for each recorded version that the listing does not descend from.
+    /// An update for each recorded version that the listing does not descend from.
     undone_versions: Vec<Update>,
 }
 
@@ -116,22 +117,18 @@ async fn list_root(
     Ok(entries)
 }
 
-/// Looks up each of the `recorded` versions, by file ID, that `entries` of `directory` show as replaced.
+/// Looks up each of the `recorded` versions, by file ID, that `entries` show as replaced.
 ///
 /// A restore of the servers ends the event stream, so a listing is the first to show its effects.
 async fn list_undone_versions(
     executor: &Executor,
-    directory: &DrivePath,
     entries: &[DirectoryEntry],
-    mut recorded: HashMap<FileId, (Key, Etag)>,
+    mut recorded: HashMap<FileId, (Key, RemoteEntry)>,
 ) -> Vec<Update> {
     let start_check = |entry: &DirectoryEntry| {
-        let (key, etag) = recorded.remove(&entry.file_id).filter(|(_, etag)| entry.etag.as_ref() != Some(etag))?;
-        let (path, file_id) = (directory.join(&entry.name).ok()?, entry.file_id);
-        Some(async move {
-            let is_undone = is_version_undone(&*executor.drive, &path, (file_id, etag), VERSION_CHECK_TIMEOUT).await;
-            is_undone.map(|is_undone| is_undone.then_some(Update::Undone(key, etag)))
-        })
+        let (key, remote) = recorded.remove(&entry.file_id)?;
+        let shown = entry.etag.map(|etag| VersionRef { file_id: entry.file_id, etag });
+        Some(async move { executor.check_record(&key, &remote, shown).await })
     };
     let checks = Vec::from_iter(entries.iter().filter_map(start_check));
     let (mut results, mut updates) = (stream::iter(checks).buffer_unordered(MAX_CONCURRENT_VERSION_CHECKS), Vec::new());
@@ -313,10 +310,9 @@ impl Engine {
             let executor = self.executor.clone();
             let describe_record = |key: Key| {
                 let remote = &self.tree.get_node(&key).record.as_ref()?.remote;
-                Some((remote.file_id, (key, remote.etag)))
+                Some((remote.file_id, (key, remote.clone())))
             };
             let recorded = self.tree.list_children(&key).into_iter().filter_map(describe_record).collect();
-            let directory = path.as_ref().ok().cloned();
             started_keys.insert(key.clone());
             tasks.spawn(async move {
                 let list_entries = async {
@@ -326,11 +322,9 @@ impl Engine {
                     }
                 };
                 let result = list_entries.await;
-                let undone_versions = match (&result, directory) {
-                    (Ok(entries), Some(directory)) => {
-                        list_undone_versions(&executor, &directory, entries, recorded).await
-                    }
-                    _ => Vec::new(),
+                let undone_versions = match &result {
+                    Ok(entries) => list_undone_versions(&executor, entries, recorded).await,
+                    Err(_) => Vec::new(),
                 };
                 Listing { key, sequence_number, result, undone_versions }
             });
@@ -344,8 +338,13 @@ impl Engine {
         &mut self,
         Listing { key, sequence_number, result, undone_versions }: Listing,
     ) -> Result<()> {
+        // The listing may precede such a save, so it is repeated.
+        let is_outdated = undone_versions.iter().any(|update| matches!(update, Update::SavedAgain(..)));
         undone_versions.into_iter().for_each(|update| self.tree.apply_update(update));
         self.listings.started_keys.remove(&key);
+        if is_outdated {
+            return Ok(());
+        }
         self.listings.failures.retain(|other, _| *other != key && self.tree.get_unlisted_keys().contains(other));
         self.needs_plan |= self.listings.is_current || key.is_empty();
         let mut entries = match result {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
-use meshdrive_core::interface::{Consistency, FileKind, VersionInfo};
+use meshdrive_core::interface::{Consistency, FileKind, VersionInfo, VersionRef};
 use meshdrive_platform::{CAN_PRESERVE_ACCESS_TIME, copy_access, get_path_status, is_any_file_open, set_mode};
 use tempfile::TempPath;
 
@@ -187,10 +187,8 @@ impl Executor {
 
     async fn find_undone_save(&self, part: &Part) -> Result<Option<Update>> {
         let Some(Record { remote: base, .. }) = &part.node.record else { return Ok(None) };
-        let is_superseded = part.node.has_recorded_file_id()
-            && part.node.remote.as_ref().is_some_and(|remote| remote.version > base.version);
-        let is_missing = self.control.is_version_missing(&part.remote_path, (base.file_id, base.etag), is_superseded);
-        Ok(is_missing.await?.then(|| Update::Undone(part.key.clone(), base.etag)))
+        let shown = part.node.remote.as_ref().map(|remote| VersionRef { file_id: remote.file_id, etag: remote.etag });
+        Ok(self.check_record(&part.key, base, shown).await?)
     }
 
     /// Returns the file that the drive has at `part`. A deletion is confirmed by a quorum.

@@ -22,6 +22,9 @@ pub enum Update {
     Absence(Key, Etag),
     /// A restore has undone the version with this etag. If it is the record's, the local entry counts as new.
     Undone(Key, Etag),
+    /// A restore has undone the version with this etag, and the drive has its content again. If it is the record's, the
+    /// record gets version 0, which every version of the drive supersedes.
+    SavedAgain(Key, Etag),
     /// Replaces or removes the record.
     Record(Key, Option<Record>),
     /// Moves the records below the first directory to the second.
@@ -221,6 +224,15 @@ impl Tree {
                     self.marks.remove(&key);
                     self.apply_update(Update::Absence(key.clone(), etag));
                     self.apply_update(Update::Record(key, None));
+                }
+            }
+            Update::SavedAgain(key, etag) => {
+                if let Some(mut record) = self.get_node(&key).record.clone().filter(|record| record.remote.etag == etag)
+                {
+                    record.remote.version = 0;
+                    self.marks.remove(&key);
+                    self.unlisted_keys.insert(split_key(&key).0.to_owned());
+                    self.apply_update(Update::Record(key, Some(record)));
                 }
             }
             Update::Record(key, record) => {
