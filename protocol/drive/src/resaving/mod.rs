@@ -3,6 +3,7 @@
 //! The batch that drops an undone head also stores its versions (`undone_saves`). Their content is then exempt from
 //! eviction and collection until `save` has succeeded, or the user dismisses them.
 
+mod lost_content;
 mod originals;
 mod reports;
 mod save;
@@ -145,6 +146,7 @@ impl Resaver {
         });
         environment.spawn(resaver.clone().retain_continuously());
         environment.spawn(resaver.clone().save_continuously());
+        environment.spawn(resaver.clone().check_holders_continuously());
         resaver
     }
 

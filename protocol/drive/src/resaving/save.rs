@@ -129,7 +129,7 @@ impl Resaver {
         Ok(None)
     }
 
-    fn is_purged(&self, file_key: FileKey, entry: &Entry) -> bool {
+    pub(super) fn is_purged(&self, file_key: FileKey, entry: &Entry) -> bool {
         let Some(root) = entry.content.as_ref().map(|content| content.root) else { return false };
         self.roster.get_roster().is_purged(file_key, root, entry.version)
             || self.roster.list_undone_changes().iter().any(|change| {

@@ -77,6 +77,11 @@ impl Namespace {
         result.await.map(drop).map_err(|error| self.convert_commit_error(error))
     }
 
+    /// Has enough servers store the content of the decided `version`, which this peer has.
+    pub async fn replicate_version(&self, version: &FileVersion, timeout: Duration) -> DriveResult<()> {
+        self.copier.confirm_content(version, timeout).await.map(drop)
+    }
+
     /// Asks a quorum for the newest version of `file_key`, also if its content is lost. No client may get the result.
     pub async fn read_newest_version(&self, file_key: FileKey, timeout: Duration) -> DriveResult<Option<FileVersion>> {
         let convert_error = |error| self.convert_consensus_error(error);

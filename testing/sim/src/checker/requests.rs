@@ -10,7 +10,7 @@ use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::ids::{FileKey, KeyVersion, LeaseEpoch, PeerId, RequestId, Version};
 use meshdrive_core::interface::VersionInfo;
 use meshdrive_core::record::{LogId, Record, RecordKind, SignedRecord};
-use meshdrive_core::roster::{Role, Roster};
+use meshdrive_core::roster::{PeerKind, Role, Roster};
 
 use super::versions::iterate_other_parts;
 use super::{CheckResult, Effect, Model, Rule, Violation, ensure};
@@ -246,8 +246,15 @@ impl Model {
         let is_current = key_version >= self.requests.cutover_key_version;
         ensure!(is_current, NoDecisionUnderOldKey, "slot {slot} of {log:?} is decided under key {key_version}");
         let is_revoked = self.requests.revocations.get(&writer).is_some_and(|revoked_at| key_version >= *revoked_at);
+        // A server records the expiry of a lease, whatever the role of its member.
+        let peer = self.requests.roster.as_ref().and_then(|roster| roster.get_peer(writer));
+        let is_server = peer.is_some_and(|peer| {
+            peer.kind == PeerKind::Server && peer.removed_at.is_none_or(|version| version > record.roster_version)
+        });
+        let is_same_epoch = self.get_record(log, slot - 1).is_some_and(|head| head.lease_epoch == record.lease_epoch);
+        let is_expiry = record.kind == RecordKind::Release && is_server && is_same_epoch;
         ensure!(
-            !is_revoked || record.kind == RecordKind::Noop,
+            !is_revoked || record.kind == RecordKind::Noop || is_expiry,
             RevocationHolds,
             "peer {writer} writes slot {slot} of {log:?}"
         );
