@@ -75,6 +75,8 @@ impl Node {
         // These wait for other servers, so they precede the local checks.
         let ((replica_problems, full_peers), totals, ()) =
             tokio::join!(self.repair.survey_problems(), totals, self.membership.poll_restarted_acceptors());
+        let undone_saves = self.resaver.describe_problem().await;
+        self.membership.poll_undone_changes();
         let roster = self.roster.get_roster();
         let own_peer = roster.get_peer(self.directory.peer_id);
         let (mut ready, mut problems) = self.check_readiness(&roster);
@@ -84,6 +86,7 @@ impl Node {
             ready = false;
         }
         problems.extend(self.check_recovery());
+        problems.extend(undone_saves);
         problems.extend(self.check_roster_branch(&roster));
         problems.extend(self.membership.list_problems());
         problems.extend(self.check_servers(&roster));

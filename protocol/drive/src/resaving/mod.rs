@@ -19,7 +19,7 @@ use meshdrive_blocks::transfer::BlockService;
 use meshdrive_consensus::heads::HeadStore;
 use meshdrive_consensus::membership::Membership;
 use meshdrive_core::certificate::CertifiedRecord;
-use meshdrive_core::entry::Entry;
+use meshdrive_core::entry::{Entry, EntryKind};
 use meshdrive_core::environment::{Environment, MonotonicTime};
 use meshdrive_core::ids::DirectoryId;
 use meshdrive_core::interface::{DriveError, DriveResult};
@@ -171,17 +171,19 @@ impl Resaver {
         loop {
             for save in self.iterate_rows(&[]).filter(|save| !self.row_states.lock().contains_key(&save.key)) {
                 let mut is_local = None;
-                for entry in save.iterate_entries() {
+                for entry in save.iterate_entries().filter(|entry| entry.kind == EntryKind::File) {
                     let Some(content) = &entry.content else {
                         is_local.get_or_insert(true);
                         continue;
                     };
                     let (ids, is_complete) = list_stored_objects(&self.store, content.root).await;
-                    is_local.get_or_insert(is_complete);
-                    if let Err(error) = self.pins.trees.retain_objects(ids).await {
-                        tracing::warn!(%error, "cannot retain the content of an undone save");
-                    }
+                    let result = self.pins.trees.retain_objects(ids).await;
+                    let result = result.inspect_err(|error| tracing::warn!(%error, "cannot retain an undone save"));
+                    // A power loss can leave cache entries whose bytes never reached the disk.
+                    is_local.get_or_insert(is_complete && result.ok().is_none_or(|(_, missing)| missing.is_empty()));
                 }
+                let versions = Vec::from_iter(save.iterate_entries().map(|entry| (entry.version, entry.kind)));
+                tracing::info!(file_key = ?save.file_key, ?versions, ?is_local, "a restore has undone these versions");
                 let state = RowState { is_local: is_local == Some(true), ..RowState::default() };
                 self.row_states.lock().insert(save.key, state);
                 self.retained_rows.notify_one();
@@ -270,6 +272,9 @@ impl Resaver {
             } else if saves.iter().all(|save| self.is_in_local_head(save)) {
                 saves.iter_mut().for_each(|save| save.entries.clear());
             }
+        }
+        if let Err(error) = &result {
+            tracing::debug!(file_key = ?saves.first().map(|save| save.file_key), %error, "cannot save an undone version again");
         }
         let is_lost = matches!(result, Err(DriveError::NotFound { .. }));
         let delay = (age / 2).clamp(MIN_RETRY_DELAY, if is_lost { MAX_FETCH_RETRY_DELAY } else { MAX_RETRY_DELAY });

@@ -82,6 +82,7 @@ impl Resaver {
         }
         for Part { original: Original { version, .. }, is_undone, .. } in &parts {
             if *is_undone {
+                tracing::info!(file_key = %version.file_key, version.entry.version, "an undone version is saved again");
                 // An earlier restore has undone the original of a version that was itself saved again.
                 for undone in version.get_original().into_iter().chain([version.get_reference()]) {
                     self.namespace.commit_marker(undone, STEP_TIMEOUT).await?;
